@@ -73,7 +73,6 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <rangefence.checkout>${maven.multiModuleProjectDirectory}</rangefence.checkout>
           </systemPropertyVariables>

@@ -54,7 +54,6 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <skipITs>${skipTests}</skipITs>
           <systemPropertyVariables>
             <rangefence.checkout>${maven.multiModuleProjectDirectory}</rangefence.checkout>
             <rangefence.archive>${project.build.directory}/rangefence-${project.version}.tar.gz</rangefence.archive>
