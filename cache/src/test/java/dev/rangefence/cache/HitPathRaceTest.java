@@ -201,9 +201,8 @@ final class HitPathRaceTest {
       if (message instanceof Reply.Recall recall) {
         leased = null;
         loop.execute(() -> session.onMessage(0, new Request.Recalled(recall.number())));
-      } else {
-        if (((Reply.Answers) message).answers().getFirst() instanceof Answer.Found found
-            && found.leased()) {
+      } else if (message instanceof Reply.Answers frame && !frame.answers().isEmpty()) {
+        if (frame.answers().getFirst() instanceof Answer.Found found && found.leased()) {
           leased = found.version();
         }
         ask();

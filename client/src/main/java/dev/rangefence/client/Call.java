@@ -22,6 +22,11 @@ abstract class Call {
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
 
+  /** Whether more keys can join it for as long as it waits. */
+  boolean canGrow() {
+    return false;
+  }
+
   /** Whether nobody waits for the reply any longer. */
   abstract boolean abandoned();
 }

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A call waits here until the link is open and has room. That is how a lost write can be known
  * never to have left. Call numbers are not reused, so a late reply finds its own call or none.
+ *
+ * <p>While the server is behind, the newest read waits here too. It would only have waited in the
+ * server's queue, and here it grows. So the busier a server is, the fewer messages it gets.
  */
 final class Connection implements Receiver<CacheMessage> {
   private enum State {
@@ -48,13 +51,13 @@ final class Connection implements Receiver<CacheMessage> {
   private final ConnectionListener listener;
   private final ReadLeases leases;
   private final Link<CacheMessage> link;
+  private final Backlog backlog = new Backlog();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
 
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
   private long lastCall;
-  private long fastestReplyNanos = -1;
   private int quietTicks;
   private int ticks;
   private boolean ticking;
@@ -92,7 +95,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   /** Whether the server has ever answered on this link. */
   boolean worked() {
-    return fastestReplyNanos >= 0;
+    return backlog.fastestReplyNanos() >= 0;
   }
 
   boolean idle() {
@@ -146,7 +149,11 @@ final class Connection implements Receiver<CacheMessage> {
     call.sentNanos = clock.nanos();
     call.sentMillis = clock.wallMillis();
     sent.put(++lastCall, call);
-    link.send(lastCall, call.send());
+    Request request = call.send();
+    if (request instanceof Request.Read) {
+      backlog.readSent(lastCall, call.sentNanos);
+    }
+    link.send(lastCall, request);
   }
 
   @Override
@@ -161,12 +168,18 @@ final class Connection implements Receiver<CacheMessage> {
 
   @Override
   public void onWritable() {
-    while (state == State.OPEN && !waiting.isEmpty() && link.writable()) {
+    while (state == State.OPEN && !waiting.isEmpty() && link.writable() && !mayGrow()) {
       Call call = waiting.remove();
       if (!call.abandoned()) {
         send(call);
       }
     }
+  }
+
+  private boolean mayGrow() {
+    return waiting.size() == 1
+        && waiting.element().canGrow()
+        && backlog.serverIsBehind(clock.nanos());
   }
 
   @Override
@@ -179,7 +192,9 @@ final class Connection implements Receiver<CacheMessage> {
       awaitedEpoch = NOT_AWAITING;
       listener.onMapUpdate(this, newMap.update());
     } else if (message instanceof Reply reply) {
+      backlog.reached(callNumber);
       onReply(callNumber, reply);
+      onWritable();
     } else {
       close(Closure.lost("the server sent a request"));
     }
@@ -196,9 +211,7 @@ final class Connection implements Receiver<CacheMessage> {
       return;
     }
     long nowNanos = clock.nanos();
-    if (!worked() || nowNanos - call.sentNanos < fastestReplyNanos) {
-      fastestReplyNanos = nowNanos - call.sentNanos;
-    }
+    backlog.replyTook(nowNanos - call.sentNanos);
     if (reply instanceof Reply.Answers answers) {
       leases.extend(call, answers.leaseNanos(), nowNanos);
       listener.onEpochSeen(this, answers.mapEpoch());
@@ -230,7 +243,7 @@ final class Connection implements Receiver<CacheMessage> {
       ping();
     }
     // A distant server gets two round trips more.
-    long silentTicks = SILENT_TICKS + 2 * fastestReplyNanos / Ticker.TICK_NANOS;
+    long silentTicks = SILENT_TICKS + 2 * backlog.fastestReplyNanos() / Ticker.TICK_NANOS;
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
     } else if (quietTicks >= silentTicks && problem == null) {

@@ -17,8 +17,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks servers for the keys of queries. Keys for one server that come up in one turn of the loop
- * share a request, whichever queries they belong to.
+ * Asks servers for the keys of queries. Keys for one server share a request until it leaves,
+ * whichever queries they belong to: at the end of the loop's turn, or later if the server is
+ * behind.
  *
  * <p>A key goes to its owner, or to its backup while the owner is silent (C2). Any answer is fresh,
  * because its request left after the query began. So a key may be asked for twice, and the first
@@ -81,7 +82,7 @@ final class Reads {
 
   private Batch batch(Map<Connection, Batch> filling, Connection connection, boolean backup) {
     Batch batch = filling.get(connection);
-    if (batch == null || batch.wants.size() == MAX_KEYS_PER_REQUEST) {
+    if (batch == null || !batch.canGrow() || batch.mapEpoch != router.epoch()) {
       batch = new Batch(connection, backup, router.epoch());
       filling.put(connection, batch);
       if (unsent.isEmpty()) {
@@ -95,8 +96,6 @@ final class Reads {
   private void flush() {
     List<Batch> due = unsent;
     unsent = new ArrayList<>();
-    toOwners.clear();
-    toBackups.clear();
     for (Batch batch : due) {
       batch.connection.start(batch);
     }
@@ -133,7 +132,17 @@ final class Reads {
     }
 
     @Override
+    boolean canGrow() {
+      return wants.size() < MAX_KEYS_PER_REQUEST;
+    }
+
+    private void stopGrowing() {
+      (backup ? toBackups : toOwners).remove(connection, this);
+    }
+
+    @Override
     Request send() {
+      stopGrowing();
       source = new Source(connection.number(), router.opened());
       return new Request.Read(mapEpoch, backup, asks);
     }
@@ -235,6 +244,7 @@ final class Reads {
     }
 
     private void resign() {
+      stopGrowing();
       if (responsible && backup) {
         keysAtBackups -= wants.size();
       }

@@ -96,6 +96,39 @@ class ReadsTest {
   }
 
   @Test
+  void readsForAServerThatIsBehindGatherInOneRequest() {
+    world.wires().hold("a", "app");
+    List<CompletableFuture<Versioned>> reads = readEvery10Millis(4);
+    world.wires().heal();
+
+    assertThat(reads.stream().map(world::await)).containsOnly(cluster.get(X));
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+        .containsExactly(1, 3);
+  }
+
+  @Test
+  void aFullRequestIsNotHeldBack() {
+    world.wires().hold("a", "app");
+    readEvery10Millis(1);
+    CompletableFuture<?> large = client.getAllAsync(Collections.nCopies(130, X));
+    world.runFor(ofMillis(10));
+
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+        .containsExactly(1, 128);
+    world.wires().heal();
+    world.await(large);
+  }
+
+  private List<CompletableFuture<Versioned>> readEvery10Millis(int count) {
+    List<CompletableFuture<Versioned>> reads = new ArrayList<>();
+    while (reads.size() < count) {
+      reads.add(client.getAsync(X));
+      world.runFor(ofMillis(10));
+    }
+    return reads;
+  }
+
+  @Test
   void anIdleClientSendsNothing() {
     read(X);
     cluster.heard.clear();

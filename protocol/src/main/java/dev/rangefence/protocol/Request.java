@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** From a client to a cache server. Any of these that has a reply may get {@link Reply.Refused}. */
 public sealed interface Request extends CacheMessage {
   /**
-   * Gets one or more {@link Reply.Answers}, which together answer each key once.
+   * Gets one or more {@link Reply.Answers}, which together answer each key once. The first comes at
+   * once, and is empty if every key must wait.
    *
    * @param mapEpoch the epoch of the map that the client routed by
    * @param backup whether the owner is silent, so that this server should ask storage rather than

@@ -44,6 +44,7 @@ final class ReadCall {
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
   private boolean paused;
+  private boolean replied;
   private boolean timed;
   private long startNanos;
 
@@ -65,11 +66,12 @@ final class ReadCall {
     for (int i = firstSample; i < size; i += SAMPLE_ONE_IN) {
       shared.samples().record(request.keys().get(i).key(), SAMPLE_ONE_IN);
     }
-    if (size == 0) {
-      send(List.of(), 0);
-    }
     toLookUp.set(0, size);
     advance();
+    if (!replied && !paused) {
+      // The client takes a read with no reply for a queue at the server, and holds others back.
+      send(List.of(), 0);
+    }
   }
 
   void resume() {
@@ -170,6 +172,7 @@ final class ReadCall {
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
   private void send(List<Answer> answers, long leaseNanosLeft) {
+    replied = true;
     link.send(
         call, new Reply.Answers(session.mapEpoch(), session.extendLeases(leaseNanosLeft), answers));
   }
