@@ -43,6 +43,26 @@ writes the floor into it.
 **A 4 KiB key does not fit a B-tree** (about 2,700 bytes at most). The index has the key's first 256
 bytes, for the order of scans, and its SHA-256.
 
+## Checked against PostgreSQL and its driver
+
+We read the manual of version 15 on WAL settings, synchronous replication and transactions in procedures, the
+server's `syncrep.c`, and pgJDBC's `Driver`, `PgStatement` and `BaseDataSource`. `SurroundingsTest` has a story for each of the first five.
+
+| We assumed | In fact | Now |
+|---|---|---|
+| A commit that returns has reached the synchronous standby | A cancelled wait returns success and a warning. As our procedures commit inside a statement, any `statement_timeout` cancels it | That warning makes the write doubtful, and sessions turn the timeout off |
+| Any `synchronous_commit` but `off` is safe | `local` skips the standby, and `remote_write` its disk | Each transaction raises them to `on` |
+| A connection is one session | Under PgBouncer 1.18 in transaction mode, named statements collide | A pooler is known by the process number in its greeting, and gets unnamed statements |
+| Of several hosts the driver picks the primary | It picks the first that answers, and the pool kept that connection | The pool takes only the primary |
+| Hiding the driver's exception hides the password | It also logs a malformed address | It first parses the address without its parameters |
+| A caller that gives up frees its session | A session that waits for a lock does not notice | A `lock_timeout` of 5 s |
+
+What held: the driver repeats a statement only if it was never prepared or its plan was void, and every error after a call is sent
+counts as doubtful. That is needed, since an error can follow the procedure's commit.
+
+One gap is left. A commit is visible once its wait for the standby ends, however it ends. A read could rule that out only by
+writing, or with the right to see `pg_stat_replication`. We did neither, and the manual page states the limit.
+
 ## A wrong guess
 
 `prepareThreshold=-1`, meant to get binary transfer from the first call, makes the driver describe every

@@ -11,14 +11,16 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLWarning;
 
-/** Calls the procedures of {@code schema.sql}, and reads their outcomes. */
+/** Calls the procedures of {@code routines.sql}, and reads their outcomes. */
 final class Changes {
   record Write(Key key, Version version, @Nullable Bytes value) {
     int bytes() {
@@ -90,6 +92,7 @@ final class Changes {
 
   private static List<Outcome> outcomes(PreparedStatement call) throws SQLException {
     try (ResultSet row = call.executeQuery()) {
+      requireReplicated(call);
       row.next();
       Long[] numbers = (Long[]) row.getArray(1).getArray();
       List<Outcome> outcomes = new ArrayList<>();
@@ -101,6 +104,20 @@ final class Changes {
                 new Token(numbers[i + 3])));
       }
       return outcomes;
+    }
+  }
+
+  /**
+   * A commit whose wait for the synchronous standby is cancelled still succeeds, with a warning,
+   * though a fail-over would lose it. The warning has no code of its own and its text is
+   * translated, so it is known by the server's function that sends it.
+   */
+  private static void requireReplicated(PreparedStatement call) throws SQLException {
+    for (SQLWarning each = call.getWarnings(); each != null; each = each.getNextWarning()) {
+      if (each instanceof PSQLWarning warning
+          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
+        throw new SQLException("the synchronous standby has not confirmed a commit");
+      }
     }
   }
 

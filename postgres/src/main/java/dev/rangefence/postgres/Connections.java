@@ -2,21 +2,27 @@ package dev.rangefence.postgres;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import javax.sql.DataSource;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** How connections to the database are made. */
 final class Connections {
   private static final int CONNECT_SECONDS = 5;
   private static final int SILENCE_SECONDS = 10;
+  private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("jdbc:postgresql://[^/]*@");
 
   private Connections() {}
 
-  static DataSource to(String url, @Nullable String password) {
-    if (Driver.parseURL(url, null) == null) {
-      // The driver's own message would repeat the URL, and any password in it.
+  /** For single calls. Of several hosts it prefers the primary, but it also reaches a standby. */
+  static PGSimpleDataSource to(String url, @Nullable String password) {
+    if (!isWellFormed(url)) {
       throw new UnfitDatabaseException("expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
     }
     PGSimpleDataSource source = new PGSimpleDataSource();
@@ -28,12 +34,35 @@ final class Connections {
     source.setConnectTimeout(CONNECT_SECONDS);
     source.setSocketTimeout(SILENCE_SECONDS);
     source.setTcpKeepAlive(true);
-    source.setPrepareThreshold(1); // Only prepared statements get their values in binary.
+    source.setTargetServerType("preferPrimary");
+    source.setPrepareThreshold(0);
     source.setLogServerErrorDetail(false); // Details may quote values.
     return source;
   }
 
-  static HikariDataSource pool(DataSource source, int size) {
+  /** The driver logs a malformed address, so it first sees the part that holds no password. */
+  private static boolean isWellFormed(String url) {
+    String place = url.split("\\?", 2)[0];
+    return !LOGIN_BEFORE_HOST.matcher(place).lookingAt()
+        && Driver.parseURL(place, null) != null
+        && Driver.parseURL(url, null) != null;
+  }
+
+  /** A pooler greets with a process number of its own, as it has no one session to name. */
+  static boolean isThroughPooler(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("select pg_backend_pid()")) {
+      return row.next() && row.getInt(1) != connection.unwrap(PGConnection.class).getBackendPID();
+    }
+  }
+
+  /** Takes {@code source} over. */
+  static HikariDataSource pool(PGSimpleDataSource source, boolean throughPooler, int size) {
+    // A connection to a standby would stay in the pool, and fail calls long after a fail-over.
+    source.setTargetServerType("primary");
+    // Only named statements get their values in binary. But a pooler may run one in another
+    // session, where the same name stands for another statement.
+    source.setPrepareThreshold(throughPooler ? 0 : 1);
     HikariConfig config = new HikariConfig();
     config.setDataSource(source);
     config.setPoolName("rangefence-postgres");
@@ -42,8 +71,11 @@ final class Connections {
     config.setConnectionTimeout(2000);
     config.setValidationTimeout(1000);
     config.setInitializationFailTimeout(-1);
+    // A statement's timeout runs on through a procedure's commit, and would cancel its wait for the
+    // standby. Nothing here is needed for safety, which rangefence.unlock() sees to.
     config.setConnectionInitSql(
         "set default_transaction_isolation = 'read committed'; set jit = off;"
+            + " set statement_timeout = 0;"
             + " set plan_cache_mode = force_generic_plan; set enable_seqscan = off");
     return new HikariDataSource(config);
   }

@@ -16,8 +16,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** One process's way to a PostgreSQL database: a small pool, and a lane for each kind of call. */
 public final class PostgresStorage implements Store.Opener {
@@ -35,8 +35,8 @@ public final class PostgresStorage implements Store.Opener {
 
   private final HikariDataSource pool;
 
-  private PostgresStorage(DataSource source) {
-    pool = Connections.pool(source, READERS + WRITERS + OTHER_LANES);
+  private PostgresStorage(PGSimpleDataSource source, boolean throughPooler) {
+    pool = Connections.pool(source, throughPooler, READERS + WRITERS + OTHER_LANES);
     reads = new Lane<>("read", READERS, pool, Lookups::read, Key::length);
     versions = new Lane<>("versions", 1, pool, each(Lookups::versions), keys -> 64 * keys.size());
     writes = new Lane<>("write", WRITERS, pool, Changes::write, Write::bytes);
@@ -65,13 +65,13 @@ public final class PostgresStorage implements Store.Opener {
    *     so that it could lose an acknowledged write
    */
   public static PostgresStorage connect(String url, @Nullable String password, String cluster) {
-    DataSource source = Connections.to(url, password);
+    PGSimpleDataSource source = Connections.to(url, password);
     try (Connection connection = source.getConnection()) {
       Schema.prepare(connection, cluster);
+      return new PostgresStorage(source, Connections.isThroughPooler(connection));
     } catch (SQLException e) {
       throw new UnfitDatabaseException("cannot use this PostgreSQL database: " + e.getMessage());
     }
-    return new PostgresStorage(source);
   }
 
   @Override

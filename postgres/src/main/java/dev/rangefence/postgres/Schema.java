@@ -13,9 +13,13 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 
-/** Checks that a database can keep the promises, and creates the tables on first use. */
+/** Checks that a database can keep the promises, and creates or upgrades the schema. */
 final class Schema {
   private static final int FORMAT = 1;
+
+  /** The revision of {@code routines.sql}, kept as the schema's comment. The first had none. */
+  private static final int ROUTINES = 2;
+
   private static final int OLDEST_SERVER = 14;
 
   /** Any fixed number: it makes nodes that start together create the tables once. */
@@ -25,14 +29,41 @@ final class Schema {
 
   static void prepare(Connection connection, String cluster) throws SQLException {
     checkServer(connection);
-    connection.setAutoCommit(false);
-    first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
-    if (first(connection, "select to_regclass('rangefence.meta') is null").equals("t")) {
-      create(connection, cluster);
+    // Most starts take no lock, so a node that stalls while it starts holds up no other.
+    if (routinesIn(connection) < ROUTINES) {
+      connection.setAutoCommit(false);
+      execute(connection, "set transaction isolation level read committed");
+      first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
+      bringUpToDate(connection, cluster);
+      connection.commit();
+      connection.setAutoCommit(true);
     }
-    connection.commit();
-    connection.setAutoCommit(true);
     checkTables(connection, cluster);
+  }
+
+  /** Returns 0 if there are no tables yet. */
+  private static int routinesIn(Connection connection) throws SQLException {
+    return Integer.parseInt(
+        first(
+            connection,
+            """
+            select coalesce(max(coalesce(substring(obj_description(n.oid, 'pg_namespace')
+              from '^routines ([0-9]{1,9})$')::int, 1)), 0)
+            from pg_namespace n join pg_class c on c.relnamespace = n.oid
+            where nspname = 'rangefence' and relname = 'meta'
+            """));
+  }
+
+  private static void bringUpToDate(Connection connection, String cluster) throws SQLException {
+    int found = routinesIn(connection);
+    if (found == 0) {
+      createTables(connection, cluster);
+    }
+    if (found < ROUTINES) {
+      checkTables(connection, cluster);
+      execute(connection, script("routines.sql"));
+      execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
+    }
   }
 
   private static void checkServer(Connection connection) throws SQLException {
@@ -72,18 +103,27 @@ final class Schema {
         "a refuse_bypass trigger is off, so a write could bypass the cache");
   }
 
-  private static void create(Connection connection, String cluster) throws SQLException {
-    try (InputStream script = requireNonNull(Schema.class.getResourceAsStream("schema.sql"));
-        Statement statement = connection.createStatement()) {
-      statement.execute(new String(script.readAllBytes(), UTF_8));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private static void createTables(Connection connection, String cluster) throws SQLException {
+    execute(connection, script("tables.sql"));
     try (PreparedStatement insert =
         connection.prepareStatement("insert into rangefence.meta values (?, ?, 0)")) {
       insert.setInt(1, FORMAT);
       insert.setString(2, cluster);
       insert.execute();
+    }
+  }
+
+  private static String script(String name) {
+    try (InputStream script = requireNonNull(Schema.class.getResourceAsStream(name))) {
+      return new String(script.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
     }
   }
 

@@ -1,6 +1,6 @@
 /**
- * PostgreSQL as the backing store. The rules are in {@code schema.sql}; the Java only carries calls
- * there.
+ * PostgreSQL as the backing store. The rules are in {@code routines.sql}; the Java only carries
+ * calls there.
  */
 @NullMarked
 package dev.rangefence.postgres;

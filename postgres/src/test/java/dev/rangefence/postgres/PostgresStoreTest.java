@@ -2,7 +2,6 @@ package dev.rangefence.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
@@ -19,15 +18,10 @@ import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -59,15 +53,7 @@ class PostgresStoreTest extends StoreContract {
 
   @BeforeAll
   static void startServer() throws IOException {
-    if (!LocalPostgres.available()) {
-      System.out.println("SKIPPED: the PostgreSQL store's tests, as PostgreSQL is not installed");
-    }
-    assumeTrue(LocalPostgres.available());
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      int port = free.getLocalPort();
-      free.close();
-      server = LocalPostgres.start(folder.resolve("postgres"), port, List.of());
-    }
+    server = Servers.start(folder.resolve("postgres"));
   }
 
   @AfterAll
@@ -189,6 +175,10 @@ class PostgresStoreTest extends StoreContract {
     restart(() -> Files.createFile(signal));
     try {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
+      try (Connection standby = Connections.to(server.url(), null).getConnection()) {
+        assertThatThrownBy(() -> Lookups.read(standby, List.of(KEY)))
+            .hasMessageContaining("standby");
+      }
       for (int i = 0; i < 5; i++) { // Past the pool's dead connections.
         assertThatThrownBy(() -> read(KEY)).hasCauseInstanceOf(StoreUnavailable.class);
       }
@@ -264,14 +254,6 @@ class PostgresStoreTest extends StoreContract {
   }
 
   private static String sql(String text) throws SQLException {
-    try (Connection connection = DriverManager.getConnection(server.url());
-        Statement statement = connection.createStatement()) {
-      if (!statement.execute(text)) {
-        return "";
-      }
-      ResultSet row = statement.getResultSet();
-      row.next();
-      return row.getString(1);
-    }
+    return Servers.sql(server, text);
   }
 }

@@ -1,60 +1,13 @@
--- Format 1 of Rangefence's tables in PostgreSQL, and the rules that guard them.
+-- The rules that guard the tables. A node replaces older ones when it starts, while others still
+-- call them: so keep each signature, and raise Schema.ROUTINES with every change.
 --
 -- One advisory lock orders writes against installs: writes share it, an install has it alone.
 -- PostgreSQL grants it in order of arrival, so a stream of writes cannot starve an install.
 -- Each procedure commits by itself, so that a client that stalls mid-call never holds the lock.
 
-create schema rangefence;
-
-create table rangefence.meta (
-  format int not null,
-  cluster text not null,
-  highest_token bigint not null -- The floor of any position whose guard is lost (G6).
-);
-
--- Disjoint intervals. Token 0 means that none was ever installed. A position with no row has lost
--- its guard; the next install there records that as a lost row, whose token is the floor.
-create table rangefence.guards (
-  low bigint primary key,
-  high bigint not null,
-  token bigint not null,
-  lost boolean not null
-);
-insert into rangefence.guards values (-9223372036854775808, 9223372036854775807, 0, false);
-
-create table rangefence.objects (
-  pos bigint not null,
-  key bytea not null,
-  version bigint not null, -- The writer's token, then 24 bits of sequence.
-  value bytea              -- Null is a tombstone.
-);
--- A key of 4 KiB does not fit a B-tree, so the index has its start, for order, and its hash.
-create unique index objects_by_key on rangefence.objects (pos, substr(key, 1, 256), sha256(key));
-create index tombstones on rangefence.objects (pos) where value is null;
-alter table rangefence.objects alter value set storage external;
-
--- The latest fenced writes, for operators.
-create table rangefence.refused (slot int primary key, pos bigint not null, version bigint not null);
-create sequence rangefence.refused_slot maxvalue 4096 cycle;
-
-create function rangefence.refuse_bypass() returns trigger language plpgsql as $$
-begin
-  if current_setting('rangefence.guarded', true) is distinct from 'yes' then
-    raise exception 'rangefence.% may be changed only through the cache', tg_table_name
-      using errcode = 'insufficient_privilege';
-  end if;
-  return null;
-end $$;
-
-create trigger refuse_bypass before insert or update or delete or truncate on rangefence.objects
-  for each statement execute function rangefence.refuse_bypass();
-create trigger refuse_bypass before insert or update or delete or truncate on rangefence.guards
-  for each statement execute function rangefence.refuse_bypass();
-alter table rangefence.objects enable always trigger refuse_bypass;
-alter table rangefence.guards enable always trigger refuse_bypass;
-
--- Opens the tables to this transaction. Settings can be reloaded, so they are checked each time.
-create function rangefence.unlock() returns void language plpgsql as $$
+-- Opens the tables to this transaction. Settings can be reloaded, and a pooler may run each call in
+-- another session, so they are checked and set each time.
+create or replace function rangefence.unlock() returns void language plpgsql as $$
 begin
   if current_setting('fsync') = 'off' or current_setting('full_page_writes') = 'off'
       or current_setting('synchronous_commit') = 'off' then
@@ -63,14 +16,22 @@ begin
   if current_setting('transaction_isolation') <> 'read committed' then
     raise exception 'a snapshot older than the lock would hide an install';
   end if;
+  -- These two levels would confirm a commit that the synchronous standby has not saved.
+  if current_setting('synchronous_commit') in ('local', 'remote_write') then
+    perform set_config('synchronous_commit', 'on', true);
+  end if;
+  -- Only a warning tells of a commit whose wait for the standby was cancelled.
+  perform set_config('client_min_messages', 'warning', true);
+  -- A session that waits for a lock outlives a caller that has given up, and they would pile up.
+  perform set_config('lock_timeout', '5s', true);
   perform set_config('rangefence.guarded', 'yes', true);
 end $$;
 
-create function rangefence.lock_id() returns bigint language sql immutable
+create or replace function rangefence.lock_id() returns bigint language sql immutable
   return x'52464e4300000001'::bigint;
 
 -- The guard at a position. A gap reads as a lost guard.
-create function rangefence.guard_at(p bigint) returns rangefence.guards
+create or replace function rangefence.guard_at(p bigint) returns rangefence.guards
 language plpgsql stable as $$
 declare
   g rangefence.guards;
@@ -87,7 +48,7 @@ begin
 end $$;
 
 -- The same, but it fixes a gap's floor, which would otherwise rise with every install elsewhere.
-create function rangefence.settled_guard_at(p bigint) returns rangefence.guards
+create or replace function rangefence.settled_guard_at(p bigint) returns rangefence.guards
 language plpgsql as $$
 declare
   g rangefence.guards := rangefence.guard_at(p);
@@ -99,7 +60,7 @@ begin
 end $$;
 
 -- Sets an interval's guard, and merges it with equal neighbours.
-create function rangefence.set_guard(lo bigint, hi bigint, t bigint) returns void
+create or replace function rangefence.set_guard(lo bigint, hi bigint, t bigint) returns void
 language plpgsql as $$
 declare
   below rangefence.guards;
@@ -126,7 +87,7 @@ end $$;
 -- Kinds: 0 done, 1 a higher token is in the way, 2 guards are lost, 3 the token is not installed.
 
 -- Raises the guard from the start of an interval, as far as no higher token is in the way (G2, G3).
-create function rangefence.install_one(lo bigint, hi bigint, t bigint) returns bigint[]
+create or replace function rangefence.install_one(lo bigint, hi bigint, t bigint) returns bigint[]
 language plpgsql as $$
 declare
   g rangefence.guards := rangefence.settled_guard_at(lo);
@@ -149,7 +110,7 @@ end $$;
 
 -- Applies a write if its token is the guard, and its version is not below the record's (G4, G5).
 -- A repeat writes the row again, so that its commit too waits for synchronous standbys.
-create function rangefence.write_one(p bigint, k bytea, v bigint, val bytea) returns bigint[]
+create or replace function rangefence.write_one(p bigint, k bytea, v bigint, val bytea) returns bigint[]
 language plpgsql as $$
 declare
   g rangefence.guards := rangefence.guard_at(p);
@@ -175,7 +136,7 @@ begin
   return array[case when g.lost then 2 else 1 end, g.low, g.high, g.token];
 end $$;
 
-create procedure rangefence.install(
+create or replace procedure rangefence.install(
   lows bigint[], highs bigint[], tokens bigint[], inout outcomes bigint[] default '{}')
 language plpgsql as $$
 begin
@@ -188,7 +149,7 @@ begin
 end $$;
 
 -- The caller sorts by key, so that two batches cannot deadlock.
-create procedure rangefence.write(
+create or replace procedure rangefence.write(
   positions bigint[], keys bytea[], versions bigint[], vals bytea[],
   inout outcomes bigint[] default '{}')
 language plpgsql as $$
@@ -204,7 +165,7 @@ begin
 end $$;
 
 -- Removes the tombstones that no write can get past any more, since a higher token is installed.
-create procedure rangefence.sweep(lows bigint[], highs bigint[], tokens bigint[])
+create or replace procedure rangefence.sweep(lows bigint[], highs bigint[], tokens bigint[])
 language plpgsql as $$
 begin
   for i in 1 .. cardinality(lows) loop
@@ -222,7 +183,7 @@ begin
 end $$;
 
 -- For tests of guard loss.
-create procedure rangefence.drop_guards() language plpgsql as $$
+create or replace procedure rangefence.drop_guards() language plpgsql as $$
 begin
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
@@ -231,7 +192,7 @@ begin
 end $$;
 
 -- Every read calls this, since a standby may lag behind an acknowledged write.
-create function rangefence.on_primary() returns boolean language plpgsql as $$
+create or replace function rangefence.on_primary() returns boolean language plpgsql as $$
 begin
   if pg_is_in_recovery() then
     raise exception 'this server is a standby';

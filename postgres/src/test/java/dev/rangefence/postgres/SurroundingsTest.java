@@ -1,0 +1,245 @@
+package dev.rangefence.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.net.Loops;
+import dev.rangefence.postgres.Changes.Install;
+import dev.rangefence.postgres.Changes.Write;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.WriteResult;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.logging.Logger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What stands around a production database: standbys, poolers, and others' settings. */
+@Timeout(120)
+class SurroundingsTest {
+  private static final Path POOLER = Path.of("/usr/sbin/pgbouncer");
+  private static final Key KEY = Key.of("grant");
+  private static final Token TOKEN = new Token(5);
+  private static final Bytes YES = Bytes.utf8("yes");
+  private static final Write GRANT = new Write(KEY, Version.of(TOKEN, 1), YES);
+  private static final String ABSENT_STANDBY = "synchronous_standby_names=absent";
+
+  @TempDir Path folder;
+
+  @AutoClose private final Loops loops = new Loops("test", 1);
+  private LocalPostgres server;
+  private Store store;
+
+  @BeforeEach
+  void createSchemaAndInstall() throws IOException {
+    server = Servers.start(folder.resolve("first"));
+    try (var _ = open(server.url())) {
+      await(s -> s.install(Interval.ALL, TOKEN));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "local", "remote_write"})
+  void aCommitThatTheStandbyLacksIsNeverConfirmed(String level) throws SQLException {
+    restart(
+        ABSENT_STANDBY,
+        "synchronous_commit=" + level,
+        "statement_timeout=500ms",
+        "client_min_messages=error");
+
+    try (Connection connection = Connections.to(server.url(), null).getConnection()) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(() -> Changes.write(connection, List.of(GRANT)))
+            .hasMessageContaining("standby has not confirmed");
+      }
+      List<Install> install = List.of(new Install(Interval.ALL, TOKEN.next()));
+      assertThatThrownBy(() -> Changes.install(connection, install))
+          .hasMessageContaining("standby has not confirmed");
+    }
+  }
+
+  @Test
+  void aWriteThatWaitsForTheStandbyIsInDoubtAndUnseen() {
+    restart(ABSENT_STANDBY, "statement_timeout=500ms");
+
+    try (var _ = open(server.url())) {
+      assertThat(write(GRANT)).isEqualTo(new WriteResult.Doubtful());
+      assertThat(read(KEY)).isEqualTo(Stored.ABSENT);
+    }
+  }
+
+  @Test
+  void theFirstReleasesRoutinesAreReplacedAndItsDataKept() throws SQLException {
+    try (var _ = open(server.url())) {
+      write(GRANT);
+    }
+    Servers.sql(
+        server,
+        """
+        comment on schema rangefence is null;
+        create or replace function rangefence.unlock() returns void language plpgsql as
+          $$ begin perform set_config('rangefence.guarded', 'yes', true); end $$
+        """);
+    assertThatThrownBy(() -> PostgresStorage.connect(server.url(), null, "beta"))
+        .hasMessageContaining("belong to cluster 'alpha'");
+
+    try (var _ = open(server.url())) {
+      assertThat(read(KEY)).isEqualTo(new Stored(GRANT.version(), YES));
+      assertThat(Servers.sql(server, "select prosrc from pg_proc where proname = 'unlock'"))
+          .contains("remote_write");
+    }
+  }
+
+  @Test
+  void ofSeveralHostsItUsesThePrimary() throws IOException {
+    Path second = folder.resolve("second");
+    Servers.start(second).close();
+    Files.createFile(second.resolve("data/standby.signal"));
+
+    try (LocalPostgres standby = Servers.start(second);
+        var _ = open(server.url().replace("//", "//127.0.0.1:" + standby.port() + ","))) {
+      assertThat(write(GRANT)).isEqualTo(new WriteResult.Applied());
+      assertThat(read(KEY).value()).isEqualTo(YES);
+    }
+  }
+
+  @Test
+  void aPoolerThatSharesTwoSessionsAmongAllCallsChangesNoAnswer() throws Exception {
+    Servers.assumeInstalled("PgBouncer", Files.isExecutable(POOLER));
+    int port = Servers.freePort();
+    Process pooler = startPooler(port);
+    try (var _ = open(server.url().replace(":" + server.port(), ":" + port))) {
+      List<Key> keys = IntStream.range(0, 50).mapToObj(i -> Key.of("key-" + i)).toList();
+      for (Token token = TOKEN; token.value() < 15; token = token.next()) {
+        Token current = token;
+        Version version = Version.of(token, 1);
+        assertThat(this.<InstallResult>await(s -> s.install(Interval.ALL, current)))
+            .isEqualTo(new InstallResult.Covered(Interval.ALL));
+        List<CompletableFuture<Stored>> answers = new ArrayList<>();
+        for (Key key : keys) {
+          answers.add(start(s -> s.write(key, version, key.bytes()).thenCompose(_ -> s.read(key))));
+        }
+        assertThat(answers)
+            .map(CompletableFuture::join)
+            .isEqualTo(keys.stream().map(key -> new Stored(version, key.bytes())).toList());
+        assertThat(this.<List<Version>>await(s -> s.versions(keys))).containsOnly(version);
+      }
+    } finally {
+      pooler.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void aMalformedAddressIsNotLoggedWithItsPassword() {
+    List<String> logged = new ArrayList<>();
+    Logger driver = Logger.getLogger("org.postgresql.Driver");
+    driver.setFilter(line -> !logged.add(Arrays.toString(line.getParameters())));
+    try {
+      for (String rest :
+          List.of("db:5432?password=hunter2", "db/a/b?password=hunter2", "me:hunter2@db/a")) {
+        assertThatThrownBy(() -> open("jdbc:postgresql://" + rest))
+            .hasMessageStartingWith("expected jdbc:postgresql://");
+      }
+    } finally {
+      driver.setFilter(null);
+    }
+    assertThat(logged).isNotEmpty().noneMatch(line -> line.contains("hunter2"));
+  }
+
+  private Process startPooler(int port) throws IOException, InterruptedException {
+    Path users = Files.writeString(folder.resolve("users"), "\"rangefence\" \"\"\n");
+    Path settings =
+        Files.writeString(
+            folder.resolve("pgbouncer.ini"),
+            """
+            [databases]
+            postgres = host=127.0.0.1 port=%d
+            [pgbouncer]
+            listen_addr = 127.0.0.1
+            listen_port = %d
+            unix_socket_dir =
+            auth_type = trust
+            auth_file = %s
+            pool_mode = transaction
+            default_pool_size = 2
+            ignore_startup_parameters = extra_float_digits
+            %s
+            """
+                .formatted(
+                    server.port(),
+                    port,
+                    users,
+                    "root".equals(System.getProperty("user.name")) ? "user = nobody" : ""));
+    Process pooler =
+        new ProcessBuilder(POOLER.toString(), settings.toString())
+            .redirectError(folder.resolve("pgbouncer.log").toFile())
+            .start();
+    while (pooler.isAlive()) {
+      try (var _ = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        return pooler;
+      } catch (ConnectException notYet) {
+        Thread.sleep(20);
+      }
+    }
+    throw new AssertionError(Files.readString(folder.resolve("pgbouncer.log")));
+  }
+
+  private void restart(String... settings) {
+    server.close();
+    server = LocalPostgres.start(folder.resolve("first"), server.port(), List.of(), settings);
+  }
+
+  private PostgresStorage open(String url) {
+    PostgresStorage storage = PostgresStorage.connect(url, null, "alpha");
+    store = storage.open(loops.next());
+    return storage;
+  }
+
+  private WriteResult write(Write write) {
+    return await(s -> s.write(write.key(), write.version(), write.value()));
+  }
+
+  private Stored read(Key key) {
+    return await(s -> s.read(key));
+  }
+
+  private <T> T await(Function<Store, CompletableFuture<T>> call) {
+    return start(call).join();
+  }
+
+  private <T> CompletableFuture<T> start(Function<Store, CompletableFuture<T>> call) {
+    return CompletableFuture.completedFuture(store).thenComposeAsync(call, loops.next());
+  }
+}
