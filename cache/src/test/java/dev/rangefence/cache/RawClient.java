@@ -27,6 +27,7 @@ final class RawClient implements Receiver<CacheMessage> {
   final List<Reply.Recall> recalls = new ArrayList<>();
   long mapEpoch = 1;
   long lastLeaseNanos;
+  int sharedValues;
   boolean acknowledges = true;
   private final Link<CacheMessage> link;
   private final Map<Long, Consumer<CacheMessage>> calls = new HashMap<>();
@@ -100,7 +101,8 @@ final class RawClient implements Receiver<CacheMessage> {
 
   static String describe(Answer answer) {
     return switch (answer) {
-      case Answer.Found found -> ((LentBytes) found.value()).copy().toUtf8();
+      case Answer.Found found ->
+          (found.value() instanceof LentBytes lent ? lent.copy() : (Bytes) found.value()).toUtf8();
       case Answer.Unchanged _ -> "unchanged";
       case Answer.Absent _ -> "absent";
       case Answer.Declined declined -> declined.why().name();
@@ -120,6 +122,9 @@ final class RawClient implements Receiver<CacheMessage> {
       if (acknowledges) {
         link.send(new Request.Recalled(recall.number()));
       }
+    } else if (message instanceof Reply.SharedValue shared) {
+      sharedValues++;
+      shared.askers().forEach(asker -> calls.get(asker.call()).accept(shared.to(asker)));
     } else {
       calls.get(call).accept(message);
     }

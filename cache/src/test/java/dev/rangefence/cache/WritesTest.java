@@ -91,6 +91,49 @@ final class WritesTest extends Story {
   }
 
   @Test
+  void aReaderOfAStalledWriteTakesItsResultIfStorageIsSlowerStill() {
+    committed(client.put("k", "old"));
+    Runnable letCommitReturn = a.stores().writes.shut();
+    Runnable letReadReturn = a.stores().reads.shut();
+    CompletableFuture<CacheMessage> write = client.put("k", "new");
+    settle();
+    CompletableFuture<String> early = client.get("k");
+    world.runFor(Duration.ofMillis(50));
+    CompletableFuture<String> late = client.get("k");
+    settle();
+
+    letCommitReturn.run();
+    committed(write);
+    settle();
+    assertThat(early).isCompletedWithValue("new");
+    assertThat(late).isCompletedWithValue("new");
+
+    letReadReturn.run(); // The client fails on a second answer.
+    settle();
+  }
+
+  @Test
+  void readersOfOneLinkThatWaitForOneWriteAreSentItsValueOnce() {
+    Runnable letCommitReturn = a.stores().writes.shut();
+    client.put("k", "first");
+    client.put("other", "another");
+    settle();
+    List<CompletableFuture<String>> several = client.getAll("k", "other", "k");
+    CompletableFuture<String> single = client.get("k");
+    RawClient stranger = clientOf(a);
+    CompletableFuture<String> alone = stranger.get("k");
+    settle();
+
+    letCommitReturn.run();
+
+    assertThat(several).map(this::await).containsExactly("first", "another", "first");
+    assertThat(await(single)).isEqualTo("first");
+    assertThat(await(alone)).isEqualTo("first");
+    assertThat(client.sharedValues).isOne();
+    assertThat(stranger.sharedValues).isZero();
+  }
+
+  @Test
   void aWriteThatIsFencedAfterADoubtfulAttemptEndsAsUnknown() {
     storage.holdWrites();
     CompletableFuture<CacheMessage> write = client.put("k", "late");

@@ -191,6 +191,8 @@ final class Connection implements Receiver<CacheMessage> {
     } else if (message instanceof Reply.NewMap newMap) {
       awaitedEpoch = NOT_AWAITING;
       listener.onMapUpdate(this, newMap.update());
+    } else if (message instanceof Reply.SharedValue shared) {
+      shared.askers().forEach(asker -> onReply(asker.call(), shared.to(asker)));
     } else if (message instanceof Reply reply) {
       backlog.reached(callNumber);
       onReply(callNumber, reply);

@@ -2,7 +2,9 @@ package dev.rangefence.protocol;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Limits;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.List;
  */
 public sealed interface Reply extends CacheMessage
     permits Reply.Answers,
+        Reply.SharedValue,
         Reply.Committed,
         Reply.Conflict,
         Reply.Refused,
@@ -31,6 +34,28 @@ public sealed interface Reply extends CacheMessage
   /** Some of a read's answers. Hits come first, so that a miss never delays them. */
   @Tag(65)
   record Answers(long mapEpoch, long leaseNanos, List<Answer> answers) implements Reply {}
+
+  /**
+   * Belongs to no one call. It stands for one {@link Answers} to each of several reads that waited
+   * for the same version of a key, and carries the value once. It grants no lease.
+   */
+  @Tag(75)
+  record SharedValue(
+      long mapEpoch,
+      long leaseNanos,
+      Version version,
+      @AtMost(Limits.MAX_VALUE_BYTES) Bytes value,
+      @AtMost(Limits.MAX_KEYS_PER_READ) List<Asker> askers)
+      implements Reply {
+    /** What {@code asker} would have been sent alone. */
+    public Answers to(Asker asker) {
+      return new Answers(
+          mapEpoch, leaseNanos, List.of(new Answer.Found(asker.index(), false, version, value)));
+    }
+  }
+
+  /** The key at {@code index} of the read with the number {@code call}. */
+  record Asker(long call, int index) {}
 
   /** Storage has committed the write. A delete gets a version too, though reads never show it. */
   @Tag(66)

@@ -12,8 +12,9 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * Resending the same version is safe, because storage applies it at most once (G5, C6).
  */
 final class Commit {
-  /** After this, readers stop waiting for the result and ask storage themselves (C5). */
+  /** After this, readers ask storage as well, and take whichever answer comes first (C5). */
   private static final Duration STALLED = Duration.ofMillis(25);
 
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
@@ -48,7 +49,7 @@ final class Commit {
   private final List<Member> members;
   private final Version version;
   private final @Nullable Bytes value;
-  private final List<Reader> readers = new ArrayList<>();
+  private final Set<Reader> readers = new LinkedHashSet<>();
   private Timer stallTimer = Timer.NONE;
   private boolean stalled;
   private boolean doubted;
@@ -71,17 +72,43 @@ final class Commit {
   }
 
   void join(Reader reader) {
+    readers.add(reader);
     if (stalled) {
-      shard.backupReads().read(key, reader);
-    } else {
-      readers.add(reader);
+      askStorage(reader);
     }
   }
 
   private void stall() {
     stalled = true;
-    readers.forEach(this::join);
+    readers.forEach(this::askStorage);
+  }
+
+  private void askStorage(Reader reader) {
+    shard
+        .backupReads()
+        .read(
+            key,
+            new Reader() {
+              @Override
+              public void found(Stored stored) {
+                if (readers.remove(reader)) {
+                  reader.found(stored);
+                }
+              }
+
+              @Override
+              public void declined(Refusal why) {
+                if (readers.remove(reader)) {
+                  reader.declined(why);
+                }
+              }
+            });
+  }
+
+  private List<Reader> takeReaders() {
+    List<Reader> taken = List.copyOf(readers);
     readers.clear();
+    return taken;
   }
 
   private void attempt() {
@@ -109,7 +136,7 @@ final class Commit {
   private void applied() {
     stallTimer.cancel();
     members.forEach(member -> member.write().reply(new Reply.Committed(member.version())));
-    state.committed(value == null ? Stored.ABSENT : new Stored(version, value), readers);
+    state.committed(value == null ? Stored.ABSENT : new Stored(version, value), takeReaders());
   }
 
   private void fenced() {
@@ -174,6 +201,6 @@ final class Commit {
 
   private void end() {
     stallTimer.cancel();
-    state.commitFailed(readers);
+    state.commitFailed(takeReaders());
   }
 }

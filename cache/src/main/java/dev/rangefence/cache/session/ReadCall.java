@@ -23,7 +23,7 @@ import java.util.List;
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
  * each frame checks the lease once, after its lookups (C1). Every other key goes to its own loop
- * and is answered in a frame of its own. Nothing here ever writes to the cache.
+ * and is answered by {@link LateAnswers}. Nothing here ever writes to the cache.
  *
  * <p>No value waits on the heap for a client that is slow to read: the key is looked up again once
  * the link has room.
@@ -177,7 +177,8 @@ final class ReadCall {
         call, new Reply.Answers(session.mapEpoch(), session.extendLeases(leaseNanosLeft), answers));
   }
 
-  private final class Miss implements Reader {
+  /** A key of this read that was not a hit. */
+  final class Miss implements Reader {
     private final int index;
 
     Miss(int index) {
@@ -186,11 +187,7 @@ final class ReadCall {
 
     @Override
     public void found(Stored stored) {
-      link.loop()
-          .execute(() -> {
-            deliver(stored);
-            done();
-          });
+      session.lateAnswers().add(this, stored);
     }
 
     @Override
@@ -202,20 +199,29 @@ final class ReadCall {
           });
     }
 
-    private void deliver(Stored stored) {
+    Request.Ask ask() {
+      return request.keys().get(index);
+    }
+
+    Reply.Asker asker() {
+      return new Reply.Asker(call, index);
+    }
+
+    /** Drops the answer for want of room on the link. */
+    void lookAgain() {
+      toLookUp.set(index);
+      missesAllowed = MISSES_WHEN_SLOW;
+    }
+
+    void deliver(Stored stored) {
       Bytes value = stored.value();
-      if (value != null && !session.mayQueue(value.length())) {
-        toLookUp.set(index);
-        missesAllowed = MISSES_WHEN_SLOW;
-        return;
-      }
       try (Hits hits = shared.hits()) {
         Answer answer = answer(index, stored.version(), value == null ? Bytes.EMPTY : value, hits);
         send(List.of(answer), hits.leaseNanosLeft());
       }
     }
 
-    private void done() {
+    void done() {
       missesOut--;
       advance();
     }

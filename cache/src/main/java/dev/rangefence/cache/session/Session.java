@@ -33,6 +33,7 @@ public final class Session implements Receiver<CacheMessage> {
   private final MapWatchers watchers;
   private final Supplier<CacheStats> stats;
   private final Holder holder;
+  private final LateAnswers lateAnswers = new LateAnswers(this);
 
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
   private final Queue<ReadCall> paused = new ArrayDeque<>();
@@ -202,6 +203,10 @@ public final class Session implements Receiver<CacheMessage> {
 
   Shards shards() {
     return shards;
+  }
+
+  LateAnswers lateAnswers() {
+    return lateAnswers;
   }
 
   Holder holder() {
