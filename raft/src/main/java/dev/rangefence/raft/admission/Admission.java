@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
  * <p>With a floor, the replica gives up its vote in every term that it heard of. In CATCHING_UP it
  * takes entries but does not stand. Nor does it vote, unless there was no leader to catch up from,
  * and then only for a candidate whose log reaches the floor.
+ *
+ * <p>Marks lag, so a disk that seems SOUND may still have lost its last moments. Every replica
+ * therefore gives up its vote in the terms that it heard of, and heeds the {@link Hearsay} of its
+ * peers' logs.
  */
 public final class Admission {
   private static final Duration PAUSE = Duration.ofMillis(50);
@@ -52,6 +56,7 @@ public final class Admission {
   private final Records records;
   private final LocalReplica replica;
   private final Peers peers;
+  private final Hearsay hearsay;
 
   /** Those who have been heard in this admission, and so may be shown its new boot. */
   private final Set<String> heardFrom = new HashSet<>();
@@ -71,6 +76,7 @@ public final class Admission {
     this.records = records;
     this.replica = replica;
     this.peers = peers;
+    this.hearsay = new Hearsay(loop.clock());
   }
 
   public void start() {
@@ -90,8 +96,9 @@ public final class Admission {
     return phase == Phase.CATCHING_UP || phase == Phase.MEMBER;
   }
 
+  /** The candidate may be this replica. */
   public boolean mayVoteFor(LogPosition candidate) {
-    return phase == Phase.MEMBER
+    return (phase == Phase.MEMBER && hearsay.allows(candidate))
         || (phase == Phase.CATCHING_UP && !floorIsCommitted && candidate.reaches(floor));
   }
 
@@ -138,6 +145,9 @@ public final class Admission {
         .forEach((peer, testimony) -> {
           highestTerm = Math.max(highestTerm, testimony.view().term());
           highestBoot = Math.max(highestBoot, testimony.yours().boot());
+          if (testimony.lineage() == records.lineage) {
+            hearsay.note(testimony.view());
+          }
           if (heardFrom.add(peer)) {
             checkAgainst(testimony.yours());
           }
@@ -151,7 +161,7 @@ public final class Admission {
       records.own = new Mark(Math.max(highestBoot, records.own.boot()) + 1, 0, 0);
       proceed(records.save(), Phase.ANNOUNCING, this::hear);
     } else if (records.standing == Standing.SOUND) {
-      phase = Phase.MEMBER;
+      proceed(replica.forfeitVotesThrough(highestTerm), Phase.MEMBER, () -> {});
     } else {
       proceed(replica.forfeitVotesThrough(highestTerm), Phase.CATCHING_UP, this::awaitFloor);
     }

@@ -121,8 +121,9 @@ final class Gate {
   /** A follower forwards a barrier to its leader unless that is held back here. */
   private boolean maySend(Message request) {
     return switch (request) {
-      case AppendEntriesRequest _, InstallSnapshotRequest _, RequestVoteRequest _ ->
+      case AppendEntriesRequest _, InstallSnapshotRequest _ ->
           admission.mayStand() && vitals.responsive();
+      case RequestVoteRequest vote -> admission.mayStand() && maySupport(vote);
       case TimeoutNowRequest _ -> true;
       default -> false;
     };
@@ -134,12 +135,15 @@ final class Gate {
           admission.mayFollow()
               && (append.getData().size() <= SMALL_APPEND_BYTES || !around.disk().exhausted());
       case InstallSnapshotRequest _ -> admission.mayFollow() && !around.disk().low();
-      case RequestVoteRequest vote ->
-          admission.mayVoteFor(new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()))
-              && vitals.responsive();
+      case RequestVoteRequest vote -> maySupport(vote);
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();
       default -> false;
     };
+  }
+
+  private boolean maySupport(RequestVoteRequest vote) {
+    return admission.mayVoteFor(new LogPosition(vote.getLastLogTerm(), vote.getLastLogIndex()))
+        && vitals.responsive();
   }
 
   private @Nullable Message handleSlowly(Message request, RpcRequestClosure done) {

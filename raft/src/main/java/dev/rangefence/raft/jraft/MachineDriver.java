@@ -64,6 +64,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private CompletableFuture<Boolean> lastBatch = CompletableFuture.completedFuture(true);
   private boolean broken;
   private volatile long appliedIndex;
+  private volatile boolean cutsLog;
   private volatile @Nullable String followed;
 
   MachineDriver(
@@ -100,6 +101,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   /** A running total of the log that has passed through here. */
   long logBytes() {
     return logBytes.get();
+  }
+
+  void cutLogAtNextSnapshot(boolean cut) {
+    cutsLog = cut;
   }
 
   Optional<String> followed() {
@@ -175,7 +180,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
                 try {
                   writer.writeTo(shelf.newDraft());
                   shelf.publish(position, commandIndex, Bytes.wrap(meta.toByteArray()));
-                  done.run(Status.OK());
+                  done.run(
+                      cutsLog
+                          ? Status.OK()
+                          : new Status(SnapshotPolicy.STORED_WITHOUT_A_CUT, "stored"));
                 } catch (IOException | RuntimeException e) {
                   // Not EIO, which would stop the node: the log still has everything.
                   done.run(new Status(RaftError.EAGAIN, "%s", e));

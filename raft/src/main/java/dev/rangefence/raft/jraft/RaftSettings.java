@@ -7,8 +7,10 @@ import java.time.Duration;
  *
  * @param electionTimeout how long a leader may be silent before it is replaced
  * @param stallLimit how long one write to the log, or one apply, may take before a leader gives up
- * @param snapshotLogBytes a snapshot is taken after about this much log, and the log then keeps
- *     what came after the snapshot before it
+ * @param snapshotLogBytes the log is cut back to the snapshot of the cut before, after about this
+ *     much; sooner if the state is small, and later if it is large
+ * @param replayBytes a snapshot is taken after about this much log, even if that is not cut
+ * @param scrubPause the rest between two checks of all of a snapshot's files
  * @param snapshotBytesPerSecond the most that the node sends and receives in snapshots
  * @param reserveBytes writes are refused when the disk has less than this free
  */
@@ -16,12 +18,20 @@ public record RaftSettings(
     Duration electionTimeout,
     Duration stallLimit,
     long snapshotLogBytes,
+    long replayBytes,
+    Duration scrubPause,
     long snapshotBytesPerSecond,
     long reserveBytes) {
 
   public static RaftSettings defaults() {
     return new RaftSettings(
-        Duration.ofSeconds(1), Duration.ofSeconds(3), 128L << 20, 256L << 20, 512L << 20);
+        Duration.ofSeconds(1),
+        Duration.ofSeconds(3),
+        128L << 20,
+        256L << 20,
+        Duration.ofMinutes(10),
+        256L << 20,
+        512L << 20);
   }
 
   /** The size of one file of the log, which is trimmed a file at a time. */
@@ -31,11 +41,45 @@ public record RaftSettings(
 
   public RaftSettings withStallLimit(Duration limit) {
     return new RaftSettings(
-        electionTimeout, limit, snapshotLogBytes, snapshotBytesPerSecond, reserveBytes);
+        electionTimeout,
+        limit,
+        snapshotLogBytes,
+        replayBytes,
+        scrubPause,
+        snapshotBytesPerSecond,
+        reserveBytes);
   }
 
   public RaftSettings withSnapshotLogBytes(long bytes) {
     return new RaftSettings(
-        electionTimeout, stallLimit, bytes, snapshotBytesPerSecond, reserveBytes);
+        electionTimeout,
+        stallLimit,
+        bytes,
+        replayBytes,
+        scrubPause,
+        snapshotBytesPerSecond,
+        reserveBytes);
+  }
+
+  public RaftSettings withReplayBytes(long bytes) {
+    return new RaftSettings(
+        electionTimeout,
+        stallLimit,
+        snapshotLogBytes,
+        bytes,
+        scrubPause,
+        snapshotBytesPerSecond,
+        reserveBytes);
+  }
+
+  public RaftSettings withScrubPause(Duration pause) {
+    return new RaftSettings(
+        electionTimeout,
+        stallLimit,
+        snapshotLogBytes,
+        replayBytes,
+        pause,
+        snapshotBytesPerSecond,
+        reserveBytes);
   }
 }

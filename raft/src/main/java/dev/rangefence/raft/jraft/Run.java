@@ -11,6 +11,8 @@ import dev.rangefence.raft.admission.Records;
 import dev.rangefence.raft.admission.View;
 import dev.rangefence.raft.admission.Witness;
 import dev.rangefence.raft.log.SegmentLog;
+import dev.rangefence.raft.snapshot.Manifest;
+import dev.rangefence.raft.snapshot.Scrubber;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -52,6 +54,7 @@ final class Run<C, R> {
   private final Admission admission;
   private final Gossip gossip;
   private final SnapshotPolicy snapshots;
+  private final Scrubber scrubber;
   private Timer ticker = Timer.NONE;
   private boolean machineOpen;
   private String reported = "";
@@ -66,7 +69,10 @@ final class Run<C, R> {
     votes = new VoteFile(data.resolve("vote"), faults);
     vitals = new Vitals(votes, around, faults);
     shelf = new Shelf(data.resolve("snapshots"));
-    log = new SegmentLog(data.resolve("log"), around.settings().segmentBytes(), around.workers());
+    long snapshotIndex = shelf.latest().map(Manifest::index).orElse(0L);
+    log =
+        new SegmentLog(
+            data.resolve("log"), around.settings().segmentBytes(), snapshotIndex, around.workers());
 
     snapshotStorage = new SnapshotAdapter(group.name(), shelf, records, around);
 
@@ -89,7 +95,10 @@ final class Run<C, R> {
     pacer = new ElectionPacer(node, around.loop().clock(), around.settings().electionTimeout());
     gate = new Gate(group.name(), node, records, admission, vitals, pacer, around);
     changes = new Changes(node, around.loop(), records, gossip, driver::followed);
-    snapshots = new SnapshotPolicy(group.name(), node, shelf, driver::logBytes, around);
+    snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, around);
+    scrubber =
+        new Scrubber(
+            shelf, around.settings().scrubPause(), around.loop(), around.workers(), faults);
     options = Library.options(gate, records.founders(), around.settings());
     options.setFsm(driver);
   }
@@ -107,6 +116,7 @@ final class Run<C, R> {
   void join() {
     admission.start();
     gossip.start();
+    scrubber.start();
     ticker = around.loop().every(TICK, this::tick);
     tick();
   }
@@ -190,6 +200,7 @@ final class Run<C, R> {
   private void leave() {
     ticker.cancel();
     gossip.stop();
+    scrubber.stop();
     admission.stop();
     gate.close();
   }

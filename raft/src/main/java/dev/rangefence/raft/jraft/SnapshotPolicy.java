@@ -8,18 +8,29 @@ import dev.rangefence.raft.snapshot.Shelf;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.function.LongSupplier;
 
 /**
- * Decides when to take a snapshot, and so how much log is kept. It goes by bytes, where JRaft goes
- * by time. It lives on the peer loop.
+ * Decides when to take a snapshot, and when to cut the log. It goes by bytes, where JRaft goes by
+ * time. It lives on the peer loop.
+ *
+ * <p>A large state wants a long log, since copying all of it is a dear way back for a peer. It
+ * wants a recent snapshot too, since a restart reads all the log after it, and since a snapshot
+ * keeps the machine's dead files on the disk. So most of its snapshots leave the log alone.
  */
 final class SnapshotPolicy {
+  /** Ends a snapshot that is stored. Told that it failed, JRaft does not cut the log. */
+  static final RaftError STORED_WITHOUT_A_CUT = RaftError.EEXISTS;
+
   private static final Logger LOG = System.getLogger(SnapshotPolicy.class.getName());
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
+  private static final long WEIGHING_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** A large state keeps a longer log, because copying all of it is then the dearer way back. */
-  private static final int STATE_BYTES_PER_LOG_BYTE = 16;
+  private static final long SHORTEST_LOG_BYTES = 2 << 20;
+  private static final int LOG_BYTES_PER_SMALL_STATE_BYTE = 4;
+  private static final int LARGE_STATE_BYTES_PER_LOG_BYTE = 16;
+
+  /** A snapshot costs a link for each file, so those of a very large state come less often. */
+  private static final int STATE_BYTES_PER_REPLAYED_BYTE = 256;
 
   /** How much longer the log may grow while a peer copies the snapshot that it follows on from. */
   private static final int PATIENCE_WHILE_LENT = 16;
@@ -27,41 +38,88 @@ final class SnapshotPolicy {
   private final String group;
   private final Node node;
   private final Shelf shelf;
-  private final LongSupplier logBytes;
+  private final MachineDriver<?, ?> driver;
   private final Surroundings around;
   private long logBytesAtSnapshot;
+  private long logBytesAtCut;
+  private long weighedNanos;
+  private long unsharedBytes;
   private double stretch = 1;
   private boolean busy;
 
-  SnapshotPolicy(String group, Node node, Shelf shelf, LongSupplier logBytes, Surroundings around) {
+  SnapshotPolicy(
+      String group, Node node, Shelf shelf, MachineDriver<?, ?> driver, Surroundings around) {
     this.group = group;
     this.node = node;
     this.shelf = shelf;
-    this.logBytes = logBytes;
+    this.driver = driver;
     this.around = around;
+    this.weighedNanos = around.loop().clock().nanos();
   }
 
   void tick() {
-    long total = logBytes.getAsLong();
-    if (!busy && total - logBytesAtSnapshot >= dueAfterBytes()) {
-      busy = true;
-      node.snapshot(status -> around.loop().execute(() -> finished(status, total)));
+    long total = driver.logBytes();
+    if (busy || total == logBytesAtSnapshot) {
+      return;
+    }
+    long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
+    long replayBytes =
+        Math.max(around.settings().replayBytes(), stateBytes / STATE_BYTES_PER_REPLAYED_BYTE);
+    if (total - logBytesAtCut >= cutAfterBytes(stateBytes)) {
+      take(true);
+    } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
+      take(false);
+    } else if (around.loop().clock().nanos() - weighedNanos > WEIGHING_PAUSE_NANOS) {
+      takeIfItFrees(replayBytes);
     }
   }
 
-  private double dueAfterBytes() {
-    long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
+  private double cutAfterBytes(long stateBytes) {
     long usual = around.settings().snapshotLogBytes();
+    long forSmall = SHORTEST_LOG_BYTES + LOG_BYTES_PER_SMALL_STATE_BYTE * stateBytes;
     if (around.disk().low()) {
-      return usual / 8.0;
+      return Math.min(usual / 8, forSmall);
     }
     return stretch
-        * Math.max(usual, stateBytes / STATE_BYTES_PER_LOG_BYTE)
-        * (shelf.anyLent() ? PATIENCE_WHILE_LENT : 1);
+        * (shelf.anyLent() ? PATIENCE_WHILE_LENT : 1)
+        * Math.max(Math.min(usual, forSmall), stateBytes / LARGE_STATE_BYTES_PER_LOG_BYTE);
+  }
+
+  /**
+   * One small entry, such as the end of a tablet's move, can kill gigabytes of files. No other may
+   * follow, and each allows only one snapshot, so that waits until the machine has let go of them.
+   */
+  private void takeIfItFrees(long bytes) {
+    busy = true;
+    around
+        .workers()
+        .execute(() -> {
+          long unshared = shelf.unsharedBytes();
+          around
+              .loop()
+              .execute(() -> {
+                weighedNanos = around.loop().clock().nanos();
+                busy = false;
+                if (unshared > bytes && unshared == unsharedBytes) {
+                  take(false);
+                }
+                unsharedBytes = unshared;
+              });
+        });
+  }
+
+  private void take(boolean cut) {
+    long total = driver.logBytes();
+    busy = true;
+    driver.cutLogAtNextSnapshot(cut);
+    node.snapshot(status -> around.loop().execute(() -> finished(status, total)));
   }
 
   private void finished(Status status, long total) {
     if (status.isOk()) {
+      logBytesAtCut = total;
+    }
+    if (status.isOk() || status.getRaftError() == STORED_WITHOUT_A_CUT) {
       logBytesAtSnapshot = total;
       // Replicas drift apart, so that a majority is seldom busy with one at the same time.
       stretch = around.loop().random().nextDouble(0.75, 1.25);

@@ -35,6 +35,13 @@ record Framing(long salt) {
     return roundUp(batch.stream().mapToInt(Framing::sizeOf).sum());
   }
 
+  /** The size that a record with this header claims to have, before anything is checked. */
+  static int sizeAt(ByteBuffer header) {
+    return header.limit() < HEADER_BYTES
+        ? 0
+        : Math.clamp((long) HEADER_BYTES + header.getInt(4), 0, Integer.MAX_VALUE);
+  }
+
   static int roundUp(int offset) {
     return Math.ceilDiv(offset, BLOCK_BYTES) * BLOCK_BYTES;
   }

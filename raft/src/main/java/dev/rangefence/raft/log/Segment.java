@@ -64,8 +64,15 @@ final class Segment implements Closeable {
     return end;
   }
 
-  /** Makes the file at least so long, with blocks that are really written. */
+  /** Whether the file begins with an intact record, whose index is at most {@code index}. */
+  boolean startsBy(long index) throws IOException {
+    Frame first = framing.read(bytesAt(0, Framing.sizeAt(bytesAt(0, Framing.HEADER_BYTES))), 0);
+    return first != null && first.record().index() <= index;
+  }
+
+  /** Makes the file about so long or longer, with blocks that are really written. */
   void preallocate(int bytes) throws IOException {
+    channel.truncate(2L * bytes);
     for (long size = channel.size(); size < bytes; size += ZEROS.capacity()) {
       writeFully(ZEROS.duplicate(), size);
       if (size % ZEROS_PER_SYNC < ZEROS.capacity()) {
@@ -91,12 +98,7 @@ final class Segment implements Closeable {
   }
 
   LogRecord read(int offset, int size) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate(size);
-    int count = 0;
-    while (bytes.hasRemaining() && count >= 0) {
-      count = channel.read(bytes, (long) offset + bytes.position());
-    }
-    Frame frame = framing.read(bytes.flip(), 0);
+    Frame frame = framing.read(bytesAt(offset, size), 0);
     if (frame == null) {
       throw new DamagedException(path, "the record at byte " + offset + " fails its checksum");
     }
@@ -131,6 +133,16 @@ final class Segment implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
+  }
+
+  /** Fewer than {@code size} if the file ends first. */
+  private ByteBuffer bytesAt(int offset, int size) throws IOException {
+    ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, size));
+    int count = 0;
+    while (bytes.hasRemaining() && count >= 0) {
+      count = channel.read(bytes, (long) offset + bytes.position());
+    }
+    return bytes.flip();
   }
 
   private List<LogRecord> batchAt(ByteBuffer bytes) {

@@ -7,7 +7,7 @@ import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.Directory.Place;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -16,7 +16,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -32,37 +31,48 @@ import org.jspecify.annotations.Nullable;
  * last batch or entries that were about to be dropped, and Raft minds neither.
  */
 public final class SegmentLog implements Closeable {
-  /** The file that is started on opening is short, so that a quiet group takes little room. */
+  /** Files start this much shorter and grow with the log, so a quiet group takes little room. */
   private static final int STARTER_SHARE = 16;
 
-  private static final int MAX_UNNEEDED_SEGMENTS = 12;
+  private static final int NEEDED_BYTES_PER_SEGMENT_BYTE = 2;
+
+  /** How many full files from before the snapshot are read on opening, for peers that lag. */
+  private static final int SEGMENTS_BEFORE_SNAPSHOT = 8;
 
   private final Path folder;
   private final int segmentBytes;
-  private final Executor background;
+  private final Recycler recycler;
   private final Directory directory = new Directory();
   private final Deque<Segment> segments = new ArrayDeque<>();
   private @Nullable Segment active;
   private int activeBytes;
-  private @Nullable CompletableFuture<Segment> next;
+  private @Nullable CompletableFuture<Path> next;
+  private int nextBytes;
   private long lastNumber;
   private long firstNeeded;
 
   /**
-   * Reads and checks the whole log.
+   * Reads and checks the log from somewhat before {@code snapshotIndex}. What is older is dropped
+   * unread, so that the time that this takes does not grow with the log.
    *
    * @throws DamagedException if any of it is wrong or missing, other than its last batch
    */
-  public SegmentLog(Path folder, int segmentBytes, Executor background) throws IOException {
+  public SegmentLog(Path folder, int segmentBytes, long snapshotIndex, Executor background)
+      throws IOException {
     this.folder = Folders.create(folder);
     this.segmentBytes = segmentBytes;
-    this.background = background;
+    this.recycler = new Recycler(folder, background);
     try {
       for (Path path : Folders.list(folder)) {
         if (Segment.isSegment(path)) {
-          recover(new Segment(path));
+          segments.add(new Segment(path));
         }
       }
+      for (Segment segment : reachingBefore(snapshotIndex)) {
+        recover(segment);
+      }
+      firstNeeded = firstIndex();
+      recycler.finish();
     } catch (IOException e) {
       close();
       throw e;
@@ -88,9 +98,16 @@ public final class SegmentLog implements Closeable {
 
   public Optional<LogRecord> read(long index) throws IOException {
     Place place = directory.find(index);
-    return place == null
-        ? Optional.empty()
-        : Optional.of(place.segment().read(place.offset(), place.size()));
+    try {
+      return place == null
+          ? Optional.empty()
+          : Optional.of(place.segment().read(place.offset(), place.size()));
+    } catch (ClosedChannelException e) {
+      if (directory.find(index) == null) {
+        return Optional.empty(); // It was dropped meanwhile.
+      }
+      throw e;
+    }
   }
 
   public List<LogRecord> controlRecords() throws IOException {
@@ -130,8 +147,9 @@ public final class SegmentLog implements Closeable {
       restartAt(index);
     }
     firstNeeded = index;
-    while (unneededSegments() > MAX_UNNEEDED_SEGMENTS) {
-      delete(retireOldest());
+    // The ring will need about as many files again before it is next cut.
+    for (long spare = unneededSegments(); spare > segments.size() - spare + 1; spare--) {
+      recycler.delete(retireOldest());
     }
   }
 
@@ -139,23 +157,41 @@ public final class SegmentLog implements Closeable {
   public void restartAt(long index) throws IOException {
     directory.restartAt(index);
     active = null;
-    takeNext().ifPresent(segments::add);
+    if (next != null) {
+      segments.add(takeNext(next));
+    }
     // From the newest, so that what a crash leaves is a log that once was.
     while (!segments.isEmpty()) {
-      delete(segments.removeLast());
+      delete(segments.getLast());
     }
+    recycler.finish();
   }
 
   @Override
   public void close() throws IOException {
-    takeNext().ifPresent(segments::add);
+    recycler.stop();
     for (Segment segment : segments) {
       segment.close();
     }
   }
 
+  /** The newest segments, in order. Any such run is a log, as it would be after a cut. */
+  private List<Segment> reachingBefore(long index) throws IOException {
+    List<Segment> chosen = new ArrayList<>();
+    long bytesLeft = (long) SEGMENTS_BEFORE_SNAPSHOT * segmentBytes;
+    boolean reached = false;
+    for (Segment segment : segments.reversed()) {
+      if (bytesLeft <= 0) {
+        break;
+      }
+      chosen.add(segment);
+      bytesLeft -= reached ? Files.size(segment.path) : 0;
+      reached = reached || segment.startsBy(index);
+    }
+    return chosen.reversed();
+  }
+
   private void recover(Segment segment) throws IOException {
-    segments.add(segment);
     lastNumber = segment.number;
     List<Long> missing = new ArrayList<>();
     segment.scan((record, offset) -> {
@@ -168,7 +204,7 @@ public final class SegmentLog implements Closeable {
       throw new DamagedException(folder, "entry " + missing.getFirst() + " is missing");
     }
     if (segment.end() == 0) {
-      delete(segments.removeLast());
+      delete(segment);
     }
   }
 
@@ -179,49 +215,27 @@ public final class SegmentLog implements Closeable {
       segments.add(active);
       Folders.sync(folder);
     } else if (active.end() + bytes > activeBytes && next != null && next.isDone()) {
-      active = takeNext().orElseThrow(() -> new IOException("no room for the log in " + folder));
-      activeBytes = segmentBytes;
+      active = takeNext(next);
+      activeBytes = nextBytes;
       segments.add(active);
     }
     return active;
   }
 
   private void prepareNext() throws IOException {
-    Path path = Segment.newPath(folder, ++lastNumber);
-    Optional<Path> reused = Optional.empty();
-    if (unneededSegments() > 0) {
-      Segment oldest = retireOldest();
-      oldest.close();
-      reused = Optional.of(oldest.path);
-    }
-    Optional<Path> from = reused;
-    next = CompletableFuture.supplyAsync(() -> prepare(path, from), background);
+    long neededBytes = segments.stream().skip(unneededSegments()).mapToLong(Segment::end).sum();
+    nextBytes =
+        Math.clamp(
+            neededBytes / NEEDED_BYTES_PER_SEGMENT_BYTE,
+            segmentBytes / STARTER_SHARE,
+            segmentBytes);
+    Path reused = unneededSegments() > 0 ? retireOldest() : null;
+    next = recycler.prepare(Segment.newPath(folder, ++lastNumber), nextBytes, reused);
   }
 
-  private Segment prepare(Path path, Optional<Path> reused) {
-    try {
-      if (reused.isPresent()) {
-        Files.move(reused.get(), path);
-      }
-      try (Segment segment = new Segment(path)) {
-        segment.preallocate(segmentBytes);
-      }
-      Folders.sync(folder);
-      return new Segment(path);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Waits for the next segment, if one is being made. There is none if that failed. */
-  private Optional<Segment> takeNext() {
-    CompletableFuture<Segment> pending = next;
+  private Segment takeNext(CompletableFuture<Path> prepared) throws IOException {
     next = null;
-    try {
-      return pending == null ? Optional.empty() : Optional.of(pending.join());
-    } catch (CompletionException failed) {
-      return Optional.empty();
-    }
+    return new Segment(recycler.await(prepared));
   }
 
   /** Counts the segments, oldest first, that come before the one with the first needed entry. */
@@ -232,19 +246,16 @@ public final class SegmentLog implements Closeable {
         : segments.stream().takeWhile(segment -> !segment.equals(needed.segment())).count();
   }
 
-  private Segment retireOldest() {
-    if (next != null) {
-      // Files must leave in order, or a crash could leave a gap between two that stay.
-      next.exceptionally(failure -> segments.getFirst()).join();
-    }
+  private Path retireOldest() throws IOException {
     Segment oldest = segments.removeFirst();
     directory.drop(oldest);
-    return oldest;
+    oldest.close();
+    return oldest.path;
   }
 
   private void delete(Segment segment) throws IOException {
+    segments.remove(segment);
     segment.close();
-    Files.delete(segment.path);
-    Folders.sync(folder);
+    recycler.delete(segment.path);
   }
 }

@@ -32,8 +32,8 @@ public final class Shelf {
   private static final String FILES = "files";
   private static final int READ_BYTES = 256 << 10;
 
-  /** Reading all of a large state would slow each restart. The rest is checked as it is used. */
-  private static final long CHECKED_AT_START_BYTES = 1L << 30;
+  /** Reading all of a large state would slow each restart. The {@link Scrubber} does the rest. */
+  private static final long CHECKED_AT_START_BYTES = 256L << 20;
 
   private final Path folder;
   private final List<Manifest> lent = new CopyOnWriteArrayList<>();
@@ -82,7 +82,6 @@ public final class Shelf {
     latest().ifPresent(it -> it.parts().forEach(part -> earlier.put(part.name(), part)));
     List<Part> parts = new ArrayList<>();
     for (Path file : Folders.list(draft().resolve(FILES))) {
-      Folders.sync(file);
       parts.add(describe(file, earlier));
     }
     publish(new Manifest(position, commandIndex, raftState, parts));
@@ -133,6 +132,34 @@ public final class Shelf {
     }
   }
 
+  /** How much of the latest snapshot the machine holds no link to. */
+  public long unsharedBytes() {
+    Manifest snapshot = latest;
+    return snapshot == null
+        ? 0
+        : snapshot.parts().stream()
+            .filter(part -> !isShared(filesOf(snapshot).resolve(part.name())))
+            .mapToLong(Part::bytes)
+            .sum();
+  }
+
+  /** Checks {@code part} if the latest snapshot has it, and says whether it has. */
+  boolean checkIfLatest(Part part) throws IOException {
+    Manifest snapshot = latest;
+    if (snapshot == null || !snapshot.parts().contains(part)) {
+      return false;
+    }
+    try {
+      check(part, filesOf(snapshot).resolve(part.name()));
+      return true;
+    } catch (IOException e) {
+      if (snapshot.equals(latest)) {
+        throw e;
+      }
+      return checkIfLatest(part); // The folder may have been deleted meanwhile.
+    }
+  }
+
   static void check(Part part, Path file) throws IOException {
     checkSize(part, file);
     if (checksum(file) != part.checksum()) {
@@ -141,8 +168,12 @@ public final class Shelf {
   }
 
   /** Whether the machine holds a link to {@code file}, and so checks it whenever it reads it. */
-  private static boolean isShared(Path file) throws IOException {
-    return Files.exists(file) && (int) Files.getAttribute(file, "unix:nlink") > 1;
+  private static boolean isShared(Path file) {
+    try {
+      return (int) Files.getAttribute(file, "unix:nlink") > 1;
+    } catch (IOException missing) {
+      return false;
+    }
   }
 
   private static void checkSize(Part part, Path file) throws IOException {
@@ -163,13 +194,14 @@ public final class Shelf {
         .toList();
   }
 
-  /** A file that the latest snapshot links to as well keeps the checksum that it had when new. */
+  /** A file that the latest snapshot links to as well was synced and summed when it was new. */
   private Part describe(Path file, Map<String, Part> earlier) throws IOException {
     String name = file.getFileName().toString();
     Part known = earlier.get(name);
     if (known != null && latest != null && Files.isSameFile(file, filesOf(latest).resolve(name))) {
       return known;
     }
+    Folders.sync(file);
     return new Part(name, Files.size(file), checksum(file));
   }
 

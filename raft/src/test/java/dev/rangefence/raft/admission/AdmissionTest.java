@@ -34,6 +34,7 @@ class AdmissionTest {
     Gossip gossip;
     Witness witness;
     boolean leads;
+    boolean knowsWhatIsCommitted = true;
 
     Node(String name) {
       member = new Member(name, SimWorld.addressOf(name));
@@ -80,7 +81,7 @@ class AdmissionTest {
       return new View(
           disk.term(),
           disk.last(),
-          disk.last().index(),
+          knowsWhatIsCommitted ? disk.last().index() : 0,
           voters,
           leads,
           admission.mayFollow(),
@@ -160,6 +161,54 @@ class AdmissionTest {
     victim.start();
 
     assertThat(victim.admission.mayFollow()).isFalse();
+  }
+
+  /** The loss is too recent for any mark, and the leader dies before it can make it good. */
+  @Test
+  void aDiskThatLostOnlyItsLastMomentElectsNobodyWhoLacksWhatIsCommitted() {
+    found(3);
+    Node victim = nodes.get(0);
+    Node leader = nodes.get(1);
+    victim.kill();
+    leader.log(1, 11);
+    victim.start();
+    leader.kill();
+    world.runFor(Duration.ofMinutes(1));
+
+    assertThat(victim.admission.mayFollow()).isTrue();
+    assertThat(victim.admission.mayVoteFor(new LogPosition(1, 10))).isFalse();
+    assertThat(victim.admission.mayVoteFor(new LogPosition(1, 11))).isTrue();
+  }
+
+  @Test
+  void afterEveryoneRestartsTheLongestLogIsPreferredButNotWaitedFor() {
+    found(3);
+    nodes.forEach(Node::kill);
+    Node keeper = nodes.get(1);
+    keeper.log(1, 11);
+    keeper.knowsWhatIsCommitted = false;
+    keeper.start();
+    Node victim = nodes.get(0);
+    victim.start();
+    assertThat(victim.admission.mayVoteFor(new LogPosition(1, 10))).isFalse();
+    assertThat(victim.admission.mayVoteFor(new LogPosition(1, 11))).isTrue();
+
+    keeper.kill();
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(victim.admission.mayVoteFor(new LogPosition(1, 10))).isTrue();
+  }
+
+  @Test
+  void aDiskThatLostOnlyItsLastVoteDoesNotCastItAgain() {
+    found(3);
+    Node victim = nodes.get(0);
+    Node candidate = nodes.get(1);
+    victim.kill();
+    candidate.disk = new Disk(candidate.disk.ledger(), 2, candidate.disk.last());
+    victim.start();
+
+    assertThat(victim.admission.mayStand()).isTrue();
+    assertThat(victim.disk.term()).isEqualTo(2);
   }
 
   @Test

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -188,15 +190,68 @@ class SnapshotTest {
     }
   }
 
+  @Test
+  void rotThatNobodyReadsIsFoundAndMadeGood() throws IOException {
+    RaftSettings settings = OFTEN.withScrubPause(Duration.ofMillis(200));
+    try (TestGroup group = new TestGroup(root, 3, settings, DurableDiary::new)) {
+      outrunTheLog(group);
+      TestNode rotten = group.others(group.leader()).getFirst();
+      Path table = rotten.file("data/machine/table2");
+      Files.write(table, new byte[] {1, 2, 3}, StandardOpenOption.WRITE);
+
+      group.await("a new copy", () -> rotten.diary.restores.get() > 0);
+      group.awaitAgreement();
+      assertThat(table).hasBinaryContent(DurableDiary.table(2));
+    }
+  }
+
+  @Test
+  void snapshotsBetweenCutsLeaveTheLogToAPeerThatLags() throws IOException {
+    RaftSettings settings = RaftSettings.defaults().withReplayBytes(100_000);
+    try (TestGroup group = new TestGroup(root, 3, settings, DurableDiary::new)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      late.kill();
+      for (int i = 0; i < 4; i++) {
+        takeASnapshotEach(group);
+      }
+      late.start();
+      group.awaitAgreement();
+      assertThat(late.diary.restores).hasValue(0);
+
+      group.nodes.forEach(TestNode::kill);
+      for (TestNode node : group.nodes) {
+        Folders.delete(node.file("data/machine"));
+        node.start();
+      }
+      group.write(3, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aSmallStateKeepsAShortLog() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(400, 100_000);
+      for (TestNode node : group.nodes) {
+        File[] log = node.file("data/log").toFile().listFiles();
+        assertThat(Stream.of(log).mapToLong(File::length).sum()).isLessThan(30_000_000);
+      }
+    }
+  }
+
   /** Writes until each replica has taken three more snapshots, and so dropped its earlier log. */
   private static void outrunTheLog(TestGroup group) {
     for (int round = 0; round < 3; round++) {
-      List<TestNode> running = group.others(null);
-      List<Long> before = running.stream().map(SnapshotTest::lastSnapshot).toList();
-      for (int i = 0; i < running.size(); i++) {
-        while (lastSnapshot(running.get(i)) == before.get(i)) {
-          group.write(5, 20_000);
-        }
+      takeASnapshotEach(group);
+    }
+  }
+
+  private static void takeASnapshotEach(TestGroup group) {
+    List<TestNode> running = group.others(null);
+    List<Long> before = running.stream().map(SnapshotTest::lastSnapshot).toList();
+    for (int i = 0; i < running.size(); i++) {
+      while (lastSnapshot(running.get(i)) == before.get(i)) {
+        group.write(5, 20_000);
       }
     }
   }

@@ -37,10 +37,11 @@ class SegmentLogTest {
   private SegmentLog log;
   private long nextIndex = 1;
   private long term = 1;
+  private long snapshotIndex;
 
   @BeforeEach
   void open() throws IOException {
-    log = new SegmentLog(folder, SEGMENT_BYTES, Runnable::run);
+    log = new SegmentLog(folder, SEGMENT_BYTES, snapshotIndex, Runnable::run);
   }
 
   @AfterEach
@@ -73,6 +74,40 @@ class SegmentLogTest {
       log.dropBefore(Math.max(1, nextIndex - 10));
     }
     assertThat(Folders.list(folder)).hasSizeLessThan(8);
+  }
+
+  @Test
+  void aLongLogIsReadOnlyFromShortlyBeforeItsSnapshot() throws IOException {
+    for (int i = 0; i < 600; i++) {
+      append(1);
+    }
+    snapshotIndex = 500;
+    replaceTail();
+    log.close();
+    Path oldest = Folders.list(folder).getFirst();
+    Files.write(oldest, new byte[] {1, 2, 3});
+
+    expected.headMap(470L).clear();
+    reopen();
+    assertThat(log.firstIndex()).isBetween(300L, 470L);
+
+    int files = Folders.list(folder).size();
+    for (int i = 0; i < 100; i++) {
+      append(1);
+    }
+    assertThat(oldest).doesNotExist();
+    assertThat(Folders.list(folder)).hasSizeLessThanOrEqualTo(files + 1);
+    reopen();
+  }
+
+  @Test
+  void aLogThatWasLongOnceGivesItsRoomBack() throws IOException {
+    for (int i = 0; i < 600; i++) {
+      append(1);
+      log.dropBefore(i < 300 ? 1 : nextIndex - 3);
+    }
+    assertThat(Folders.list(folder).stream().mapToLong(file -> file.toFile().length()).sum())
+        .isLessThan(2 * SEGMENT_BYTES);
   }
 
   @Test
@@ -142,6 +177,7 @@ class SegmentLogTest {
   private void dropHead() throws IOException {
     long first = nextIndex - random.nextInt(expected.size() + 1);
     log.dropBefore(first);
+    snapshotIndex = first - 1;
     expected.headMap(first).clear();
   }
 

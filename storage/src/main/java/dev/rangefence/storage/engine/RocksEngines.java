@@ -23,6 +23,9 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
   private static final int SMALLEST_BLOB_BYTES = 2048;
   private static final int MEMTABLE_BYTES = 32 << 20;
 
+  /** For each database. By default every file that was ever read stays open. */
+  private static final int MAX_OPEN_FILES = 1024;
+
   static {
     RocksDB.loadLibrary();
   }
@@ -47,7 +50,10 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setEnableBlobFiles(true)
             .setMinBlobSize(SMALLEST_BLOB_BYTES)
             .setBlobFileSize(MEMTABLE_BYTES)
-            .setBlobGarbageCollectionForceThreshold(0.25)
+            // While the Reclaimer has it on, the collector goes on, past old files with no garbage
+            // too.
+            .setBlobGarbageCollectionForceThreshold(0)
+            .setMaxOpenFiles(MAX_OPEN_FILES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setWriteBufferSize(MEMTABLE_BYTES)
             .setMaxWriteBufferNumber(4)
