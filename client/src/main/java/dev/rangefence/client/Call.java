@@ -22,9 +22,9 @@ abstract class Call {
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
 
-  /** Whether more keys can join it for as long as it waits. */
-  boolean canGrow() {
-    return false;
+  /** False if more keys can join it for as long as it waits. */
+  boolean full() {
+    return true;
   }
 
   /** Whether nobody waits for the reply any longer. */

@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A call waits here until the link is open and has room. That is how a lost write can be known
  * never to have left. Call numbers are not reused, so a late reply finds its own call or none.
  *
- * <p>While the server is behind, the newest read waits here too. It would only have waited in the
- * server's queue, and here it grows. So the busier a server is, the fewer messages it gets.
+ * <p>Reads also wait for the {@link ReadWindow}, and other calls pass them meanwhile.
  */
 final class Connection implements Receiver<CacheMessage> {
   private enum State {
@@ -51,8 +50,9 @@ final class Connection implements Receiver<CacheMessage> {
   private final ConnectionListener listener;
   private final ReadLeases leases;
   private final Link<CacheMessage> link;
-  private final Backlog backlog = new Backlog();
+  private final ReadWindow window = new ReadWindow();
   private final Queue<Call> waiting = new ArrayDeque<>();
+  private final Queue<Call> waitingReads = new ArrayDeque<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
 
   private State state = State.CONNECTING;
@@ -95,7 +95,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   /** Whether the server has ever answered on this link. */
   boolean worked() {
-    return backlog.fastestReplyNanos() >= 0;
+    return window.fastestReplyNanos() >= 0;
   }
 
   boolean idle() {
@@ -111,12 +111,24 @@ final class Connection implements Receiver<CacheMessage> {
     return leases.term();
   }
 
+  ReadWindow window() {
+    return window;
+  }
+
   void start(Call call) {
+    enqueue(call, waiting);
+  }
+
+  void startRead(Call read) {
+    enqueue(read, waitingReads);
+  }
+
+  private void enqueue(Call call, Queue<Call> queue) {
     if (problem != null) {
       call.onLost(problem);
       return;
     }
-    waiting.add(call);
+    queue.add(call);
     onWritable();
     beBusy();
   }
@@ -149,11 +161,7 @@ final class Connection implements Receiver<CacheMessage> {
     call.sentNanos = clock.nanos();
     call.sentMillis = clock.wallMillis();
     sent.put(++lastCall, call);
-    Request request = call.send();
-    if (request instanceof Request.Read) {
-      backlog.readSent(lastCall, call.sentNanos);
-    }
-    link.send(lastCall, request);
+    link.send(lastCall, call.send());
   }
 
   @Override
@@ -168,18 +176,25 @@ final class Connection implements Receiver<CacheMessage> {
 
   @Override
   public void onWritable() {
-    while (state == State.OPEN && !waiting.isEmpty() && link.writable() && !mayGrow()) {
+    while (state == State.OPEN && !waiting.isEmpty() && link.writable()) {
       Call call = waiting.remove();
       if (!call.abandoned()) {
         send(call);
       }
     }
+    while (state == State.OPEN && link.writable() && nextReadMayLeave()) {
+      Call read = waitingReads.remove();
+      if (!read.abandoned()) {
+        send(read);
+        window.sent(lastCall, read.sentNanos);
+      }
+    }
   }
 
-  private boolean mayGrow() {
-    return waiting.size() == 1
-        && waiting.element().canGrow()
-        && backlog.serverIsBehind(clock.nanos());
+  /** Only the newest read can still grow. */
+  private boolean nextReadMayLeave() {
+    Call next = waitingReads.peek();
+    return next != null && window.admits(next.full() || waitingReads.size() > 1, clock.nanos());
   }
 
   @Override
@@ -194,7 +209,6 @@ final class Connection implements Receiver<CacheMessage> {
     } else if (message instanceof Reply.SharedValue shared) {
       shared.askers().forEach(asker -> onReply(asker.call(), shared.to(asker)));
     } else if (message instanceof Reply reply) {
-      backlog.reached(callNumber);
       onReply(callNumber, reply);
       onWritable();
     } else {
@@ -208,12 +222,13 @@ final class Connection implements Receiver<CacheMessage> {
       problem = null;
       listener.onAvailabilityChanged(this);
     }
+    long nowNanos = clock.nanos();
+    window.reached(callNumber, nowNanos);
     Call call = sent.get(callNumber);
     if (call == null) {
       return;
     }
-    long nowNanos = clock.nanos();
-    backlog.replyTook(nowNanos - call.sentNanos);
+    window.replyTook(nowNanos - call.sentNanos);
     if (reply instanceof Reply.Answers answers) {
       leases.extend(call, answers.leaseNanos(), nowNanos);
       listener.onEpochSeen(this, answers.mapEpoch());
@@ -236,16 +251,21 @@ final class Connection implements Receiver<CacheMessage> {
     }
     if (++ticks % PURGE_TICKS == 0) {
       waiting.removeIf(Call::abandoned);
+      waitingReads.removeIf(Call::abandoned);
       sent.values().removeIf(Call::abandoned);
     }
     boolean leasesInUse = leases.tick();
-    boolean expecting = state == State.CONNECTING || !sent.isEmpty() || !waiting.isEmpty();
+    boolean expecting =
+        state == State.CONNECTING
+            || !sent.isEmpty()
+            || !waiting.isEmpty()
+            || !waitingReads.isEmpty();
     quietTicks = expecting ? quietTicks + 1 : 0;
     if (quietTicks >= PROBE_TICKS || (leasesInUse && leases.halfSpent())) {
       ping();
     }
     // A distant server gets two round trips more.
-    long silentTicks = SILENT_TICKS + 2 * backlog.fastestReplyNanos() / Ticker.TICK_NANOS;
+    long silentTicks = SILENT_TICKS + 2 * window.fastestReplyNanos() / Ticker.TICK_NANOS;
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
     } else if (quietTicks >= silentTicks && problem == null) {
@@ -285,8 +305,10 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   private void loseWaiting(Failure why) {
-    while (!waiting.isEmpty()) {
-      waiting.remove().onLost(why);
+    for (Queue<Call> queue : List.of(waiting, waitingReads)) {
+      while (!queue.isEmpty()) {
+        queue.remove().onLost(why);
+      }
     }
   }
 

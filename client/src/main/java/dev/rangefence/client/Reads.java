@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * answer wins. For the same reason a key never joins a request that has already left.
  */
 final class Reads {
-  /** Larger requests save little more, and keep their first query waiting for their last. */
-  private static final int MAX_KEYS_PER_REQUEST = 128;
-
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
@@ -82,7 +79,7 @@ final class Reads {
 
   private Batch batch(Map<Connection, Batch> filling, Connection connection, boolean backup) {
     Batch batch = filling.get(connection);
-    if (batch == null || !batch.canGrow() || batch.mapEpoch != router.epoch()) {
+    if (batch == null || batch.full() || batch.mapEpoch != router.epoch()) {
       batch = new Batch(connection, backup, router.epoch());
       filling.put(connection, batch);
       if (unsent.isEmpty()) {
@@ -97,7 +94,7 @@ final class Reads {
     List<Batch> due = unsent;
     unsent = new ArrayList<>();
     for (Batch batch : due) {
-      batch.connection.start(batch);
+      batch.connection.startRead(batch);
     }
   }
 
@@ -132,8 +129,8 @@ final class Reads {
     }
 
     @Override
-    boolean canGrow() {
-      return wants.size() < MAX_KEYS_PER_REQUEST;
+    boolean full() {
+      return wants.size() >= connection.window().keysPerRequest();
     }
 
     private void stopGrowing() {
@@ -167,6 +164,9 @@ final class Reads {
     }
 
     private void take(Want want, Answer answer) {
+      connection
+          .window()
+          .answered(answer instanceof Answer.Found found ? found.value().length() : 0);
       if (answer instanceof Answer.Found found) {
         counters.valueBytesReceived.add(found.value().length());
         accept(want, found.version(), found.value(), found.leased(), false);

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,16 +108,31 @@ class ReadsTest {
   }
 
   @Test
-  void aFullRequestIsNotHeldBack() {
+  void aBacklogStandsInTheClientAndAWritePassesIt() {
     world.wires().hold("a", "app");
-    readEvery10Millis(1);
-    CompletableFuture<?> large = client.getAllAsync(Collections.nCopies(130, X));
+    List<CompletableFuture<List<Versioned>>> reads =
+        Stream.generate(() -> client.getAllAsync(Collections.nCopies(1024, X))).limit(5).toList();
+    CompletableFuture<WriteOutcome> write = client.write(Y, null, Condition.always());
+    world.runFor(ofMillis(10));
+    CompletableFuture<WriteOutcome> later = client.write(Y, null, Condition.always());
     world.runFor(ofMillis(10));
 
-    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
-        .containsExactly(1, 128);
+    assertThat(cluster.heard(Request.Read.class)).hasSize(8);
+    assertThat(cluster.heard(Request.Write.class)).hasSize(2);
     world.wires().heal();
-    world.await(large);
+    world.await(CompletableFuture.allOf(write, later));
+    reads.forEach(read -> assertThat(world.await(read)).hasSize(1024));
+  }
+
+  @Test
+  void requestsForLargeValuesHaveFewerKeys() {
+    cluster.set(X, "x".repeat(100_000));
+    world.await(client.getAllAsync(Collections.nCopies(100, X)));
+    cluster.heard.clear();
+    world.await(client.getAllAsync(Collections.nCopies(40, X)));
+
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+        .containsExactly(16, 16, 8);
   }
 
   private List<CompletableFuture<Versioned>> readEvery10Millis(int count) {

@@ -1,0 +1,87 @@
+package dev.rangefence.client;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Decides when a read may leave on one link, so that a backlog stands in the client and not at the
+ * server. Here a waiting request takes on further keys, and is dropped if its callers give up.
+ * There it would hold up other clients, and the acknowledgements that writes wait for.
+ *
+ * <p>A server takes requests in order, and replies to a read at once, if only to say that its keys
+ * must wait. So a read with no reply after twice the fastest round trip is <em>late</em>: it stands
+ * in a queue, as would any request sent after it.
+ *
+ * <ul>
+ *   <li>A request with room for more keys leaves unless an earlier one is late.
+ *   <li>A full request leaves if few enough are unanswered. That number grows while replies are on
+ *       time, so that a long link stays full, and shrinks while they are late.
+ * </ul>
+ */
+final class ReadWindow {
+  /** One that the server works on, and one for it to turn to. */
+  private static final int MIN_UNANSWERED = 2;
+
+  private static final int FIRST_UNANSWERED = 8;
+  private static final int MAX_UNANSWERED = 256;
+
+  /** Larger replies save little more, and fall out of the processor's cache on their way. */
+  private static final int TARGET_REPLY_BYTES = 512 << 10;
+
+  private static final int MIN_KEYS = 16;
+  private static final int MAX_KEYS = 128;
+
+  private record Read(long call, long sentNanos) {}
+
+  private final Queue<Read> unanswered = new ArrayDeque<>();
+  private int maxUnanswered = FIRST_UNANSWERED;
+  private long fastestReplyNanos = -1;
+  private int meanAnswerBytes;
+
+  /** How many keys make a request full, going by the sizes of recent answers. */
+  int keysPerRequest() {
+    return meanAnswerBytes <= TARGET_REPLY_BYTES / MAX_KEYS
+        ? MAX_KEYS
+        : Math.max(MIN_KEYS, TARGET_REPLY_BYTES / meanAnswerBytes);
+  }
+
+  boolean admits(boolean full, long nowNanos) {
+    Read oldest = unanswered.peek();
+    return oldest == null || (full ? unanswered.size() < maxUnanswered : !isLate(oldest, nowNanos));
+  }
+
+  void sent(long call, long nowNanos) {
+    unanswered.add(new Read(call, nowNanos));
+  }
+
+  /** The server has got at least as far as {@code call}. */
+  void reached(long call, long nowNanos) {
+    while (!unanswered.isEmpty() && unanswered.element().call <= call) {
+      boolean inUse = 2 * unanswered.size() >= maxUnanswered;
+      if (isLate(unanswered.remove(), nowNanos)) {
+        maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
+      } else if (inUse) {
+        maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
+      }
+    }
+  }
+
+  void answered(int valueBytes) {
+    meanAnswerBytes += (valueBytes - meanAnswerBytes) >> 6;
+  }
+
+  void replyTook(long nanos) {
+    if (fastestReplyNanos < 0 || nanos < fastestReplyNanos) {
+      fastestReplyNanos = nanos;
+    }
+  }
+
+  /** Negative until the first reply. */
+  long fastestReplyNanos() {
+    return fastestReplyNanos;
+  }
+
+  private boolean isLate(Read read, long nowNanos) {
+    return nowNanos - read.sentNanos > 2 * fastestReplyNanos;
+  }
+}
