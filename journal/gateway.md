@@ -31,6 +31,9 @@ queued, within the memory limit, but not started.
 **An oversized value must not close the connection**, since that would make the client resend its earlier writes. It
 is skipped as it streams by.
 
+**Closing after the last reply can still lose it.** The kernel answers input on a closed socket with a reset, and drops what it has not
+yet delivered. So the gateway first ends only its output, and discards input until the client closes too, or for 2 s.
+
 ## Netty's Redis codec
 
 We use its decoder, which hands over a bulk string in pieces and so lets us skip one. Its aggregators would hold

@@ -29,4 +29,7 @@ allocated fresh direct memory. The hot buffer now comes from the pool. We did no
 
 Clients and gateways share a quarter of the heap's limit. Frames of up to 16 KiB are not counted, so everyday requests
 go on whatever others hold. Links between nodes are not counted either, so a client cannot starve replication.
-A user who holds the whole budget does keep others' large writes out until its connections close.
+
+One user could at first hold the whole budget, and keep others' large writes out. An equal part for each user would waste most of it, as most
+are idle, and a time limit only makes a hoarder reconnect. So a user may hold three times what it leaves free: three quarters when
+alone, and never all. The gateway follows the same rule.

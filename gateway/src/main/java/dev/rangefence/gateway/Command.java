@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param dropped why the words after the name were thrown away as they arrived, if they were
  */
 record Command(List<byte[]> words, long heldBytes, @Nullable String dropped) {
-  private static final int LONGEST_KEYWORD = 32;
+  static final int LONGEST_KEYWORD = 32;
 
   int size() {
     return words.size();
@@ -56,7 +56,7 @@ record Command(List<byte[]> words, long heldBytes, @Nullable String dropped) {
 
   Version version(int index) {
     try {
-      return new Version(Long.parseLong(keyword(index)));
+      return new Version(Long.parseLong(new String(words.get(index), ISO_8859_1)));
     } catch (IllegalArgumentException notAVersion) {
       throw new BadCommand("ERR a version is a number from RF.GET, or 0 for a key with no value");
     }

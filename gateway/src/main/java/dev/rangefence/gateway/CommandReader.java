@@ -143,13 +143,15 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private boolean reserve(int bytes) {
-    boolean granted = memory.tryTake(bytes);
-    if (granted) {
-      heldBytes += bytes;
-    } else {
+    if (words.isEmpty() && wordLength <= Command.LONGEST_KEYWORD) {
+      // Without its name, a MULTI would not keep the writes after it from being applied.
+      memory.take(bytes);
+    } else if (!memory.tryTake(bytes)) {
       drop("the gateway has no memory left for commands");
+      return false;
     }
-    return granted;
+    heldBytes += bytes;
+    return true;
   }
 
   /** Keeps only the name, by which the error can say whether a write was refused. */

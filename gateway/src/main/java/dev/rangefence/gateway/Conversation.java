@@ -16,6 +16,7 @@ final class Conversation {
   private static final int MAX_NAME_BYTES = 256;
 
   private final Shard shard;
+  private final MemoryPool.Account memory;
   private final long id;
   private Set<Right> rights;
   private @Nullable Bytes name;
@@ -24,7 +25,8 @@ final class Conversation {
   private boolean inRefusedTransaction;
   private boolean over;
 
-  Conversation(Shard shard, long id) {
+  Conversation(Shard shard, MemoryPool.Account memory, long id) {
+    this.memory = memory;
     this.shard = shard;
     this.id = id;
     this.rights = rightsWithNoLogin(shard);
@@ -118,6 +120,7 @@ final class Conversation {
       throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
     }
     rights = granted;
+    memory.assignTo(login.user());
   }
 
   Resp reset() {

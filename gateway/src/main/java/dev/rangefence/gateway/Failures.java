@@ -2,7 +2,7 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
-import java.util.concurrent.CompletionException;
+import dev.rangefence.core.Causes;
 
 /**
  * The errors that say what became of a command. None starts with a word on which stock clients send
@@ -27,18 +27,12 @@ final class Failures {
   }
 
   static Resp.Problem ofRead(Throwable failure) {
-    return unwrap(failure) instanceof ReadException read && read.reason() == Reason.TOO_LARGE
+    return Causes.unwrap(failure) instanceof ReadException read && read.reason() == Reason.TOO_LARGE
         ? new Resp.Problem("ERR " + describe(read))
         : unavailable(describe(failure));
   }
 
   static String describe(Throwable failure) {
-    return String.valueOf(unwrap(failure).getMessage());
-  }
-
-  private static Throwable unwrap(Throwable failure) {
-    return failure instanceof CompletionException && failure.getCause() != null
-        ? failure.getCause()
-        : failure;
+    return String.valueOf(Causes.unwrap(failure).getMessage());
   }
 }

@@ -10,6 +10,7 @@ import dev.rangefence.node.StartupException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayNode implements RunningNode {
   private static final int MAX_CONNECTIONS = 10_000;
 
-  private final Loops loops;
   private final @Nullable SslContext tls;
   private final Map<EventLoop, Shard> shards = new HashMap<>();
   private final List<RangefenceClient> clients;
@@ -43,13 +43,13 @@ public final class GatewayNode implements RunningNode {
   private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
 
   private GatewayNode(Host host, GatewaySettings settings) {
-    loops = new Loops("gateway", settings.threads());
+    List<Loop> loops = host.newLoops("gateway", settings.threads());
     tls = host.security().accepting();
-    clients = loops.list().stream().map(loop -> newClient(host, settings, loop)).toList();
+    clients = loops.stream().map(loop -> newClient(host, settings, loop)).toList();
     GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections);
     long bufferBytes = Runtime.getRuntime().maxMemory() / 4 / settings.threads();
     for (int i = 0; i < clients.size(); i++) {
-      Loop loop = loops.list().get(i);
+      Loop loop = loops.get(i);
       shards.put(
           Loops.eventLoop(loop),
           new Shard(
@@ -60,10 +60,11 @@ public final class GatewayNode implements RunningNode {
               meters));
     }
     joined = join();
+    EventLoopGroup threads = Loops.eventLoop(loops.getFirst()).parent();
     try {
-      listener = Sockets.listen(host.listenAddress(), tls != null, loops, this::accept);
+      listener = Sockets.listen(host.listenAddress(), tls != null, threads, this::accept);
     } catch (IllegalArgumentException | UncheckedIOException e) {
-      stopThreads();
+      clients.forEach(RangefenceClient::close);
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }
     host.addHealthCheck("cluster", this::problem);
@@ -125,11 +126,6 @@ public final class GatewayNode implements RunningNode {
   @Override
   public void close() {
     listener.close().awaitUninterruptibly();
-    stopThreads();
-  }
-
-  private void stopThreads() {
     clients.forEach(RangefenceClient::close);
-    loops.close();
   }
 }

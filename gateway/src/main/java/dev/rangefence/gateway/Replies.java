@@ -3,7 +3,6 @@ package dev.rangefence.gateway;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -52,6 +51,7 @@ final class Replies {
   private Resp.@Nullable Problem last;
   private boolean flushQueued;
   private boolean closing;
+  private boolean closed;
 
   Replies(Channel channel, MemoryPool.Account memory, GatewayMeters meters, Runnable onRoom) {
     this.channel = channel;
@@ -96,13 +96,25 @@ final class Replies {
 
   private void flush() {
     flushQueued = false;
-    for (long bytes = readyBytes(); bytes > 0; bytes = readyBytes()) {
-      write((int) bytes);
+    try {
+      for (long bytes = readyBytes(); bytes > 0; bytes = readyBytes()) {
+        write((int) bytes);
+      }
+      if (closing && slots.isEmpty()) {
+        close();
+      } else {
+        onRoom.run();
+      }
+    } catch (RuntimeException | OutOfMemoryError thrown) {
+      // Netty would only log it, and the client would wait for ever.
+      channel.pipeline().fireExceptionCaught(thrown);
     }
-    if (closing && slots.isEmpty()) {
-      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    } else {
-      onRoom.run();
+  }
+
+  private void close() {
+    if (!closed) {
+      closed = true;
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> Farewell.begin(channel));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.rangefence.gateway;
 
+import dev.rangefence.core.Causes;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one connection's commands in program order, and answers each in time.
@@ -81,8 +83,8 @@ final class Session extends ChannelInboundHandlerAdapter {
   private Session(Channel channel, Shard shard, long id) {
     this.channel = channel;
     this.shard = shard;
-    this.conversation = new Conversation(shard, id);
     this.memory = shard.memory().newAccount();
+    this.conversation = new Conversation(shard, memory, id);
     this.replies = new Replies(channel, memory, shard.meters(), this::advance);
   }
 
@@ -191,8 +193,15 @@ final class Session extends ChannelInboundHandlerAdapter {
     } else {
       next.verb
           .start(conversation, next.command, writing ? left : left.plus(READ_GRACE))
-          .thenAccept(reply -> finish(next, slot, reply));
+          .thenAccept(reply -> finish(next, slot, reply))
+          .exceptionally(this::report);
     }
+  }
+
+  /** A future would keep a bug to itself, and the client would wait for ever. */
+  private @Nullable Void report(Throwable bug) {
+    channel.pipeline().fireExceptionCaught(Causes.unwrap(bug));
+    return null;
   }
 
   private void finish(Queued done, Replies.Slot slot, Resp reply) {

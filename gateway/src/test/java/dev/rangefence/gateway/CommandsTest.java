@@ -6,6 +6,8 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Accounts;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +70,47 @@ class CommandsTest {
     assertThat(rig.ask("MULTI", "SET k v", "EXEC", "SET other v"))
         .matches("-ERR MULTI[^|]+\\|-REFUSED[^|]+\\|-EXECABORT[^|]+\\|\\+OK\\|");
     assertThat(rig.client.table).containsOnlyKeys(Key.of("other"));
+  }
+
+  @Test
+  void aTransactionThatArrivesWhenMemoryIsFullIsStillRefusedWhole() {
+    rig.client.holding = true;
+    rig.ask("SET first " + "v".repeat(100_000));
+    MemoryPool.Account others = rig.memory.newAccount();
+    others.take(64 << 20);
+    rig.ask("MULTI");
+    others.release(64 << 20);
+    rig.ask("SET k v", "EXEC");
+    rig.client.holding = false;
+
+    assertThat(rig.finish(0, Duration.ZERO)).matches("\\+OK\\|-ERR MULTI.*-REFUSED.*-EXECABORT.*");
+    assertThat(rig.client.table).containsOnlyKeys(Key.of("first"));
+  }
+
+  @Test
+  void aLongVersionIsNotCutDownToAnother() {
+    assertThat(rig.ask("RF.CAS k " + "0".repeat(40) + "7 v")).startsWith("-CONFLICT 0");
+  }
+
+  @Test
+  void aUserWhoHoardsMemoryOnManyConnectionsLeavesRoomForOthers() {
+    Accounts anybody = _ -> Set.of(Right.values());
+    MemoryPool memory = new MemoryPool(8 << 20);
+    for (int i = 0; i < 40; i++) {
+      Rig hoarder = new Rig(anybody, memory);
+      hoarder.ask("AUTH hoarder secret");
+      hoarder.send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$300000\r\n" + "x".repeat(299_000));
+    }
+
+    assertThat(new Rig(anybody, memory).ask("AUTH other secret", "SET k " + "v".repeat(1 << 20)))
+        .isEqualTo("+OK|+OK|");
+  }
+
+  @Test
+  void aBugInACommandEndsItsConnectionRatherThanLeaveItWaiting() {
+    rig.client.failing.put(Key.of("k"), null);
+    rig.ask("SET k v");
+    assertThat(rig.channel.isOpen()).isFalse();
   }
 
   @Test

@@ -17,6 +17,7 @@ final class Rig implements Clock {
   final ScriptedClient client = new ScriptedClient();
   final EmbeddedChannel channel = new EmbeddedChannel();
   final MemoryPool memory;
+  final Shard shard;
   private long nowNanos;
 
   Rig() {
@@ -24,9 +25,14 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, long memoryBytes) {
-    memory = new MemoryPool(memoryBytes);
+    this(accounts, new MemoryPool(memoryBytes));
+  }
+
+  Rig(Accounts accounts, MemoryPool memory) {
+    this.memory = memory;
     GatewayMeters meters = new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of());
-    Session.attach(channel, new Shard(client, this, accounts, memory, meters), 7);
+    shard = new Shard(client, this, accounts, memory, meters);
+    Session.attach(channel, shard, 7);
   }
 
   static String encode(String... words) {

@@ -13,7 +13,7 @@ record Admission(Identity node, Security security) {
   /** The decision. */
   sealed interface Verdict {}
 
-  record Admitted(Peer peer) implements Verdict {}
+  record Admitted(Peer peer, FrameBudget budget) implements Verdict {}
 
   record TurnedAway(Closure why) implements Verdict {}
 
@@ -49,7 +49,18 @@ record Admission(Identity node, Security security) {
     if (!protocol.callers().contains(caller.role())) {
       return rejected("a " + caller.role().label() + " may not speak '" + protocol.name() + "'");
     }
-    return new Admitted(new Peer(node.cluster(), caller.name(), caller.role(), rights));
+    return new Admitted(
+        new Peer(node.cluster(), caller.name(), caller.role(), rights), budgetOf(hello));
+  }
+
+  private FrameBudget budgetOf(Control.Hello hello) {
+    Role role = hello.caller().role();
+    if (role == Role.CLIENT && security.enabled() && hello.login() != null) {
+      return FrameBudget.OF_CLIENTS.shareOf(hello.login().user());
+    }
+    return role == Role.CLIENT || role == Role.GATEWAY
+        ? FrameBudget.OF_CLIENTS
+        : FrameBudget.UNLIMITED;
   }
 
   private Set<Right> rightsOf(Control.Hello hello, boolean certified) {

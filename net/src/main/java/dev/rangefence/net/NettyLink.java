@@ -8,7 +8,6 @@ import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -32,6 +31,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
   private final Runnable queuedFlush = this::runQueuedFlush;
   private Receiver<M> receiver = (call, message) -> {};
   private @Nullable Peer peer;
+  private FrameBudget budget = FrameBudget.UNLIMITED;
   private boolean flushQueued;
   private boolean readsPaused;
 
@@ -45,6 +45,10 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
 
   final void deliverTo(Receiver<M> receiver) {
     this.receiver = receiver;
+  }
+
+  final void chargeTo(FrameBudget budget) {
+    this.budget = budget;
   }
 
   /** Marks the handshake as done, which lets messages out. */
@@ -65,8 +69,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
 
   @Override
   public final FrameBudget budget() {
-    boolean fromUser = accepted && (peer().role() == Role.CLIENT || peer().role() == Role.GATEWAY);
-    return fromUser ? FrameBudget.OF_CLIENTS : FrameBudget.UNLIMITED;
+    return budget;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.rangefence.net;
 
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
@@ -28,7 +27,7 @@ final class Offer<M> {
   }
 
   /** Moves an admitted socket to its loop. The dialer is silent until it is welcomed from there. */
-  void adopt(Channel channel, Peer peer, Identity node) {
+  void adopt(Channel channel, Admission.Admitted caller, Identity node) {
     Loop loop = loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
     channel.config().setAutoRead(false);
     channel
@@ -36,17 +35,18 @@ final class Offer<M> {
         .addListener(left ->
             Loops.eventLoop(loop)
                 .register(channel)
-                .addListener(joined -> loop.execute(() -> open(channel, loop, peer, node))));
+                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, node))));
   }
 
-  private void open(Channel channel, Loop loop, Peer peer, Identity node) {
+  private void open(Channel channel, Loop loop, Admission.Admitted caller, Identity node) {
     if (!channel.isActive()) {
       return;
     }
     NettyLink<M> link = new NettyLink<>(channel, protocol, loop, true);
     channel.pipeline().replace(Reception.class, "link", link);
     FrameWriter.sendControl(channel, new Control.Welcome(node));
-    link.identify(peer);
+    link.chargeTo(caller.budget());
+    link.identify(caller.peer());
     link.deliverTo(accept.apply(link));
     link.announceOpen();
   }

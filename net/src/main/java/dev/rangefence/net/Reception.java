@@ -63,7 +63,7 @@ final class Reception extends FramedHandler {
           .eventLoop()
           .execute(() -> {
             if (!ended()) {
-              offer.adopt(channel, admit.peer(), admission.node());
+              offer.adopt(channel, admit, admission.node());
             }
           });
     }

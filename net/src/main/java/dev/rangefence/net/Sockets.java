@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -52,6 +53,12 @@ public final class Sockets {
    */
   public static Channel listen(
       Address address, boolean secured, Loops loops, Consumer<SocketChannel> accept) {
+    return listen(address, secured, loops.group(), accept);
+  }
+
+  /** The same, on Netty's own form of the loops. */
+  public static Channel listen(
+      Address address, boolean secured, EventLoopGroup loops, Consumer<SocketChannel> accept) {
     InetSocketAddress local = new InetSocketAddress(address.host(), address.port());
     if (local.isUnresolved()) {
       throw new IllegalArgumentException("cannot listen on " + address + ": unknown host");
@@ -62,7 +69,7 @@ public final class Sockets {
     }
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops.group())
+            .group(loops)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.local;
 
 import dev.rangefence.cli.common.Output;
+import dev.rangefence.cli.common.StoreAddress;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.serve.NodeFlags;
 import dev.rangefence.cluster.ClusterSpec;
@@ -13,13 +14,17 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Makes a cluster, or brings an existing one back to life. */
 @Command(name = "up", description = "Start whatever is down, and wait until reads and writes work.")
 final class UpCommand extends TargetedCommand {
   private static final int MOST_NODES = 200;
   private static final String STORE = "--store (or RANGEFENCE_STORE)";
+
+  @Spec private CommandSpec command;
 
   @Option(
       names = "--port",
@@ -48,7 +53,9 @@ final class UpCommand extends TargetedCommand {
   @Option(
       names = "--store",
       paramLabel = "JDBC_URL",
-      description = "Keep the data in this PostgreSQL database (default: RANGEFENCE_STORE).")
+      description =
+          "Keep the data in this PostgreSQL database (default: RANGEFENCE_STORE, which may hold a"
+              + " password).")
   private @Nullable String store = System.getenv("RANGEFENCE_STORE");
 
   @Option(
@@ -103,10 +110,9 @@ final class UpCommand extends TargetedCommand {
   }
 
   private ClusterSpec spec() {
+    StoreAddress.check(store, command);
     if (port != null && (port < 1 || port > 65_535)) {
       throw new IllegalArgumentException("--port must be from 1 to 65535");
-    } else if (store != null && !store.startsWith("jdbc:postgresql:")) {
-      throw new IllegalArgumentException(STORE + " takes jdbc:postgresql://HOST:PORT/DATABASE");
     } else if (store != null && storage != null) {
       throw new IllegalArgumentException("with " + STORE + " there are no storage nodes");
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.cli.serve;
 
 import dev.rangefence.cli.common.Converters;
+import dev.rangefence.cli.common.StoreAddress;
 import dev.rangefence.core.link.Role;
 import picocli.CommandLine;
 
@@ -14,6 +15,9 @@ public final class NodeFlags {
     Converters.register(command);
     try {
       command.parseArgs("--" + name + "=" + value);
+      if (name.equals("store")) {
+        StoreAddress.check(value, command.getCommandSpec());
+      }
     } catch (CommandLine.ParameterException e) {
       throw new IllegalArgumentException("for a " + role.label() + " node: " + e.getMessage(), e);
     }

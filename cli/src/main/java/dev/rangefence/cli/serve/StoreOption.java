@@ -1,12 +1,12 @@
 package dev.rangefence.cli.serve;
 
+import dev.rangefence.cli.common.StoreAddress;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.postgres.UnfitDatabaseException;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -30,15 +30,7 @@ final class StoreOption {
   }
 
   void check() {
-    if (url != null && !url.startsWith("jdbc:postgresql:")) {
-      throw new IllegalArgumentException("--store takes jdbc:postgresql://HOST:PORT/DATABASE");
-    } else if (url != null
-        && command.commandLine().getParseResult().hasMatchedOption("--store")
-        && url.toLowerCase(Locale.ROOT).contains("password=")) {
-      throw new IllegalArgumentException(
-          "every user of this machine can read a flag: set a store with a password in the config"
-              + " file, or as RANGEFENCE_STORE");
-    }
+    StoreAddress.check(url, command);
   }
 
   Store.Opener open(Host host) {
