@@ -1,6 +1,7 @@
 package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.LeaseMessage;
@@ -219,6 +220,8 @@ class LeaseTest extends Story {
     cluster.runFor(seconds(20));
     assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
     assertThat(cluster.statusOf(a).ranges()).isZero();
+    assertThatThrownBy(() -> cluster.await(cluster.admin.move(POSITION, a.name())))
+        .hasMessageContaining("is unfit");
 
     cluster.wires.get(a.name()).cut = false;
     cluster.runFor(seconds(10));

@@ -114,6 +114,21 @@ final class StorageStoriesTest {
   }
 
   @Test
+  void aTabletWithManyRangesSplitsAlthoughItIsEmpty() {
+    storage.up().own();
+    List<Interval> ranges = storage.tabletOf(KEY).bounds().divide(600);
+    for (Interval range : ranges) {
+      Token token = storage.nextToken();
+      storage.await(store -> store.install(range, token));
+    }
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(storage.settle().tablets())
+        .allMatch(tablet -> tablet.guardFragments() <= 256)
+        .hasSizeLessThan(32);
+  }
+
+  @Test
   void withoutAFloorNothingIsWrittenOrInstalledButReadsGoOn() {
     Token token = storage.up().own();
     storage.write(KEY, Version.of(token, 1), OPEN);

@@ -6,6 +6,7 @@ import dev.rangefence.verify.history.HistoryFile;
 import dev.rangefence.verify.history.Operation;
 import dev.rangefence.verify.history.Timeframes;
 import dev.rangefence.verify.report.Finding;
+import dev.rangefence.verify.report.Footprints;
 import dev.rangefence.verify.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -85,6 +86,7 @@ final class CheckCommand implements Callable<Integer> {
             AcrossMachines.check(histories, frames),
             checks,
             figures,
+            Footprints.NONE,
             output.folder("check"));
     report.save();
     return output.print(report, spec);

@@ -27,8 +27,8 @@ final class AdminDesk {
   /** Somebody is waiting for such a move. The prefetch goes on after it. */
   private static final Duration PATIENCE = Duration.ofMillis(2);
 
-  /** Listing this many ranges holds up the leader for about a millisecond. */
-  private static final int PAGE = 2048;
+  /** Listing this many ranges holds up the leader for about half a millisecond. */
+  private static final int PAGE = 512;
 
   private final Leader leader;
   private final RangeTable ranges;
@@ -62,6 +62,19 @@ final class AdminDesk {
     };
   }
 
+  /** Whether {@code request} would start a move, and so be answered only after its commits. */
+  boolean startsMove(AdminMessage request) {
+    if (!(request instanceof AdminMessage.Move(long position, String name))) {
+      return false;
+    }
+    Tenant target = leader.leases.newestNamed(name);
+    Range range = ranges.at(position);
+    return target != null
+        && leader.leases.stateOf(target) == State.UP
+        && leader.mover.isAtRest(range)
+        && range.owner() != target.id();
+  }
+
   private Ranges located(long position) {
     return new Ranges(List.of(leader.reports.describe(ranges.at(position))));
   }
@@ -80,8 +93,7 @@ final class AdminDesk {
     if (move == null || move.to != target.id()) {
       State state = leader.leases.stateOf(target);
       if (state == State.DRAINING || state == State.UNFIT) {
-        String why = state == State.UNFIT ? "is not working" : "is drained";
-        return reply(new Refused(name + " " + why + "; restart it or undo its drain first"));
+        return reply(new Refused(name + " " + whyItTakesNothing(target)));
       }
       if (state == State.SILENT || !leader.mover.isAtRest(range)) {
         String why = state == State.SILENT ? name + " is silent" : "the range is already moving";
@@ -92,6 +104,16 @@ final class AdminDesk {
     }
     return move.done.thenApply(arrived ->
         arrived ? located(position) : new NotYet(name + " did not take the range", true));
+  }
+
+  private String whyItTakesNothing(Tenant tenant) {
+    if (tenant.leaving) {
+      return "is stopping";
+    }
+    return leader.leases.isDrained(tenant)
+        ? "is drained; restart it or undo its drain first"
+        : "is unfit: storage or its clients have lately been out of its reach. It takes ranges"
+              + " again by itself once that has passed";
   }
 
   private CompletableFuture<AdminMessage> split(long position) {

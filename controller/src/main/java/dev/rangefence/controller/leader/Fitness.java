@@ -34,7 +34,7 @@ final class Fitness {
   private static final int MAX_BAN_DOUBLINGS = 4;
 
   /** The case against one server. */
-  private static final class Evidence {
+  static final class Evidence {
     int probesPassed;
     boolean probing;
     int complaintChecks;
@@ -45,7 +45,6 @@ final class Fitness {
   private final Reign reign;
   private final Leases leases;
   private final Store store;
-  private final Map<Long, Evidence> evidence = new TreeMap<>();
 
   Fitness(Reign reign, Leases leases, Store store) {
     this.reign = reign;
@@ -56,12 +55,11 @@ final class Fitness {
 
   /** Forgets the case against a server, on an operator's word. */
   void pardon(Tenant tenant) {
-    evidence.remove(tenant.id());
+    tenant.evidence = new Evidence();
     tenant.unfit = false;
   }
 
   private void check() {
-    evidence.keySet().removeIf(lease -> leases.get(lease) == null);
     List<Tenant> present = leases.all().stream().filter(leases::isPresent).toList();
     Map<Long, Float> complaints = new TreeMap<>();
     for (Tenant tenant : present) {
@@ -72,7 +70,7 @@ final class Fitness {
     long suspects = present.stream().filter(t -> t.unfit || t.storageTroubleAt != null).count();
     long shunned = present.stream().filter(t -> t.unfit || isShunned(t, complaints)).count();
     for (Tenant tenant : leases.all()) {
-      Evidence against = evidence.computeIfAbsent(tenant.id(), _ -> new Evidence());
+      Evidence against = tenant.evidence;
       boolean here = leases.isPresent(tenant);
       checkStorage(tenant, against, here && 3 * suspects <= 2L * present.size());
       boolean complained = here && isShunned(tenant, complaints);

@@ -81,6 +81,9 @@ public final class Leader {
     CompletableFuture<AdminMessage> reply = new CompletableFuture<>();
     if (ledger.targetRanges() == 0) {
       reply.complete(new NotYet("the cluster is starting", false));
+    } else if (desk.startsMove(request)) {
+      // Its commits confirm as much, and whatever comes before them is safe under any leader.
+      desk.handle(request).thenAccept(reply::complete);
     } else {
       reign.confirm(
           () -> desk.handle(request).thenAccept(reply::complete),

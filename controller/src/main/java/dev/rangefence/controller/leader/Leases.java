@@ -9,8 +9,11 @@ import dev.rangefence.controller.ledger.Ledger;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -43,6 +46,7 @@ final class Leases {
   private final Ledger ledger;
   private final AttentiveClock clock;
   private final NavigableMap<Long, Tenant> tenants = new TreeMap<>();
+  private final Map<String, List<Tenant>> byName = new HashMap<>();
   private long anyHeardNanos;
   private long lastJoinNanos;
   private boolean abdicated;
@@ -68,12 +72,8 @@ final class Leases {
 
   /** A restarted server shares its name with its former lease until that runs out. */
   @Nullable Tenant newestNamed(String name) {
-    for (Tenant tenant : tenants.descendingMap().values()) {
-      if (tenant.server.name().equals(name)) {
-        return tenant;
-      }
-    }
-    return null;
+    List<Tenant> namesakes = byName.get(name);
+    return namesakes == null ? null : namesakes.getLast();
   }
 
   boolean anyJoinedWithin(Duration period) {
@@ -137,9 +137,8 @@ final class Leases {
 
   /** Ends the lease of a server that is leaving, once nothing names it. */
   void retireIfEmpty(Tenant tenant) {
-    Holder holder = ledger.holder(tenant.id());
-    boolean empty = holder != null && holder.drained() && !ledger.ranges().names(tenant.id());
-    if (tenant.leaving && empty && !tenant.ending) {
+    Holder holder = tenant.leaving && !tenant.ending ? ledger.holder(tenant.id()) : null;
+    if (holder != null && holder.drained() && !ledger.ranges().names(tenant.id())) {
       tenant.ending = true;
       reign.commit(new Command.Retire(tenant.id())).thenRun(() -> tenant.ending = false);
     }
@@ -151,6 +150,9 @@ final class Leases {
         (lease, assigned) -> Objects.requireNonNull(get(lease)).send(assigned));
     for (long lease : effects.ended) {
       Tenant tenant = Objects.requireNonNull(tenants.remove(lease));
+      List<Tenant> namesakes = Objects.requireNonNull(byName.get(tenant.server.name()));
+      namesakes.remove(tenant);
+      byName.remove(tenant.server.name(), List.of());
       tenant.doomed = true;
       tenant.send(new LeaseEnded());
     }
@@ -158,7 +160,9 @@ final class Leases {
 
   private void admit(Holder holder) {
     lastJoinNanos = clock.nanos();
-    tenants.put(holder.id(), new Tenant(holder.server(), holder.term().toNanos(), clock.nanos()));
+    Tenant tenant = new Tenant(holder.server(), holder.term().toNanos(), clock.nanos());
+    tenants.put(holder.id(), tenant);
+    byName.computeIfAbsent(holder.server().name(), _ -> new ArrayList<>()).add(tenant);
   }
 
   private void reprieve(Tenant tenant) {

@@ -3,8 +3,10 @@ package dev.rangefence.controller.leader;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ClusterStatus.HotKey;
 import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.controller.leader.Mover.Move;
 import dev.rangefence.controller.ledger.Ledger;
 import dev.rangefence.controller.ledger.Range;
+import dev.rangefence.controller.ledger.RangeTable;
 import dev.rangefence.protocol.map.CacheServer;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -61,17 +63,24 @@ final class Reports {
         leader.leases.timeLeft(tenant));
   }
 
+  /** It is asked most when the leader is busiest, so it does not visit a lost server's ranges. */
   int unsettled() {
-    Set<Long> firsts = new HashSet<>();
-    leader.mover.all().forEach(move -> firsts.add(move.interval.first()));
-    ledger.ranges().unfenced().forEach(range -> firsts.add(range.first()));
-    ledger.ranges().ownedBy(CacheServer.NOBODY).forEach(range -> firsts.add(range.first()));
+    RangeTable ranges = ledger.ranges();
+    Set<Long> present = new HashSet<>();
+    int settled = 0;
     for (Tenant tenant : leader.leases.all()) {
-      if (!leader.leases.isPresent(tenant)) {
-        ledger.ranges().ownedBy(tenant.id()).forEach(range -> firsts.add(range.first()));
+      if (leader.leases.isPresent(tenant)) {
+        present.add(tenant.id());
+        settled += ranges.ownedBy(tenant.id()).size();
       }
     }
-    return firsts.size();
+    for (Range range : ranges.unfenced()) {
+      settled -= present.contains(range.owner()) ? 1 : 0;
+    }
+    for (Move move : leader.mover.all()) {
+      settled -= present.contains(move.from) && ranges.at(move.interval.first()).isFenced() ? 1 : 0;
+    }
+    return ranges.size() - settled;
   }
 
   private List<HotKey> hotKeys() {

@@ -33,6 +33,9 @@ final class Spreader {
   /** Evening out starts when a share is this far from the mean, and runs until all are near it. */
   private static final double UNEVEN = 0.2;
 
+  /** A plan holds up moves for 3 µs a server, so a large cluster at rest is surveyed less often. */
+  private static final int SERVERS_SURVEYED_PER_TICK = 50;
+
   private static final int MAX_MOVES_PER_SERVER = 16;
   private static final int MAX_EVENING_MOVES = 256;
 
@@ -41,6 +44,7 @@ final class Spreader {
   private boolean planDue;
   private boolean evening;
   private int allowance;
+  private int ticksSincePlan;
 
   Spreader(Leader leader) {
     this.leader = leader;
@@ -59,14 +63,19 @@ final class Spreader {
           PAUSE_PER_ITEM.multipliedBy(size),
           () -> {
             planDue = false;
+            ticksSincePlan = 0;
             new Plan().carryOut();
           });
     }
   }
 
   private void tick() {
-    allowance = MAP_CHANGES_PER_TICK / Math.max(1, leader.leases.all().size());
-    planSoon();
+    int servers = leader.leases.all().size();
+    allowance = MAP_CHANGES_PER_TICK / Math.max(1, servers);
+    boolean atRest = !evening && ranges.ownedBy(NOBODY).isEmpty();
+    if (!atRest || ++ticksSincePlan * SERVERS_SURVEYED_PER_TICK >= servers) {
+      planSoon();
+    }
   }
 
   /** A server as it will be once the moves under way are done. */

@@ -44,6 +44,8 @@ final class Tenant {
   /** It renews, but is kept from owning ranges (L8). */
   boolean unfit;
 
+  Fitness.Evidence evidence = new Fitness.Evidence();
+
   Tenant(CacheServer server, long termNanos, long nowNanos) {
     this.server = server;
     this.termNanos = termNanos;

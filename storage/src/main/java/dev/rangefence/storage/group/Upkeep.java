@@ -15,6 +15,7 @@ import dev.rangefence.store.Cursor;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Write;
@@ -36,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class Upkeep {
   private static final Logger LOG = System.getLogger(Upkeep.class.getName());
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(10);
+
+  /** An install stores all of its tablet's guards anew, which takes about 1 µs for each. */
+  private static final int MAX_GUARD_FRAGMENTS = 256;
 
   private final Term term;
   private final GroupContext context;
@@ -103,7 +107,7 @@ final class Upkeep {
               new TabletSender(term, transfers, requireNonNull(tablet.destination()))::finish);
       case SERVING -> {
         if (!splittingBySize
-            && tablet.bytes() > context.splitBytes()
+            && isTooLarge(tablet.info())
             && isDivisible(tablet)
             && term.tablets().hasRoom()) {
           splittingBySize = true;
@@ -118,6 +122,10 @@ final class Upkeep {
     TabletRoute route = tablet.route();
     return term.read(records -> records.cut(route.bounds()))
         .thenCompose(cut -> term.commit(new Split(route, cut)));
+  }
+
+  private boolean isTooLarge(TabletInfo tablet) {
+    return tablet.bytes() > context.splitBytes() || tablet.guardFragments() > MAX_GUARD_FRAGMENTS;
   }
 
   private static boolean isDivisible(Tablet tablet) {

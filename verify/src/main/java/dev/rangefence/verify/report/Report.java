@@ -25,6 +25,7 @@ public record Report(
     List<Verdict> verdicts,
     List<Finding> checks,
     Map<String, Number> figures,
+    Footprints footprints,
     Path folder) {
 
   public boolean ok() {
@@ -53,6 +54,7 @@ public record Report(
     json.set("promises", mapper.valueToTree(promises()));
     json.set("checks", mapper.valueToTree(checks));
     json.set("figures", mapper.valueToTree(figures));
+    json.set("peaks", mapper.valueToTree(footprints.peaksByRole()));
     return json.put("timeline", timeline().toString()).toPrettyString();
   }
 
@@ -65,6 +67,7 @@ public record Report(
     }
     checks.forEach(check -> append(text, "", check));
     figures.forEach((name, value) -> text.append("        " + name + " = " + value + "\n"));
+    text.append(footprints.table().indent(8));
     return text + "%s %s. Timeline: %s".formatted(scenario, ok() ? "passed" : "FAILED", timeline());
   }
 

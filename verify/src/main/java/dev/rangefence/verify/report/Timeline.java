@@ -17,6 +17,7 @@ import org.apache.commons.io.IOUtils;
 /** Fills the timeline's page with a report's data. The page needs no network and no other file. */
 final class Timeline {
   private static final int SLICES = 300;
+  private static final int PEAK_PERIODS = 120;
   private static final int MAX_MARKS = 200;
 
   /** The operations that began in one slice of time. Latencies are of those that were answered. */
@@ -47,6 +48,7 @@ final class Timeline {
             "findings",
                 Stream.concat(report.promises().stream(), report.checks().stream()).toList(),
             "figures", report.figures(),
+            "peaks", report.footprints().peaks(Footprints.Sample::node, PEAK_PERIODS),
             "spanNanos", spanNanos,
             "events", report.history().events(),
             "violations", violations,

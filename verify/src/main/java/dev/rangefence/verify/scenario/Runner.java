@@ -12,6 +12,7 @@ import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.HistoryFile;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
+import dev.rangefence.verify.report.Footprints;
 import dev.rangefence.verify.report.Report;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -42,9 +43,11 @@ public final class Runner {
     }
     progress.accept("starting a cluster for " + scenario.name() + ", " + settings);
     try (LocalCluster cluster = LocalCluster.temporary(scenario.cluster(usual, settings));
-        Run run = new Run(cluster, settings, scenario.traffic(settings), progress)) {
+        Run run = new Run(cluster, settings, scenario.traffic(settings), progress);
+        FootprintWatch watch = new FootprintWatch(cluster, run.recorder())) {
       attempt(run, "the scenario is played to its end", () -> play(scenario, run));
       attempt(run, "the cluster recovers, and storage is read back", () -> finish(run));
+      Footprints footprints = watch.footprints();
       cluster.saveLogs(settings.folder().resolve("logs"));
 
       History history = run.recorder().history();
@@ -56,6 +59,7 @@ public final class Runner {
               Checker.checkAll(history),
               run.checks(),
               run.figures(),
+              footprints,
               settings.folder());
       report.save();
       if (!report.ok()) {

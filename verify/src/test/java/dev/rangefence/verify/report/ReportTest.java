@@ -32,7 +32,13 @@ class ReportTest {
                 new Operation("c", KEY, Kind.AUDIT, Operation.ALWAYS, 1, Outcome.OK, 1, 4, 5)),
             List.of());
     return new Report(
-        "story", history, Checker.checkAll(history), List.of(checks), Map.of(), folder);
+        "story",
+        history,
+        Checker.checkAll(history),
+        List.of(checks),
+        Map.of(),
+        Footprints.NONE,
+        folder);
   }
 
   @Test
