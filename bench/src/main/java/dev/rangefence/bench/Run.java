@@ -105,10 +105,11 @@ final class Run {
   private Kill kill(OwnCluster cluster, double rate) throws IOException {
     List<Interval> victim = cluster.chooseVictim();
     Measurement before =
-        step(new Step("before the kill", Mode.FULL, rate, KILL_STEP_SECONDS, victim));
+        step(new Step("before the kill", Mode.FULL, rate, KILL_STEP_SECONDS).withVictim(victim));
     CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(cluster::killVictim);
     return new Kill(
-        before, step(new Step("through the kill", Mode.FULL, rate, KILL_STEP_SECONDS, victim)));
+        before,
+        step(new Step("through the kill", Mode.FULL, rate, KILL_STEP_SECONDS).withVictim(victim)));
   }
 
   private Measurement plottedStep(Step step) throws IOException {
@@ -122,7 +123,7 @@ final class Run {
   private Measurement step(Step step) throws IOException {
     Map<Count, Long> before = system.totals();
     system.takeMoves(new Latencies());
-    Measurement result = generator.run(step);
+    Measurement result = generator.run(step.withFloodDepth(options.floodDepth));
     Tally tally = result.tally();
     system.takeMoves(tally.moves);
     tally.addRise(before, system.totals());

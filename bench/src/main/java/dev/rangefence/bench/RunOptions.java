@@ -33,6 +33,14 @@ final class RunOptions {
   boolean flood;
 
   @Option(
+      names = "--flood-depth",
+      paramLabel = "N",
+      description =
+          "Operations that a flood keeps open in each client, in place of two batches. Many servers"
+              + " need more to keep them busy.")
+  int floodDepth;
+
+  @Option(
       names = "--common-load",
       paramLabel = "QUERIES_PER_S",
       description =
@@ -81,6 +89,7 @@ final class RunOptions {
         (rate == null || rate >= 1) && (commonLoad == null || commonLoad >= 1),
         "a load must be at least 1 query a second");
     require(rate != null || !(flood || out != null), "--flood and --out need --rate");
+    require(floodDepth >= 0, "--flood-depth cannot be negative");
     boolean several = share().generators() > 1;
     require(
         remote || !(loadOnly || noLoad || several),

@@ -28,6 +28,7 @@ public final class Pacer {
   private final Predicate<Read> watched;
   private final boolean openLoop;
   private final int maxBatch;
+  private final int window;
   private final long endNanos;
   private final Tally tally = new Tally();
 
@@ -54,6 +55,8 @@ public final class Pacer {
     this.operations = operations;
     this.watched = watched;
     openLoop = step.openLoop();
+    int floodDepth = step.floodDepth() > 0 ? step.floodDepth() : 2 * maxBatch;
+    window = openLoop ? OPEN_LOOP_WINDOW : floodDepth;
     endNanos = startNanos + (long) (step.seconds() * 1e9);
     nextDueNanos = startNanos;
     advance();
@@ -67,7 +70,7 @@ public final class Pacer {
       done = true;
       return DONE;
     }
-    long room = Math.min(maxBatch, (openLoop ? OPEN_LOOP_WINDOW : 2L * maxBatch) - unsettled());
+    long room = Math.min(maxBatch, window - unsettled());
     if (room <= 0) {
       return FULL_WINDOW_NANOS;
     }

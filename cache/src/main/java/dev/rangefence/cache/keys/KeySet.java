@@ -3,7 +3,8 @@ package dev.rangefence.cache.keys;
 import dev.rangefence.control.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 
 /**
  * The hashes of all keys that may have a value, in one part of one slice, in one tenure. One thread
@@ -12,20 +13,27 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  */
 final class KeySet {
   private static final int MIN_SLOTS = 8;
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
-  private final Interval part;
+  // Bare numbers, since each further object would be one more miss in the processor's cache.
+  private final long first;
+  private final long last;
+  private final long tenureId;
+
   private final Tenure tenure;
-  private volatile AtomicIntegerArray hashes = new AtomicIntegerArray(MIN_SLOTS);
+  private volatile int[] hashes = new int[MIN_SLOTS];
   private volatile boolean complete;
   private int size;
 
   KeySet(Interval part, Tenure tenure) {
-    this.part = part;
+    this.first = part.first();
+    this.last = part.last();
+    this.tenureId = tenure.id();
     this.tenure = tenure;
   }
 
   Interval part() {
-    return part;
+    return new Interval(first, last);
   }
 
   Tenure tenure() {
@@ -33,19 +41,19 @@ final class KeySet {
   }
 
   boolean covers(KeySet other) {
-    return tenure.id() == other.tenure.id() && part.contains(other.part);
+    return tenureId == other.tenureId && part().contains(other.part());
   }
 
   /** Whether {@code key} certainly has no value, given that {@code current} is its tenure. */
   boolean rulesOut(Key key, Tenure current) {
-    if (!complete || current.id() != tenure.id() || !part.contains(key.position())) {
+    if (!complete || current.id() != tenureId || !part().contains(key.position())) {
       return false;
     }
-    AtomicIntegerArray table = hashes;
+    int[] table = hashes;
     int hash = hashOf(key);
-    int mask = table.length() - 1;
+    int mask = table.length - 1;
     for (int at = hash & mask; ; at = (at + 1) & mask) {
-      int found = table.get(at);
+      int found = (int) SLOT.getVolatile(table, at);
       if (found == 0 || found == hash) {
         return found == 0;
       }
@@ -53,12 +61,12 @@ final class KeySet {
   }
 
   void add(Key key) {
-    AtomicIntegerArray table = hashes;
-    if (insert(table, hashOf(key)) && ++size * 4L > table.length() * 3L) {
-      AtomicIntegerArray larger = new AtomicIntegerArray(table.length() * 2);
-      for (int at = 0; at < table.length(); at++) {
-        if (table.get(at) != 0) {
-          insert(larger, table.get(at));
+    int[] table = hashes;
+    if (insert(table, hashOf(key)) && ++size * 4L > table.length * 3L) {
+      int[] larger = new int[table.length * 2];
+      for (int hash : table) {
+        if (hash != 0) {
+          insert(larger, hash);
         }
       }
       hashes = larger;
@@ -76,16 +84,16 @@ final class KeySet {
 
   /** The heap that it takes beyond that of an empty set. */
   long bytes() {
-    return (long) Integer.BYTES * (hashes.length() - MIN_SLOTS);
+    return (long) Integer.BYTES * (hashes.length - MIN_SLOTS);
   }
 
-  private static boolean insert(AtomicIntegerArray table, int hash) {
-    int mask = table.length() - 1;
+  private static boolean insert(int[] table, int hash) {
+    int mask = table.length - 1;
     int at = hash & mask;
-    while (table.get(at) != 0 && table.get(at) != hash) {
+    while (table[at] != 0 && table[at] != hash) {
       at = (at + 1) & mask;
     }
-    return table.getAndSet(at, hash) == 0;
+    return (int) SLOT.getAndSet(table, at, hash) == 0;
   }
 
   /** Never 0, which is an empty slot. */
