@@ -69,3 +69,19 @@ each value from the receive buffer, and only the few that are admitted reach the
 first flat index 17%. The misses had only moved, from the map's nodes to the copy and its key. So a copy now holds bare arrays in place of four
 objects, and a query's keys go through the index a step at a time, so that their misses overlap. That cut each entry's overhead from 232
 bytes to 160, and raised the share of `permissions` reads that find a copy from 85.2% to 86.0% in replay. We did not time these two steps apart from `readInPlace`.
+
+## When a lease is worth a ping
+
+At first, one use of a connection's leases kept them alive for 5 s, at four pings a second. That is right for three
+servers. With 1,000, most connections see a read a second or fewer: in `verify thousand-servers`, 596 clients sent
+3,600 reads a second, and by that rule four times as many pings. Now each use earns 240 ms, so a ping goes out only
+where it has saved a request. The price is a round trip for a key that is read less than about three times a second
+on an otherwise quiet connection.
+
+| At 5,000 moves a minute, one run each on 8 busy cores | Before | After |
+|---|---|---|
+| Wake-ups a second of the servers' loops | 16,900 | 11,200 |
+| Cores for those loops | 2.0 | 1.7 |
+| Cores for the clients' loops | 1.6 | 1.0 |
+
+We had expected to save 2.5 cores. Pings are cheap beside the reads and map updates that remain.

@@ -5,8 +5,17 @@ import java.util.concurrent.TimeUnit;
 
 /** One connection's current {@link LeaseTerm}, and whether it is worth keeping alive. */
 final class ReadLeases {
-  /** Leases that nobody has read under for five seconds are left to lapse. */
-  private static final int IDLE_TICKS = (int) (TimeUnit.SECONDS.toNanos(5) / Ticker.TICK_NANOS);
+  /**
+   * A use of the leases pays for keeping them a little under half a term, which is one ping at
+   * most. So a client that seldom reads from each of many servers sends no more pings than it saves
+   * requests.
+   */
+  private static final int TICKS_PER_USE =
+      (int) (TimeUnit.MILLISECONDS.toNanos(240) / Ticker.TICK_NANOS);
+
+  /** Leases that were much used are kept through a lull of up to five seconds. */
+  private static final int MAX_TICKS_TO_IDLE =
+      (int) (TimeUnit.SECONDS.toNanos(5) / Ticker.TICK_NANOS);
 
   private final Clock clock;
   private LeaseTerm term = new LeaseTerm(0, Long.MIN_VALUE);
@@ -37,7 +46,10 @@ final class ReadLeases {
 
   /** Says whether the leases are in use. */
   boolean tick() {
-    ticksToIdle = term.takeUsed() ? IDLE_TICKS : Math.max(0, ticksToIdle - 1);
+    ticksToIdle =
+        term.takeUsed()
+            ? Math.min(MAX_TICKS_TO_IDLE, ticksToIdle + TICKS_PER_USE)
+            : Math.max(0, ticksToIdle - 1);
     return ticksToIdle > 0;
   }
 

@@ -63,16 +63,30 @@ class ReadLeasesTest {
 
   @Test
   void leasesInUseAreKeptAliveAndIdleOnesAreLetGo() {
-    for (int i = 0; i < 20; i++) {
-      world.runFor(ofSeconds(1));
+    for (int i = 0; i < 100; i++) {
+      world.runFor(ofMillis(100));
       assertThat(client.getAsync(KEY)).isDone();
     }
+    world.runFor(ofSeconds(4));
+    assertThat(client.getAsync(KEY)).isDone();
     world.runFor(ofSeconds(6));
     cluster.heard.clear();
     world.runFor(ofSeconds(60));
 
     assertThat(cluster.heard).isEmpty();
     assertSeesRevocation();
+  }
+
+  @Test
+  void aKeyThatIsSeldomReadCostsNoPings() {
+    world.runFor(ofSeconds(1));
+    cluster.heard.clear();
+    for (int i = 0; i < 20; i++) {
+      read(KEY);
+      world.runFor(ofSeconds(1));
+    }
+
+    assertThat(cluster.heard(Request.Ping.class)).isEmpty();
   }
 
   @Test
@@ -85,6 +99,8 @@ class ReadLeasesTest {
 
   @Test
   void aLeaseCountsFromTheRequestNotFromItsLateReply() {
+    world.runFor(ofMillis(100));
+    read(KEY); // This earns the ping.
     world.wires().holdAt("a", "app", Reply.Pong.class::isInstance);
     world.runUntil(() -> cluster.heard(Request.Ping.class).count() == 1, ofSeconds(1));
     world.runFor(ofMillis(150));
