@@ -401,10 +401,20 @@ end:
 #define mayShare (quorumRead == 0)                                /* It is yet to be sent. */
 #endif
 
-/* It holds no lease and caches nothing. Requests that wait together share one storage read. */
+#ifdef BUG_BACKUP_TRUSTS_COPY
+#define isConfirmed true
+#else
+#define isConfirmed (copy != 0 && write[copy].version == write[value].version)
+#endif
+
+/*
+ * It holds no lease. Requests that wait together share one question to storage. With a copy at hand,
+ * its own or a client's, it asks for the version alone, and for the value only if that differs.
+ */
 active proctype Backup() {
   mtype quorumRead;
   byte value;
+  byte copy = NOTHING;
   bool waiting;
   byte overwritten;           /* ghost: the values already replaced when a request arrived */
 end:
@@ -413,8 +423,20 @@ end:
   :: d_step { waiting && quorumRead == 0 -> quorumRead = Sent }
   :: d_step { quorumRead == Sent -> quorumRead = Answered; value = stored }
   :: d_step { quorumRead == Answered ->
-       assert(!has(overwritten, value));                          /* promise 2 */
-       quorumRead = 0; value = 0; waiting = false; overwritten = 0 }
+       if
+       :: copy == NOTHING -> copy = value
+       :: copy != NOTHING && value == 0 -> copy = 0               /* "not found" needs no value */
+       :: copy != NOTHING && value != 0 && !isConfirmed -> copy = NOTHING
+       :: else
+       fi;
+       if
+       :: copy != NOTHING ->
+            assert(!has(overwritten, copy));                      /* promise 2 */
+            waiting = false; overwritten = 0
+       :: else
+       fi;
+       quorumRead = 0; value = 0 }
+  :: d_step { quorumRead == 0 && copy != NOTHING -> copy = NOTHING }  /* eviction */
   od
 }
 #endif

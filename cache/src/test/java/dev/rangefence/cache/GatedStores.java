@@ -41,6 +41,7 @@ final class GatedStores implements Store.Opener {
   final Gate scans = new Gate();
   final Gate writes = new Gate();
   int writeRepliesToLose;
+  int valuesRead;
   private final Store.Opener storage;
 
   GatedStores(Store.Opener storage) {
@@ -53,6 +54,7 @@ final class GatedStores implements Store.Opener {
     return new Store() {
       @Override
       public CompletableFuture<Stored> read(Key key) {
+        valuesRead++;
         return reads.pass(store.read(key));
       }
 

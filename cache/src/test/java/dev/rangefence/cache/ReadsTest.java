@@ -16,6 +16,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -112,11 +113,11 @@ final class ReadsTest extends Story {
 
     a.owner().setLeaseLeft(Duration.ZERO);
     assertThat(await(client.get("k"))).isEqualTo("v");
-    assertThat(storage.reads()).isEqualTo(1);
+    assertThat(a.cache().count(Count.STORAGE_READS)).isEqualTo(1);
 
     a.owner().setLeaseLeft(Duration.ofSeconds(5));
     assertThat(await(client.get("k"))).isEqualTo("v");
-    assertThat(storage.reads()).isEqualTo(1);
+    assertThat(a.cache().count(Count.STORAGE_READS)).isEqualTo(1);
   }
 
   @Test
@@ -160,8 +161,77 @@ final class ReadsTest extends Story {
 
     assertThat(await(early)).isEqualTo("old");
     assertThat(late.stream().map(this::await)).containsOnly("new");
-    assertThat(storage.reads()).isEqualTo(2);
-    assertThat(b.cache().stats().entries()).isZero();
+    assertThat(b.cache().count(Count.STORAGE_READS)).as("old, its version, new").isEqualTo(3);
+    assertThat(b.cache().count(Count.HITS)).isZero();
+  }
+
+  @Test
+  void aBackupReadsAValueOnceAndAfterThatOnlyAsksWhetherItHasChanged() {
+    RawClient ofB = clientOf(b);
+    for (String value : Arrays.asList("first", "second", null, "third")) {
+      committed(client.put("k", value));
+      int before = b.stores().valuesRead;
+      for (int i = 0; i < 3; i++) {
+        assertThat(await(ofB.get("k"))).isEqualTo(value == null ? "absent" : value);
+      }
+      assertThat(b.stores().valuesRead - before).isEqualTo(value == null ? 0 : 1);
+    }
+    assertThat(b.cache().count(Count.HITS)).isZero();
+  }
+
+  @Test
+  void aBackupConfirmsAClientsCopyWithoutReadingTheValue() {
+    Version old = committed(client.put("k", "old"));
+    Version latest = committed(client.put("k", "new"));
+    RawClient ofB = clientOf(b);
+
+    assertThat(revalidate(ofB, latest)).containsExactly("unchanged");
+    assertThat(b.stores().valuesRead).isZero();
+    assertThat(revalidate(ofB, latest, old, Version.ABSENT))
+        .containsExactly("unchanged", "new", "new");
+    assertThat(b.stores().valuesRead).isOne();
+  }
+
+  private List<String> revalidate(RawClient asker, Version... held) {
+    List<Request.Ask> asks =
+        Arrays.stream(held).map(version -> new Request.Ask(Key.of("k"), version, false)).toList();
+    return asker.read(true, asks).stream()
+        .map(answer -> answer.thenApply(RawClient::describe))
+        .toList()
+        .stream()
+        .map(this::await)
+        .toList();
+  }
+
+  @Test
+  void aBackupReadsKeysOneByOneIfTheirBatchOfVersionsStalls() {
+    committed(client.put("k", "old"));
+    RawClient ofB = clientOf(b);
+    await(ofB.get("k"));
+    Runnable letBatchReturn = b.stores().reads.shut();
+    CompletableFuture<String> stalled = ofB.get("k");
+    settle();
+    b.stores().reads.bypass();
+    committed(client.put("k", "new"));
+
+    assertThat(await(stalled)).isEqualTo("new");
+    letBatchReturn.run();
+    assertThat(await(ofB.get("k"))).isEqualTo("new");
+  }
+
+  @Test
+  void whatABackupReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
+    committed(client.put("same", "kept"));
+    committed(client.put("changed", "old"));
+    clientOf(b).getAll("same", "changed").forEach(this::await);
+    committed(client.put("changed", "new"));
+
+    move(a, b);
+
+    assertThat(clientOf(b).getAll("same", "changed"))
+        .map(this::await)
+        .containsExactly("kept", "new");
+    assertThat(b.cache().count(Count.HITS)).isOne();
   }
 
   @Test

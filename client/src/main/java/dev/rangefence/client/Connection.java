@@ -158,6 +158,7 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   private void send(Call call) {
+    listener.onSending(this);
     call.sentNanos = clock.nanos();
     call.sentMillis = clock.wallMillis();
     sent.put(++lastCall, call);

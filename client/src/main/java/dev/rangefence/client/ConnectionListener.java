@@ -12,6 +12,9 @@ interface ConnectionListener {
   /** It has opened, has stopped being silent, or has closed. */
   void onAvailabilityChanged(Connection connection);
 
+  /** A call is about to leave, and whatever is sent now shares its packet. */
+  void onSending(Connection connection);
+
   void onEpochSeen(Connection connection, long mapEpoch);
 
   void onMapUpdate(Connection connection, MapUpdate update);

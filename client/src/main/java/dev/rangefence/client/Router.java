@@ -5,9 +5,11 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,10 +19,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the range map current, and finds the connection for a key.
  *
- * <p>The map comes as deltas from one server, the <em>source</em>, which answers whenever it has a
- * newer one. Every reply names its server's epoch, and a server that is ahead becomes the source.
- * While attempts are parked, the router also asks one server after another, in case those that it
- * talks to are all dead or behind. The map is only ever a hint: servers check their own right.
+ * <p>The map comes as deltas from one server, the <em>source</em>. Every reply names its server's
+ * epoch, and a server that is ahead becomes the source. The delta is asked for along with the next
+ * call to it, so that a move costs no packet of its own. Unless changes are following each other
+ * closely, a request also stays open until there is a newer map. So does one for an attempt that is
+ * waiting. While attempts are parked, the router also asks one server after another, in case those
+ * that it talks to are all dead or behind. The map is only ever a hint: servers check their own
+ * right.
  */
 final class Router implements ConnectionListener {
   private static final int SEARCH_TICKS = 5;
@@ -28,7 +33,10 @@ final class Router implements ConnectionListener {
   /** A map that no server catches up with is from a cluster since wiped and made again. */
   private static final long MAX_AHEAD_NANOS = 2_000_000_000;
 
+  private static final Duration MAP_QUIET = Duration.ofSeconds(1);
+
   private final List<Address> seeds;
+  private final Loop loop;
   private final Clock clock;
   private final Ticker ticker;
   private final Retries retries;
@@ -37,6 +45,8 @@ final class Router implements ConnectionListener {
 
   private RangeMap map = RangeMap.EMPTY;
   private @Nullable Connection source;
+  private long sourceEpoch;
+  private Timer quiet = Timer.NONE;
   private List<Address> candidates;
   private int nextCandidate;
   private int ticks;
@@ -56,6 +66,7 @@ final class Router implements ConnectionListener {
       Consumer<List<Key>> recall) {
     this.seeds = seeds;
     this.candidates = seeds;
+    this.loop = loop;
     this.clock = loop.clock();
     this.ticker = ticker;
     this.retries = retries;
@@ -117,7 +128,7 @@ final class Router implements ConnectionListener {
       search();
     } else {
       operation.obstacle = whyNoRoute(owner);
-      retries.park(attempt);
+      park(attempt);
     }
   }
 
@@ -126,8 +137,13 @@ final class Router implements ConnectionListener {
     if (map.epoch() > epoch) {
       attempt.run();
     } else {
-      retries.park(attempt);
+      park(attempt);
     }
+  }
+
+  private void park(Runnable attempt) {
+    retries.park(attempt);
+    awaitMap();
   }
 
   private boolean denies(Address seed) {
@@ -165,7 +181,8 @@ final class Router implements ConnectionListener {
       return;
     }
     if (source == null || source.problem() != null || retries.anyParked()) {
-      follow(connection);
+      source = connection;
+      awaitMap();
     }
     retries.release();
   }
@@ -177,7 +194,20 @@ final class Router implements ConnectionListener {
       unreachedEpoch = 0;
     }
     if (mapEpoch > map.epoch()) {
-      follow(connection);
+      source = connection;
+      sourceEpoch = mapEpoch;
+      if (map.epoch() == 0 || retries.anyParked()) {
+        awaitMap();
+      } else if (quiet.equals(Timer.NONE)) {
+        awaitMapOnceQuiet();
+      }
+    }
+  }
+
+  @Override
+  public void onSending(Connection connection) {
+    if (sourceEpoch > map.epoch() && connection.equals(source)) {
+      awaitMap();
     }
   }
 
@@ -203,18 +233,31 @@ final class Router implements ConnectionListener {
     return opened;
   }
 
-  private void follow(Connection connection) {
-    source = connection;
-    connection.awaitMap(map.epoch());
+  private void awaitMap() {
+    if (source != null) {
+      source.awaitMap(map.epoch());
+    }
+  }
+
+  private void awaitMapOnceQuiet() {
+    quiet.cancel();
+    quiet =
+        loop.schedule(
+            MAP_QUIET,
+            () -> {
+              quiet = Timer.NONE;
+              awaitMap();
+            });
   }
 
   @Override
   public void onMapUpdate(Connection connection, MapUpdate update) {
     RangeMap before = map;
     map = before.apply(update);
-    if (connection.equals(source)) {
-      connection.awaitMap(map.epoch());
+    if (quiet.equals(Timer.NONE)) {
+      awaitMap();
     }
+    awaitMapOnceQuiet();
     if (map.epoch() > before.epoch()) {
       if (!update.joined().isEmpty() || !update.left().isEmpty()) {
         onServersChanged();
@@ -242,6 +285,7 @@ final class Router implements ConnectionListener {
   }
 
   void close() {
+    quiet.cancel();
     connections.closeAll();
   }
 }

@@ -154,6 +154,26 @@ class ReadsTest {
   }
 
   @Test
+  void whileMovesComeThickAndFastTheMapIsAskedForOnlyAlongWithACall() {
+    for (int move = 0; move < 20; move++) {
+      cluster.moveAllTo("a");
+      world.runFor(ofMillis(10));
+    }
+    cluster.heard.clear();
+
+    read(X); // Its reply names a newer map.
+    world.runFor(ofMillis(10));
+    assertThat(cluster.heard(Request.AwaitMap.class)).isEmpty();
+    read(X);
+    assertThat(cluster.heard(Request.AwaitMap.class)).hasSize(1);
+
+    cluster.moveAllTo("b");
+    world.runFor(ofMillis(1100)); // An idle client catches up too.
+    read(X);
+    assertThat(client.stats().redirects()).isZero();
+  }
+
+  @Test
   void aReadThatCrossesAMoveFollowsIt() {
     world.wires().hold("app", "a");
     CompletableFuture<Versioned> answer = client.getAsync(X);

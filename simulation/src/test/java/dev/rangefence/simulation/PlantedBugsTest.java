@@ -47,6 +47,13 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
+    assertCaught(
+        "HISTORY",
+        new Mutant("cache.keys.BackupReads", "isConfirmed", PlantedBugsTest::returnTrue));
+  }
+
+  @Test
   void withWritesLeftOutOfTheKeySetsAKeyThatExistsIsNotFound() {
     assertCaught(
         "HITS_ARE_FRESH", new Mutant("cache.keys.KeyLister", "willWrite", CodeBuilder::return_));

@@ -1,7 +1,9 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Stored;
@@ -9,35 +11,47 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads straight from storage, with no claim to the key, and caches nothing (C2). One loop.
+ * Answers reads on storage's word, with no claim to the key (C2). On the shard's loop.
  *
- * <p>A reader may share only a read that is sent after it arrived, since a write may have been
- * acknowledged in between. So readers gather while one read is out, and go together in the next. A
- * key costs storage one read a round trip, however hot it is.
+ * <p>A reader may share only a question that is sent after it arrived, since a write may have been
+ * acknowledged in between. So readers gather while one round is out, and go together in the next. A
+ * key costs storage one round at a time, however hot it is.
+ *
+ * <p>If this server or a reader has some version of the key, a round first asks storage for the
+ * version alone, which answers every reader for whom that value is at hand (G5: a version names one
+ * value). For the others it reads the value, and keeps that as a hint, which is never a hit.
  */
 final class BackupReads {
-  private final ReadBudget budget;
-  private final Counters counters;
+  private final Shard shard;
+  private final ReadBudget values;
+  private final VersionChecks versions;
   private final Map<Key, Rounds> byKey = new HashMap<>();
 
-  BackupReads(ReadBudget budget, Counters counters) {
-    this.budget = budget;
-    this.counters = counters;
+  BackupReads(Shard shard, ReadBudget values) {
+    this.shard = shard;
+    this.values = values;
+    this.versions = new VersionChecks(shard);
   }
 
   void read(Key key, Reader reader) {
     Rounds rounds = byKey.computeIfAbsent(key, Rounds::new);
     rounds.gathering.add(reader);
-    rounds.start();
+    if (!rounds.running) {
+      rounds.start();
+    }
   }
 
-  private final class Rounds implements ReadBudget.Read {
+  private static boolean isConfirmed(Version atHand, Version stored) {
+    return atHand.equals(stored);
+  }
+
+  private final class Rounds implements ReadBudget.Read, VersionChecks.Check {
     private final Key key;
-    private List<Reader> gathering = new ArrayList<>();
-    private List<Reader> sent = List.of();
+    private final List<Reader> gathering = new ArrayList<>();
+    private List<Reader> sent = new ArrayList<>();
     private boolean running;
 
     Rounds(Key key) {
@@ -45,21 +59,83 @@ final class BackupReads {
     }
 
     void start() {
-      if (!running) {
-        running = true;
-        budget.read(key, this);
+      running = true;
+      if (copy() != null || !gathering.getFirst().held().isAbsent()) {
+        versions.ask(this);
+      } else {
+        values.read(key, this);
       }
+    }
+
+    /** A hint, or an entry of any tenure. */
+    private @Nullable Entry copy() {
+      return shard.isClosed() ? null : shard.entries().find(key);
+    }
+
+    @Override
+    public Key key() {
+      return key;
     }
 
     @Override
     public void sending() {
-      counters.add(Count.BACKUP_READS);
+      shard.counters().add(Count.BACKUP_READS);
       closeRound();
+    }
+
+    private void closeRound() {
+      sent.addAll(gathering);
+      gathering.clear();
+    }
+
+    @Override
+    public void checked(@Nullable Version version) {
+      if (version != null) {
+        answerFromCopies(version);
+      }
+      if (version != null && sent.isEmpty()) {
+        endRound();
+      } else {
+        values.read(key, this);
+      }
+    }
+
+    private void answerFromCopies(Version version) {
+      Stored whole = version.isAbsent() ? Stored.ABSENT : null;
+      List<Reader> readers = takeSent();
+      for (Reader reader : readers) {
+        if (!version.isAbsent() && isConfirmed(reader.held(), version)) {
+          reader.found(new Stored(version, Bytes.EMPTY));
+          continue;
+        }
+        whole = whole == null ? ownCopyOf(version) : whole;
+        if (whole == null) {
+          sent.add(reader);
+        } else {
+          reader.found(whole);
+        }
+      }
+    }
+
+    private @Nullable Stored ownCopyOf(Version version) {
+      Entry copy = copy();
+      if (copy == null || !isConfirmed(copy.version(), version)) {
+        return null;
+      }
+      copy.countUse();
+      return new Stored(copy.version(), copy.copyValue());
     }
 
     @Override
     public void found(Stored stored) {
-      finish(reader -> reader.found(stored));
+      Bytes value = stored.value();
+      shard
+          .hints()
+          .add(
+              List.of(
+                  new Hint(key, stored.version(), value == null ? Bytes.EMPTY : value, (byte) 0)));
+      takeSent().forEach(reader -> reader.found(stored));
+      endRound();
     }
 
     @Override
@@ -67,17 +143,17 @@ final class BackupReads {
       if (sent.isEmpty()) {
         closeRound();
       }
-      finish(reader -> reader.declined(why));
+      takeSent().forEach(reader -> reader.declined(why));
+      endRound();
     }
 
-    private void closeRound() {
-      sent = gathering;
-      gathering = new ArrayList<>();
+    private List<Reader> takeSent() {
+      List<Reader> taken = sent;
+      sent = new ArrayList<>();
+      return taken;
     }
 
-    private void finish(Consumer<Reader> answer) {
-      sent.forEach(answer);
-      sent = List.of();
+    private void endRound() {
       running = false;
       if (gathering.isEmpty()) {
         byKey.remove(key);

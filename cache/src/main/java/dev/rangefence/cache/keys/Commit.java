@@ -90,6 +90,11 @@ final class Commit {
             key,
             new Reader() {
               @Override
+              public Version held() {
+                return reader.held();
+              }
+
+              @Override
               public void found(Stored stored) {
                 if (readers.remove(reader)) {
                   reader.found(stored);

@@ -15,9 +15,10 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Looks after one shard's entries that belong to no current tenure: those that were handed over,
- * and those that an earlier tenure left. No reader sees them. One becomes a real entry only through
- * a {@link Fill}, when storage names its version under the new guard (L9). On the shard's loop.
+ * Looks after one shard's entries that belong to no current tenure: those that were handed over or
+ * read as a backup, and those that an earlier tenure left. None is a hit. One becomes a real entry
+ * only through a {@link Fill}, when storage names its version under the new guard (L9). On the
+ * shard's loop.
  */
 final class Hints {
   /** No tenure has this id. */

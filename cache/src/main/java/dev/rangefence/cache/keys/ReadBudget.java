@@ -26,7 +26,7 @@ final class ReadBudget {
   private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A read gives up its place after this, so that one dead group cannot hold up all the others. */
-  private static final long STALLED_NANOS = Duration.ofMillis(100).toNanos();
+  static final long STALLED_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A read that has not been answered yet. */
   interface Read extends Reader {

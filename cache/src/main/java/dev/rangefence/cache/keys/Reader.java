@@ -1,10 +1,18 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Stored;
 
-/** Waits for one key that was not a hit. Exactly one method is called, once, on any thread. */
+/** Waits for one key that was not a hit. It gets exactly one answer, on any thread. */
 public interface Reader {
+  /**
+   * The version whose value this reader has. If that is the answer, its value may be left empty.
+   */
+  default Version held() {
+    return Version.ABSENT;
+  }
+
   void found(Stored stored);
 
   void declined(Refusal why);

@@ -44,6 +44,7 @@ final class Shard {
   private final Store store;
   private final Partition partition;
   private final KeyLister lister;
+  private final Hints hints = new Hints(this);
   private final ReadBudget fills;
   private final BackupReads backupReads;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
@@ -58,7 +59,7 @@ final class Shard {
     this.partition = partition;
     this.lister = new KeyLister(this, shared.keySets(), keySetBytes);
     this.fills = budget(CONCURRENT_FILLS);
-    this.backupReads = new BackupReads(budget(CONCURRENT_BACKUP_READS), shared.counters());
+    this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
   }
 
   private ReadBudget budget(int places) {
@@ -218,6 +219,10 @@ final class Shard {
 
   KeyLister lister() {
     return lister;
+  }
+
+  Hints hints() {
+    return hints;
   }
 
   ReadBudget fills() {

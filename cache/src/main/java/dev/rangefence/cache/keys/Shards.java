@@ -4,6 +4,7 @@ import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.control.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
@@ -39,7 +40,6 @@ public final class Shards {
 
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
-  private final List<Hints> hints = new ArrayList<>();
   private final AtomicInteger waitingReads = new AtomicInteger();
   private final AtomicLong waitingWriteBytes = new AtomicLong();
 
@@ -53,7 +53,6 @@ public final class Shards {
               stores.open(loop),
               shared.entries().partition(shards.size()),
               keySetBytes / loops.size()));
-      hints.add(new Hints(shards.getLast()));
     }
   }
 
@@ -61,6 +60,11 @@ public final class Shards {
   public void read(Key key, Reader reader) {
     Reader counted =
         new Reader() {
+          @Override
+          public Version held() {
+            return reader.held();
+          }
+
           @Override
           public void found(Stored stored) {
             waitingReads.decrementAndGet();
@@ -148,7 +152,7 @@ public final class Shards {
         page,
         hint -> hint.key().position(),
         (number, own, done) -> {
-          hints.get(number).add(own);
+          shards.get(number).hints().add(own);
           done.run();
         });
   }
@@ -172,12 +176,12 @@ public final class Shards {
 
   /** Has storage check the hints in {@code interval}, whose guard is now in. */
   public void checkHints(Interval interval) {
-    sweep(interval, (number, part) -> hints.get(number).check(part));
+    sweep(interval, (number, part) -> shards.get(number).hints().check(part));
   }
 
   /** Frees what an ended tenure left in {@code interval}. */
   public void purge(Interval interval) {
-    sweep(interval, (number, part) -> hints.get(number).purge(part));
+    sweep(interval, (number, part) -> shards.get(number).hints().purge(part));
   }
 
   /** Runs {@code action} for each slice's part of {@code interval}, on that slice's loop. */

@@ -50,7 +50,7 @@ final class LateAnswers {
     Map<Identity, List<Late>> byValue = new LinkedHashMap<>();
     for (Late late = arrived.poll(); late != null; late = arrived.poll()) {
       Version version = late.stored().version();
-      if (version.isAbsent() || version.equals(late.miss().ask().held())) {
+      if (version.isAbsent() || version.equals(late.miss().held())) {
         late.miss().deliver(late.stored());
         late.miss().done();
       } else {

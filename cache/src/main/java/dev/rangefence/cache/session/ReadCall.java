@@ -186,6 +186,11 @@ final class ReadCall {
     }
 
     @Override
+    public Version held() {
+      return ask().held();
+    }
+
+    @Override
     public void found(Stored stored) {
       session.lateAnswers().add(this, stored);
     }

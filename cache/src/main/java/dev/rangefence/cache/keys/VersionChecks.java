@@ -1,0 +1,94 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.CacheStats.Count;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks storage for the versions of many keys at a time. Keys gather while batches are out, so the
+ * number of messages does not grow with the load. On the shard's loop.
+ *
+ * <p>A batch is as slow as its slowest group. One that stalls is given up, so that its keys can go
+ * one by one, and a group without a leader holds up only its own.
+ */
+final class VersionChecks {
+  private static final int CONCURRENT_BATCHES = 2;
+  private static final int KEYS_PER_BATCH = 512;
+  private static final int MAX_QUEUED = 2 * CONCURRENT_BATCHES * KEYS_PER_BATCH;
+
+  /** The question about one key. */
+  interface Check {
+    Key key();
+
+    /** Called just before it is sent. */
+    void sending();
+
+    /** Takes storage's version, or null if that is not to be had soon. */
+    void checked(@Nullable Version version);
+  }
+
+  private final Shard shard;
+  private final Queue<Check> queue = new ArrayDeque<>();
+
+  /** Those that are out, and one that is about to be sent. */
+  private int batches;
+
+  private boolean sendDue;
+
+  VersionChecks(Shard shard) {
+    this.shard = shard;
+  }
+
+  /** Never answers inside this call. */
+  void ask(Check check) {
+    if (queue.size() < MAX_QUEUED) {
+      queue.add(check);
+      sendSoon();
+    } else {
+      shard.loop().execute(() -> check.checked(null));
+    }
+  }
+
+  private void sendSoon() {
+    if (!sendDue && batches < CONCURRENT_BATCHES && !queue.isEmpty()) {
+      sendDue = true;
+      batches++;
+      shard.loop().execute(this::send);
+    }
+  }
+
+  private void send() {
+    sendDue = false;
+    List<Check> batch = new ArrayList<>();
+    while (batch.size() < KEYS_PER_BATCH && !queue.isEmpty()) {
+      batch.add(queue.remove());
+    }
+    batch.forEach(Check::sending);
+    shard.counters().add(Count.STORAGE_READS, batch.size());
+    CompletableFuture<@Nullable List<Version>> first = new CompletableFuture<>();
+    Timer stall = shard.loop().schedule(ReadBudget.STALLED_NANOS, () -> first.complete(null));
+    shard
+        .store()
+        .versions(batch.stream().map(Check::key).toList())
+        .whenComplete((versions, _) -> first.complete(versions));
+    Futures.whenDone(
+        first,
+        shard.loop(),
+        (versions, _) -> {
+          stall.cancel();
+          batches--;
+          for (int i = 0; i < batch.size(); i++) {
+            batch.get(i).checked(versions == null ? null : versions.get(i));
+          }
+          sendSoon();
+        });
+    sendSoon();
+  }
+}
