@@ -13,7 +13,9 @@ import java.util.Queue;
  * in a queue, as would any request sent after it.
  *
  * <ul>
- *   <li>A request with room for more keys leaves unless an earlier one is late.
+ *   <li>A request with room for more keys leaves unless an earlier one is late. If a lone one is
+ *       far later than usual, a packet may be lost. One more request then leaves, because TCP
+ *       notices a loss at once only if another packet follows.
  *   <li>A full request leaves if few enough are unanswered. That number grows while replies are on
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
@@ -31,11 +33,14 @@ final class ReadWindow {
   private static final int MIN_KEYS = 16;
   private static final int MAX_KEYS = 128;
 
+  private static final int TIMES_USUAL_FOR_LOSS = 4;
+
   private record Read(long call, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
   private int maxUnanswered = FIRST_UNANSWERED;
   private long fastestReplyNanos = -1;
+  private long usualReplyNanos;
   private int meanAnswerBytes;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -47,7 +52,13 @@ final class ReadWindow {
 
   boolean admits(boolean full, long nowNanos) {
     Read oldest = unanswered.peek();
-    return oldest == null || (full ? unanswered.size() < maxUnanswered : !isLate(oldest, nowNanos));
+    if (oldest == null || full) {
+      return unanswered.size() < maxUnanswered;
+    }
+    boolean mayBeLost =
+        unanswered.size() == 1
+            && nowNanos - oldest.sentNanos > TIMES_USUAL_FOR_LOSS * usualReplyNanos;
+    return mayBeLost || !isLate(oldest, nowNanos);
   }
 
   void sent(long call, long nowNanos) {
@@ -58,7 +69,9 @@ final class ReadWindow {
   void reached(long call, long nowNanos) {
     while (!unanswered.isEmpty() && unanswered.element().call <= call) {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
-      if (isLate(unanswered.remove(), nowNanos)) {
+      Read read = unanswered.remove();
+      usualReplyNanos += (nowNanos - read.sentNanos - usualReplyNanos) / 8;
+      if (isLate(read, nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
         maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);

@@ -99,12 +99,13 @@ class ReadsTest {
   @Test
   void readsForAServerThatIsBehindGatherInOneRequest() {
     world.wires().hold("a", "app");
-    List<CompletableFuture<Versioned>> reads = readEvery10Millis(4);
+    List<CompletableFuture<Versioned>> reads = readEvery10Millis(5);
     world.wires().heal();
 
     assertThat(reads.stream().map(world::await)).containsOnly(cluster.get(X));
     assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
-        .containsExactly(1, 3);
+        .as("the second follows in case a packet was lost")
+        .containsExactly(1, 1, 3);
   }
 
   @Test
