@@ -129,18 +129,12 @@ public final class Controller {
     if (leader == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
     }
-    long startNanos = loop.clock().nanos();
     CompletableFuture<AdminMessage> reply =
         request instanceof SetController change ? setController(change) : leader.handle(request);
     Timer timeout =
         loop.schedule(
             MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));
-    return reply.whenComplete((answer, _) -> {
-      timeout.cancel();
-      if (request instanceof AdminMessage.Move && answer instanceof AdminMessage.Ranges) {
-        meters.moved(loop.clock().nanos() - startNanos);
-      }
-    });
+    return reply.whenComplete((_, _) -> timeout.cancel());
   }
 
   private CompletableFuture<AdminMessage> setController(SetController change) {
@@ -170,7 +164,7 @@ public final class Controller {
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
-      leader = new Leader(self, settings, machine.ledger(), replica, loop, store);
+      leader = new Leader(self, settings, machine.ledger(), replica, loop, store, meters::moved);
     }
 
     @Override

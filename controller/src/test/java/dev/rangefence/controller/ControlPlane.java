@@ -38,6 +38,7 @@ final class ControlPlane {
   final SimWorld world;
   final FakeRaft raft;
   final MemoryStorage storage = new MemoryStorage();
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final AdminClient admin;
   final Map<String, SimProcess> controllers = new TreeMap<>();
   final Map<String, Owner> owners = new TreeMap<>();
@@ -67,15 +68,8 @@ final class ControlPlane {
     Consensus consensus = raft.start(member(name));
     List<Member> members = founders.contains(member(name)) ? founders : List.of();
     Wire wire = wire(process);
-    process.run(() ->
-        new Controller(
-            consensus,
-            members,
-            process,
-            process.loop(),
-            wire,
-            settings,
-            new SimpleMeterRegistry()));
+    process.run(
+        () -> new Controller(consensus, members, process, process.loop(), wire, settings, meters));
   }
 
   void crashController(String name) {

@@ -11,9 +11,11 @@ import dev.rangefence.control.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +70,34 @@ class MoveTest extends Story {
 
     cluster.storage.setDown(false);
     assertThat(cluster.await(move).owner()).isEqualTo(b.name());
+  }
+
+  @Test
+  void theMetricTimesASlowMoveWholeAndLeavesOutOneThatHadNothingToDo() {
+    cluster.storage.setDown(true);
+    CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(5));
+    cluster.storage.setDown(false);
+    cluster.await(move);
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+
+    Timer timer = cluster.meters.get("rangefence.controller.move.duration").timer();
+    assertThat(timer.count()).isEqualTo(1);
+    assertThat(timer.totalTime(TimeUnit.SECONDS)).isBetween(4.9, 8.0);
+  }
+
+  @Test
+  void aLeaderThatCannotCommitReportsNoMoveAndItsSuccessorFinishesIt() {
+    cluster.group().holdCommits(true);
+    CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(1));
+    assertThat(move).isNotDone();
+
+    cluster.crashController(cluster.leader());
+    cluster.group().holdCommits(false);
+
+    assertThat(cluster.await(move).owner()).isEqualTo(b.name());
+    cluster.settle(seconds(1));
   }
 
   @Test

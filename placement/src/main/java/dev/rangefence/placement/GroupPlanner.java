@@ -178,7 +178,7 @@ final class GroupPlanner {
     }
   }
 
-  /** Replaces a member that is gone or draining. A retiring group is not worth draining. */
+  /** Replaces a member that is gone or draining. A retiring group keeps one that still works. */
   private void repair(GroupPlan group) {
     Optional<String> unwanted =
         group.members().stream()
@@ -186,7 +186,8 @@ final class GroupPlanner {
             .findFirst()
             .or(() ->
                 group.members().stream()
-                    .filter(node -> !survey.stays(node) && group.stage() != Stage.RETIRING)
+                    .filter(node -> !survey.stays(node))
+                    .filter(node -> group.stage() != Stage.RETIRING || !survey.isReporting(node))
                     .findFirst());
     if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
       recruit(group.members()).ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));

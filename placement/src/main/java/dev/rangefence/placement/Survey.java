@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the nodes have reported to this leader. None of it is replicated: a new leader has it all
- * again within one round of reports, and counts every node's silence from its own start.
+ * again within one round of reports.
+ *
+ * <p>A node is given up only for a silence during which others were heard. So after a long outage
+ * of all storage, or of the network to it, the first nodes to return do not take over from the
+ * rest.
  */
 final class Survey {
   static final Duration SILENT_AFTER = Duration.ofSeconds(2);
@@ -51,25 +55,31 @@ final class Survey {
   final Plan plan;
   private final Clock clock;
   private final Duration goneAfter;
-  private final long startNanos;
   private final Map<String, Heard> heard = new TreeMap<>();
   private long nowNanos;
+  private long anyHeardNanos;
+  private long hearingSinceNanos;
 
   Survey(Plan plan, Clock clock, Duration goneAfter) {
     this.plan = plan;
     this.clock = clock;
     this.goneAfter = goneAfter;
-    this.startNanos = clock.nanos();
-    this.nowNanos = startNanos;
+    this.nowNanos = clock.nanos();
+    this.anyHeardNanos = nowNanos;
+    this.hearingSinceNanos = nowNanos;
   }
 
   /** Time stands still between calls, so that no node falls silent in the middle of a plan. */
   void readClock() {
     nowNanos = clock.nanos();
+    if (nowNanos - anyHeardNanos >= SILENT_AFTER.toNanos()) {
+      hearingSinceNanos = nowNanos;
+    }
   }
 
   void hear(NodeReport report) {
     readClock();
+    anyHeardNanos = nowNanos;
     List<NodeReport> earlier =
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
@@ -90,11 +100,11 @@ final class Survey {
   }
 
   boolean isReporting(String node) {
-    return heard.containsKey(node) && silenceNanos(node) < SILENT_AFTER.toNanos();
+    return silenceNanos(node) < SILENT_AFTER.toNanos();
   }
 
   boolean isGone(String node) {
-    return silenceNanos(node) > goneAfter.toNanos();
+    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos) > goneAfter.toNanos();
   }
 
   NodeState state(String node) {
@@ -180,6 +190,6 @@ final class Survey {
 
   private long silenceNanos(String node) {
     Heard last = heard.get(node);
-    return nowNanos - (last == null ? startNanos : last.atNanos());
+    return last == null ? Long.MAX_VALUE : nowNanos - last.atNanos();
   }
 }

@@ -385,6 +385,42 @@ final class StorageStoriesTest {
     assertThat(storage.write(KEY, Version.of(token, 1), OPEN)).isEqualTo(APPLIED);
   }
 
+  @Test
+  void nodesThatReturnOneByOneAfterALongOutageOfAllKeepTheirReplicas() {
+    storage.up();
+    IntStream.rangeClosed(4, 6).forEach(i -> storage.start("storage-" + i));
+    StorageOverview before = storage.settle();
+    List<String> nodes = List.copyOf(storage.servers.keySet());
+
+    nodes.forEach(storage::crash);
+    world.runFor(SimStorage.GONE_AFTER.multipliedBy(2));
+    for (String node : nodes) {
+      storage.start(node);
+      world.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(storage.settle().groups())
+        .usingRecursiveFieldByFieldElementComparatorOnFields("id", "members")
+        .isEqualTo(before.groups());
+  }
+
+  @Test
+  void aGroupThatRetiresForADeadNodeHasThreeCopiesAgainWhileItIsEmptied() {
+    storage.up().start("storage-4");
+    storage.settle();
+    storage.crash("storage-4");
+    world.await(storage.admin.drain("storage-4"));
+
+    StorageOverview overview = storage.overview();
+    while (overview.groups().stream().anyMatch(group -> group.members().contains("storage-4"))) {
+      world.runFor(Duration.ofMillis(100));
+      overview = storage.overview();
+    }
+
+    assertThat(overview.groups()).hasSize(4).allMatch(group -> group.members().size() == 3);
+    assertEven(storage.settle(), 3);
+  }
+
   private static StorageOverview assertEven(StorageOverview overview, int nodes) {
     assertThat(overview.nodes())
         .filteredOn(node -> node.state() == NodeState.UP)

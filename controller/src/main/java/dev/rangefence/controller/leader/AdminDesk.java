@@ -17,6 +17,7 @@ import dev.rangefence.core.Token;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * Carries out admin requests. Each is compared with the ledger: if that is as asked, the request is
@@ -24,17 +25,19 @@ import java.util.concurrent.CompletableFuture;
  * leader.
  */
 final class AdminDesk {
-  /** Somebody is waiting for such a move. The prefetch goes on after it. */
-  private static final Duration PATIENCE = Duration.ofMillis(2);
+  /** Somebody is waiting for such a move. The prefetch goes on beside it. */
+  private static final Duration PATIENCE = Duration.ZERO;
 
   /** Listing this many ranges holds up the leader for about half a millisecond. */
   private static final int PAGE = 512;
 
   private final Leader leader;
   private final RangeTable ranges;
+  private final LongConsumer movedInNanos;
   private boolean committingDrain;
 
-  AdminDesk(Leader leader) {
+  AdminDesk(Leader leader, LongConsumer movedInNanos) {
+    this.movedInNanos = movedInNanos;
     this.leader = leader;
     this.ranges = leader.ledger.ranges();
   }
@@ -100,10 +103,22 @@ final class AdminDesk {
         return reply(new NotYet(why, false));
       }
       leader.pins.pin(range);
-      move = leader.mover.start(range, target, PATIENCE);
+      move = startTimed(range, target);
     }
     return move.done.thenApply(arrived ->
         arrived ? located(position) : new NotYet(name + " did not take the range", true));
+  }
+
+  /** A slow move outlasts the request that started it, so it is timed here. */
+  private Move startTimed(Range range, Tenant target) {
+    long startNanos = leader.reign.nanos();
+    Move move = leader.mover.start(range, target, PATIENCE);
+    move.done.thenAccept(arrived -> {
+      if (arrived) {
+        movedInNanos.accept(leader.reign.nanos() - startNanos);
+      }
+    });
+    return move;
   }
 
   private String whyItTakesNothing(Tenant tenant) {
@@ -113,7 +128,7 @@ final class AdminDesk {
     return leader.leases.isDrained(tenant)
         ? "is drained; restart it or undo its drain first"
         : "is unfit: storage or its clients have lately been out of its reach. It takes ranges"
-              + " again by itself once that has passed";
+            + " again by itself once that has passed";
   }
 
   private CompletableFuture<AdminMessage> split(long position) {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 
 /**
  * The leading controller, for one reign. It joins the parts, each of which reads the ledger, acts
@@ -42,14 +43,20 @@ public final class Leader {
   private final AdminDesk desk;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
 
-  /** Starts to lead. {@code ledger} must hold all that earlier leaders committed (L3). */
+  /**
+   * Starts to lead.
+   *
+   * @param ledger must hold all that earlier leaders committed (L3)
+   * @param movedInNanos hears how long each move took that an operator asked for
+   */
   public Leader(
       Member self,
       ControllerSettings settings,
       Ledger ledger,
       Replica<Command, Long> replica,
       Loop loop,
-      Store store) {
+      Store store,
+      LongConsumer movedInNanos) {
     this.self = self;
     this.settings = settings;
     this.ledger = ledger;
@@ -63,7 +70,7 @@ public final class Leader {
     this.pins = new Pins(reign);
     this.spreader = new Spreader(this);
     this.reports = new Reports(this);
-    this.desk = new AdminDesk(this);
+    this.desk = new AdminDesk(this, movedInNanos);
     reign.every(Sharder.ROUND, new Sharder(this)::round);
     if (ledger.targetRanges() == 0) {
       reign.commit(new Command.Begin(settings.ranges(), settings.sharder()));

@@ -135,7 +135,7 @@ final class ThousandServers implements Scenario {
 
   private static void churn(Run run, int perMinute) {
     Duration duration = run.settings().duration(Duration.ofMinutes(1), Duration.ofSeconds(5));
-    LocalNode leader = leader(run);
+    LocalNode leader = Census.controllerLeader(run);
     Queue<Long> moveNanos = new ConcurrentLinkedQueue<>();
     Duration cpuBefore = cpuOf(leader);
     long startNanos = run.step("%,d moves a minute".formatted(perMinute), () -> {});
@@ -163,7 +163,7 @@ final class ThousandServers implements Scenario {
   }
 
   private static void failOver(Run run, List<ServerHall> halls) {
-    LocalNode leader = leader(run);
+    LocalNode leader = Census.controllerLeader(run);
     long expiredBefore = run.admin().status().join().expiredLeases();
     halls.forEach(ServerHall::takeLeastLeaseLeft);
     try (Churner _ = run.churn(500)) {
@@ -214,14 +214,6 @@ final class ThousandServers implements Scenario {
           }
         });
     return keys;
-  }
-
-  private static LocalNode leader(Run run) {
-    Address address = run.admin().status().join().leader();
-    return run.cluster().nodes(Role.CONTROLLER).stream()
-        .filter(node -> node.address().equals(address))
-        .findAny()
-        .orElseThrow();
   }
 
   private static Duration cpuOf(LocalNode node) {
