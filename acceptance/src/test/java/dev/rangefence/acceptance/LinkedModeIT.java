@@ -96,6 +96,20 @@ final class LinkedModeIT {
             .isInstanceOf(IllegalStateException.class);
         assertThatThrownBy(() -> app.read(Collections.nCopies(1025, mine), Values::size))
             .isInstanceOf(ReadException.class);
+        assertThatThrownBy(() -> app.read(mine, values -> values.found(1)))
+            .as("an earlier, longer query shows nothing")
+            .isInstanceOf(IndexOutOfBoundsException.class);
+        Values kept = app.read(mine, values -> values);
+        assertThatThrownBy(() -> app.read(mine, _ -> kept.found(0)))
+            .isInstanceOf(IllegalStateException.class);
+        List<String> afterAnInnerRead =
+            app.read(
+                mine,
+                outer -> {
+                  assertThat(app.read(theirs, LinkedModeIT::texts)).containsExactly("t49");
+                  return texts(outer);
+                });
+        assertThat(afterAnInnerRead).containsExactly("m49");
 
         give(mine, "cache-1");
         other.put(mine, Bytes.utf8("after the move"));

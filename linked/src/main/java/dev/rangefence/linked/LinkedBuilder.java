@@ -1,12 +1,11 @@
 package dev.rangefence.linked;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.rangefence.cache.CacheNode;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Causes;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
@@ -145,7 +144,7 @@ public final class LinkedBuilder {
         try {
           return (About.Answer) caller.call(node, new About.Ask(), ASK_TIMEOUT).join();
         } catch (CompletionException e) {
-          failures.add(String.valueOf(requireNonNullElse(e.getCause(), e).getMessage()));
+          failures.add(String.valueOf(Causes.unwrap(e).getMessage()));
         }
       }
     }

@@ -1,11 +1,11 @@
 package dev.rangefence.linked;
 
+import static dev.rangefence.cache.memory.Entries.NOWHERE;
+
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Shared;
-import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
@@ -44,28 +44,34 @@ final class LocalReads {
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
     @Nullable Versioned[] fetched = NONE_FETCHED;
     while (true) {
-      @Nullable Entry[] local = new Entry[keys.size()];
+      List<Integer> missing;
+      Findings local = Findings.take(keys.size());
       try (Hits hits = cache.hits()) {
         int found = lookUp(keys, local, hits);
-        if (found == keys.size() || missing(local, fetched).isEmpty()) {
+        missing = found == keys.size() ? List.of() : missing(local, fetched);
+        if (missing.isEmpty()) {
           count(keys, local, found);
           return apply(reader, new Values(local, fetched));
         }
+      } finally {
+        local.giveBack();
       }
-      List<Integer> missing = missing(local, fetched);
       fetched = Arrays.copyOf(fetched, keys.size());
       place(remote.getAll(missing.stream().map(keys::get).toList()), missing, fetched);
     }
   }
 
   CompletableFuture<List<Versioned>> copy(List<Key> keys, Duration timeout) {
-    @Nullable Entry[] local = new Entry[keys.size()];
     @Nullable Versioned[] answers = new Versioned[keys.size()];
+    List<Integer> missing;
+    Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
       count(keys, local, lookUp(keys, local, hits));
-      Arrays.setAll(answers, i -> local[i] == null ? null : copyOf(local[i]));
+      Arrays.setAll(answers, i -> local.isHit(i) ? local.copy(i) : null);
+      missing = missing(local, NONE_FETCHED);
+    } finally {
+      local.giveBack();
     }
-    List<Integer> missing = missing(local, NONE_FETCHED);
     if (missing.isEmpty()) {
       return CompletableFuture.completedFuture(complete(answers));
     }
@@ -77,30 +83,29 @@ final class LocalReads {
         });
   }
 
-  static Versioned copyOf(Entry entry) {
-    Bytes value = entry.copyValue();
-    return value == null ? Versioned.ABSENT : new Versioned(value, entry.version());
-  }
-
-  private static int lookUp(List<Key> keys, @Nullable Entry[] local, Hits hits) {
+  private int lookUp(List<Key> keys, Findings local, Hits hits) {
+    local.clear();
     hits.prefetch(keys, key -> key);
     int found = 0;
-    for (int i = 0; i < local.length; i++) {
-      local[i] = hits.find(keys.get(i));
-      found += local[i] == null ? 0 : 1;
+    for (int i = 0; i < local.size(); i++) {
+      long place = hits.locate(keys.get(i));
+      if (place != NOWHERE) {
+        local.set(i, cache.entries().at(place));
+        found++;
+      }
     }
     if (hits.leaseNanosLeft() <= 0) {
-      Arrays.fill(local, null);
+      local.clear();
       return 0;
     }
     return found;
   }
 
-  private void count(List<Key> keys, @Nullable Entry[] local, int found) {
+  private void count(List<Key> keys, Findings local, int found) {
     cache.counters().add(Count.READS, found);
     cache.counters().add(Count.HITS, found);
     int pick = ThreadLocalRandom.current().nextInt(SAMPLE_ONE_IN);
-    if (pick < local.length && local[pick] != null) {
+    if (pick < local.size() && local.isHit(pick)) {
       cache.samples().record(keys.get(pick), SAMPLE_ONE_IN);
     }
   }
@@ -113,10 +118,10 @@ final class LocalReads {
     }
   }
 
-  private static List<Integer> missing(@Nullable Entry[] local, @Nullable Versioned[] fetched) {
+  private static List<Integer> missing(Findings local, @Nullable Versioned[] fetched) {
     List<Integer> missing = new ArrayList<>();
-    for (int i = 0; i < local.length; i++) {
-      if (local[i] == null && (i >= fetched.length || fetched[i] == null)) {
+    for (int i = 0; i < local.size(); i++) {
+      if (!local.isHit(i) && (i >= fetched.length || fetched[i] == null)) {
         missing.add(i);
       }
     }

@@ -1,8 +1,8 @@
 package dev.rangefence.linked;
 
+import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
-import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
 import java.lang.foreign.Arena;
@@ -15,20 +15,21 @@ import org.jspecify.annotations.Nullable;
  * the calling thread, until your function returns. Any later use throws.
  */
 public final class Values {
-  private final @Nullable Entry[] local;
+  private final Findings local;
+  private final int size;
   private final @Nullable Versioned[] fetched;
   private final Arena loan = Arena.ofConfined();
-  private final Thread thread = Thread.currentThread();
 
-  /** Each key has an entry, or else has been fetched. */
-  Values(@Nullable Entry[] local, @Nullable Versioned[] fetched) {
+  /** Each key is a hit, or else has been fetched. */
+  Values(Findings local, @Nullable Versioned[] fetched) {
     this.local = local;
+    this.size = local.size();
     this.fetched = fetched;
   }
 
   /** The number of keys that were read. */
   public int size() {
-    return local.length;
+    return size;
   }
 
   /** Whether the key has a value. An empty value is a value. */
@@ -38,8 +39,7 @@ public final class Values {
 
   /** The value's version, or {@link Version#ABSENT} if the key has none. */
   public Version version(int index) {
-    Entry entry = entry(index);
-    return entry != null ? entry.version() : requireNonNull(fetched[index]).version();
+    return isLocal(index) ? local.version(index) : requireNonNull(fetched[index]).version();
   }
 
   /**
@@ -48,29 +48,27 @@ public final class Values {
    * @throws NoSuchElementException if the key has no value
    */
   public MemorySegment value(int index) {
-    Entry entry = entry(index);
-    if (entry == null) {
+    if (!isLocal(index)) {
       return MemorySegment.ofBuffer(requireNonNull(fetched[index]).value().asBuffer());
-    } else if (entry.version().isAbsent()) {
+    } else if (local.version(index).isAbsent()) {
       throw new NoSuchElementException("the key has no value");
     }
-    return entry.value().reinterpret(loan, null);
+    return local.value(index).reinterpret(loan, null);
   }
 
   /** A copy of the answer, which may be kept. */
   public Versioned copy(int index) {
-    Entry entry = entry(index);
-    return entry != null ? LocalReads.copyOf(entry) : requireNonNull(fetched[index]);
+    return isLocal(index) ? local.copy(index) : requireNonNull(fetched[index]);
   }
 
   void endLoan() {
     loan.close();
   }
 
-  private @Nullable Entry entry(int index) {
-    if (!loan.scope().isAlive() || !thread.equals(Thread.currentThread())) {
+  private boolean isLocal(int index) {
+    if (!loan.scope().isAlive() || !local.onOwnThread()) {
       throw new IllegalStateException("values may be used only inside the function that got them");
     }
-    return local[index];
+    return local.isHit(checkIndex(index, size));
   }
 }

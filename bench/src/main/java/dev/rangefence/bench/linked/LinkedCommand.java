@@ -44,7 +44,8 @@ public final class LinkedCommand implements Callable<Integer> {
       int threads,
       long readsPerSecond,
       long lowestReadsPerSecond,
-      long readsPerCoreSecond) {}
+      long readsPerCoreSecond,
+      long garbageBytesPerRead) {}
 
   @Option(names = "--keys", paramLabel = "N", description = "Keys, read by Zipf 0.99.")
   int keys = 100_000;
@@ -132,7 +133,8 @@ public final class LinkedCommand implements Callable<Integer> {
                   count,
                   nth(all, Trial::readsPerSecond, runs / 2),
                   nth(all, Trial::readsPerSecond, 0),
-                  nth(all, Trial::readsPerCoreSecond, runs / 2))));
+                  nth(all, Trial::readsPerCoreSecond, runs / 2),
+                  nth(all, Trial::garbageBytesPerRead, runs / 2))));
     }
     return rows;
   }
@@ -151,15 +153,17 @@ public final class LinkedCommand implements Callable<Integer> {
       return;
     }
     out.printf(
-        "%-10s %8s %14s %14s %18s%n", "", "threads", "reads/s", "worst run", "reads/core-second");
+        "%-10s %8s %14s %14s %18s %15s%n",
+        "", "threads", "reads/s", "worst run", "reads/core-second", "garbage B/read");
     for (Row row : rows) {
       out.printf(
-          "%-10s %8d %,14d %,14d %,18d%n",
+          "%-10s %8d %,14d %,14d %,18d %,15d%n",
           row.way(),
           row.threads(),
           row.readsPerSecond(),
           row.lowestReadsPerSecond(),
-          row.readsPerCoreSecond());
+          row.readsPerCoreSecond(),
+          row.garbageBytesPerRead());
     }
   }
 }

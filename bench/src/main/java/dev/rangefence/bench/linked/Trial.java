@@ -1,6 +1,8 @@
 package dev.rangefence.bench.linked;
 
+import com.sun.management.ThreadMXBean;
 import dev.rangefence.bench.linked.Lookups.Batch;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +14,12 @@ import java.util.stream.IntStream;
  * What some threads got through in a closed loop.
  *
  * @param readsPerCoreSecond by the CPU time of the whole process, which holds the server too
+ * @param garbageBytesPerRead what the whole process allocated
  */
-record Trial(double readsPerSecond, double readsPerCoreSecond) {
+record Trial(double readsPerSecond, double readsPerCoreSecond, double garbageBytesPerRead) {
   static Trial run(Lookups lookups, List<Batch> batches, int threads, Duration time) {
     long startCpuNanos = cpuNanos();
+    long startBytes = allocatedBytes();
     long startNanos = System.nanoTime();
     long reads;
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
@@ -29,7 +33,9 @@ record Trial(double readsPerSecond, double readsPerCoreSecond) {
       reads = counts.stream().mapToLong(CompletableFuture::join).sum();
     }
     return new Trial(
-        reads * 1e9 / (System.nanoTime() - startNanos), reads * 1e9 / (cpuNanos() - startCpuNanos));
+        reads * 1e9 / (System.nanoTime() - startNanos),
+        reads * 1e9 / (cpuNanos() - startCpuNanos),
+        (double) (allocatedBytes() - startBytes) / reads);
   }
 
   private static long readUntil(Lookups lookups, List<Batch> batches, int first, long endNanos) {
@@ -42,6 +48,10 @@ record Trial(double readsPerSecond, double readsPerCoreSecond) {
       reads += batch.keys();
     }
     return reads;
+  }
+
+  private static long allocatedBytes() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
   }
 
   private static long cpuNanos() {

@@ -39,11 +39,16 @@ public final class Hits implements AutoCloseable {
 
   /** Returns what is known of the key in the tenure that still holds it, if anything. */
   public @Nullable Entry find(Key key) {
-    Entry entry = shared.find(key);
-    if (entry != null) {
-      entry.countUse();
+    return shared.entryAt(locate(key));
+  }
+
+  /** As {@link #find}, but gives a place for {@link Entries#at}, or {@link Entries#NOWHERE}. */
+  public long locate(Key key) {
+    long place = shared.locate(key);
+    if (place != Entries.NOWHERE) {
+      entries.at(place).countUse();
     }
-    return entry;
+    return place;
   }
 
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */

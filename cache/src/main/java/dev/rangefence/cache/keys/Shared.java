@@ -30,18 +30,29 @@ public record Shared(
   }
 
   /**
-   * What the cache knows of {@code key} in the tenure that holds it now: its entry, {@link
-   * Entry#ABSENT} (C9), or null. This is the "same tenure" of C1, so the tenure is looked at last.
+   * What the cache knows of {@code key} in the tenure that holds it now: its entry's place, {@link
+   * Entries#ABSENT} (C9), or {@link Entries#NOWHERE}. This is the "same tenure" of C1, so the
+   * tenure is looked at last.
    */
-  @Nullable Entry find(Key key) {
-    Entry entry = entries.find(key);
+  long locate(Key key) {
+    long place = entries.locate(key);
     Tenure tenure = ownership.tenureAt(key.position());
     if (tenure == null) {
-      return null;
-    } else if (entry != null && Hits.belongsTo(entry, tenure)) {
-      return entry;
+      return Entries.NOWHERE;
+    } else if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), tenure)) {
+      return place;
     }
-    return keySets.ruleOut(key, tenure) && tenure.isUnbroken(key.position()) ? Entry.ABSENT : null;
+    return keySets.ruleOut(key, tenure) && tenure.isUnbroken(key.position())
+        ? Entries.ABSENT
+        : Entries.NOWHERE;
+  }
+
+  @Nullable Entry find(Key key) {
+    return entryAt(locate(key));
+  }
+
+  @Nullable Entry entryAt(long place) {
+    return place == Entries.NOWHERE ? null : entries.at(place);
   }
 
   /** Whether this server knows better than a map at {@code routedEpoch} who owns {@code key}. */

@@ -4,6 +4,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -20,6 +21,12 @@ public final class Entries {
   public static final long MAX_BYTES = (Index.MAX_SEGMENTS - 1L) * Index.MAX_SEGMENT_BYTES;
   public static final long SCAN_START = 0;
   public static final long SCAN_OVER = -1;
+
+  /** The place of no entry. */
+  public static final long NOWHERE = 0;
+
+  /** The place of an entry that stands for any key that is known to have no value. */
+  public static final long ABSENT = Index.ABSENT;
 
   static final int ENTRIES_PER_SCAN = 256;
 
@@ -56,11 +63,22 @@ public final class Entries {
 
   public void unpin(int pin) {
     pins.unpin(pin);
+    Reference.reachabilityFence(this); // A reader may hold bare addresses until now.
   }
 
   /** Off the partition's thread, this may on rare occasions miss an entry that is there. */
   public @Nullable Entry find(Key key) {
     return index.find(key);
+  }
+
+  /** As {@link #find}, but gives the entry's place, which can be kept without making garbage. */
+  public long locate(Key key) {
+    return index.locate(key);
+  }
+
+  /** The entry at a place other than {@link #NOWHERE}. A place is good as long as its entry. */
+  public Entry at(long place) {
+    return index.entryOf(place);
   }
 
   /**

@@ -37,9 +37,6 @@ public final class Entry implements Payload {
   private static final int REMOVED = 35;
   private static final int KEY = 36;
 
-  /** Stands for a key that is known to have no value, and that has no entry of its own. */
-  public static final Entry ABSENT = absent();
-
   private final MemorySegment memory;
   private final int segmentId;
   private final int offset;
@@ -50,10 +47,11 @@ public final class Entry implements Payload {
     this.offset = offset;
   }
 
-  private static Entry absent() {
-    Entry entry = new Entry(Arena.global().allocate(size(0, 0), ALIGNMENT), 0, 0);
-    entry.setUses(MAX_USES);
-    return entry;
+  /** Memory that holds, at its start, an entry with no key and no value. */
+  static MemorySegment absent() {
+    MemorySegment memory = Arena.global().allocate(size(0, 0), ALIGNMENT);
+    new Entry(memory, 0, 0).setUses(MAX_USES);
+    return memory;
   }
 
   static int size(int keyLength, int valueLength) {
@@ -117,6 +115,11 @@ public final class Entry implements Payload {
     return version().isAbsent() ? null : Bytes.wrap(value().toArray(JAVA_BYTE));
   }
 
+  /** Where the value lies in the process's memory. */
+  public long valueAddress() {
+    return memory.address() + valueOffset();
+  }
+
   /** The value where it lies, read-only. */
   public MemorySegment value() {
     return memory.asSlice(valueOffset(), length()).asReadOnly();
@@ -137,8 +140,9 @@ public final class Entry implements Payload {
     return tenureId() + memory.get(JAVA_BYTE, offset + KEY);
   }
 
-  boolean hasKey(Key key) {
-    int length = keyLength();
+  /** Static, as it is too large to inline, and would force each entry onto the heap. */
+  static boolean hasKey(MemorySegment memory, int offset, Key key) {
+    int length = memory.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH);
     long from = (long) offset + KEY;
     return length == key.length()
         && MemorySegment.mismatch(

@@ -30,6 +30,11 @@ final class Index {
   static final int MAX_SEGMENT_BYTES = Entry.ALIGNMENT << OFFSET_BITS;
   static final int MAX_SEGMENTS = 1 << SEGMENT_BITS;
 
+  /** The start of segment 0, under a hash that only keeps it from being an empty slot. */
+  static final long ABSENT = 1L << HASH_SHIFT;
+
+  private static final MemorySegment ABSENT_MEMORY = Entry.absent();
+
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Slices.COUNT);
   private final int[] counts = new int[Slices.COUNT];
   private final MemorySegment[] memoryById;
@@ -37,6 +42,7 @@ final class Index {
   /** No segment has the id 0, so that an empty slot is 0. */
   Index(MemorySegment[] memoryById) {
     this.memoryById = memoryById;
+    memoryById[0] = ABSENT_MEMORY;
     clear();
   }
 
@@ -46,20 +52,17 @@ final class Index {
     }
   }
 
-  @Nullable Entry find(Key key) {
+  /** Returns what the key's slot holds, or 0. */
+  long locate(Key key) {
     long[] table = tables.get(Slices.of(key.position()));
     int mask = table.length - 1;
     int hash = hashBits(key.hashCode());
     for (int at = hash & mask; ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getVolatile(table, at);
-      if (slot == 0) {
-        return null;
-      }
-      if (hashOf(slot) == hash) {
-        Entry entry = entryOf(slot);
-        if (entry.hasKey(key)) {
-          return entry;
-        }
+      if (slot == 0
+          || (hashOf(slot) == hash
+              && Entry.hasKey(memoryById[segmentOf(slot)], offsetOf(slot), key))) {
+        return slot;
       }
     }
   }
@@ -168,10 +171,21 @@ final class Index {
     return at;
   }
 
-  private Entry entryOf(long slot) {
-    int segmentId = (int) (slot >>> OFFSET_BITS) & (MAX_SEGMENTS - 1);
-    int offset = ((int) slot & ((1 << OFFSET_BITS) - 1)) * Entry.ALIGNMENT;
-    return new Entry(memoryById[segmentId], segmentId, offset);
+  Entry entryOf(long slot) {
+    return new Entry(memoryById[segmentOf(slot)], segmentOf(slot), offsetOf(slot));
+  }
+
+  private static int segmentOf(long slot) {
+    return (int) (slot >>> OFFSET_BITS) & (MAX_SEGMENTS - 1);
+  }
+
+  private static int offsetOf(long slot) {
+    return ((int) slot & ((1 << OFFSET_BITS) - 1)) * Entry.ALIGNMENT;
+  }
+
+  @Nullable Entry find(Key key) {
+    long slot = locate(key);
+    return slot == 0 ? null : entryOf(slot);
   }
 
   private static long slotOf(Entry entry) {
