@@ -57,7 +57,24 @@ controller uses until it leads, in one or two starts each, on a busy machine.
 | Optimize after 10 times the calls | 2.7 s | |
 | **Optimize after 3 times the calls** | **2.5 s** | Chosen. Hot code takes longer to reach full speed; we did not measure how much. |
 | A class archive | 2.9 s | Needs a rehearsal of every role after each build. |
-| The last two together | 1.8 s | The next step. |
+| **The last two together** | **1.8 s** | Chosen. |
+
+The launcher now makes that archive from a rehearsal: one node of each role in one process, with TLS. It takes 6 to 8 s after
+each build. We started all nine nodes at once on four cores, and waited for their leaders, twice each:
+
+| | Time | CPU |
+|---|---|---|
+| No archive | 6.1, 6.7 s | 23.8, 26.2 s |
+| **A class archive** | **4.9, 5.0 s** | **19.2, 19.5 s** |
+| JDK 25's ahead-of-time cache | 5.8, 6.0 s | 22.7, 23.3 s |
+| The archive, and five times the calls before the quick compiler (once) | 5.2 s | 18.6 s |
+
+Of what is left, the compilers take 27%, deriving codecs 12%, the command line 12%, and unpacking RocksDB 3%.
+
+The other cost was the controllers' log, of which a restart replayed up to 128 MiB
+([ten-times-the-data.md](ten-times-the-data.md)). After 10,000 moves we killed all nine nodes on four cores, three times,
+and timed `cluster up` and a `put`. That took 25.3 to 28.9 s before these two changes, and 16.7 to 20.2 s after. Other work
+may have shared the cores during the slower runs. From admission to a leader took the controllers 3.7 s before, and 0.3 to 1.2 s after.
 
 ## What we left
 

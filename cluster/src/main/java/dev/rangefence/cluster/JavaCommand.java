@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.apache.commons.io.IOUtils;
 
 /** Starts other JVMs on this one's Java and classes, with the options that the launcher uses. */
@@ -30,12 +31,22 @@ public final class JavaCommand {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(options("common"));
     command.addAll(options(profile));
+    if (!profile.equals("command")) {
+      serversArchive().ifPresent(archive -> command.add("-XX:SharedArchiveFile=" + archive));
+    }
     command.addAll(words);
     ProcessBuilder builder = new ProcessBuilder(command);
     // Settings meant for this process would override the child's config file.
     builder.environment().keySet().removeIf(name -> name.startsWith("RANGEFENCE_"));
     builder.environment().put("CLASSPATH", absoluteClassPath());
     return builder;
+  }
+
+  /** The launcher leaves it beside the jar. A JVM ignores one that does not fit its classes. */
+  private static Optional<Path> serversArchive() {
+    Path firstJar = Path.of(absoluteClassPath().split(File.pathSeparator, 2)[0]);
+    return Optional.of(firstJar.resolveSibling("servers.jsa"))
+        .filter(it -> it.toFile().length() > 0);
   }
 
   private static String absoluteClassPath() {
