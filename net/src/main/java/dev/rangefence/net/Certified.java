@@ -9,8 +9,8 @@ import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
-/** Reads what a peer's verified certificate says of it. */
-final class Certified {
+/** Reads what a certificate says of its holder. */
+public final class Certified {
   private Certified() {}
 
   /** Whether the peer showed a certificate for {@code role}. */
@@ -24,10 +24,19 @@ final class Certified {
                   .engine()
                   .getSession()
                   .getPeerCertificates()[0];
+      return as(role, certificate);
+    } catch (SSLPeerUnverifiedException noCertificate) {
+      return false;
+    }
+  }
+
+  /** Whether {@code certificate} is for {@code role}. It does not check who signed it. */
+  public static boolean as(Role role, X509Certificate certificate) {
+    try {
       return new LdapName(certificate.getSubjectX500Principal().getName())
           .getRdns()
           .contains(new Rdn("OU", role.label()));
-    } catch (SSLPeerUnverifiedException | InvalidNameException noCertificate) {
+    } catch (InvalidNameException e) {
       return false;
     }
   }

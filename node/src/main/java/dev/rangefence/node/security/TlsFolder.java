@@ -1,6 +1,7 @@
 package dev.rangefence.node.security;
 
 import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Certified;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.ConfigFile;
@@ -13,9 +14,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Map;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 
 /**
  * All that one process needs for TLS, as {@code rangefence certs} and {@code rangefence user add}
@@ -45,7 +43,7 @@ public record TlsFolder(Path path) {
   /** Loads a node's files. Call {@link FileAccounts#reload} on its accounts from time to time. */
   public Security forNode(Role role) {
     require("a " + role.label() + " node", authority(), certificate(), key(), users());
-    if (!certifies(role)) {
+    if (!Certified.as(role, readCertificate(certificate()))) {
       throw new IllegalArgumentException(certificate() + " is not for the role " + role.label());
     }
     if (expiry().isBefore(Instant.now())) {
@@ -77,15 +75,6 @@ public record TlsFolder(Path path) {
   /** When the node's certificate runs out. */
   public Instant expiry() {
     return readCertificate(certificate()).getNotAfter().toInstant();
-  }
-
-  private boolean certifies(Role role) {
-    try {
-      String subject = readCertificate(certificate()).getSubjectX500Principal().getName();
-      return new LdapName(subject).getRdns().contains(new Rdn("OU", role.label()));
-    } catch (InvalidNameException e) {
-      return false;
-    }
   }
 
   public static X509Certificate readCertificate(Path file) {
