@@ -10,14 +10,14 @@ marked as tested to the version that ships.
 | A checkpoint touches only its own folder | `utilities/checkpoint/checkpoint_impl.cc` | **Wrong.** It stages in a sibling named `.tmp`, which a crash would leave among the Raft snapshots, pinning old files. It is now made in the engine's own folder, and its files are moved. |
 | Reads of blob files are checksummed | `db/blob/blob_file_reader.cc`, `include/rocksdb/options.h` | Holds by default. Tested, for scans too: an iterator just ends at an error unless its status is asked for. |
 | The blob collector works where there is garbage | `include/rocksdb/advanced_options.h`, `db/version_set.cc` | **Wrong.** It goes by age alone. `Reclaimer` switches it on and off. |
+| Forced collection goes on while there is garbage | `db/version_set.cc` | **Only while the oldest files have their share.** Old, cold values would stop it, so our threshold is 0. |
 | Deleting a range frees its values | The same | **Not by itself.** Garbage is counted only when a compaction meets it, and an idle group has none. `Reclaimer` compacts the range. Tested. |
 | `suggestCompactRange` would do that without blocking | `java/rocksjni/rocksjni.cc` | **Wrong.** The Java form passes two empty bounds. We use `compactRange`. |
 | Cancelling background work still flushes on a clean stop | `db/db_impl/db_impl.cc` | Holds. A failed flush is only logged, which is safe here, since the Raft log has the entries. |
 | `bytes_per_sync` bounds what is waiting for the disk | `include/rocksdb/options.h` | Only with `strict_bytes_per_sync`, which we set. It adds no durability, and we rely on none. |
 
-Nothing reads the files flushed since the last snapshot when a replica opens. Damage in them is found
-by the first read or compaction that meets it, and the replica then fetches a new copy. Until then
-that replica counts as a good copy. There is no periodic scrub.
+Damage in a file is found by the first read or compaction that meets it, or else by the scrubber once
+the file is in a snapshot. The replica then fetches a new copy. Until then it counts as a good one.
 
 Moving the checkpoint's staging folder brought a bug of our own: a restore then found that folder in
 its way. The unit test for snapshots caught it, some minutes after it had been committed.

@@ -11,7 +11,7 @@ The controllers must stay off the data path.
 |---|---|
 | Split the Raft group, and move replicas (one group for each tablet) | Early measurements put eight JRaft groups at about 200 threads and 800 MB. Thousands of tablets would need thousands of groups. |
 | Ship SST files, and ingest them on each replica | The fastest copy, but a second replication path beside the log, with its own failures. |
-| Send the records through the receiver's log | Chosen. Replicas agree for free, and one page in flight throttles the copy by itself. |
+| Send the records through the receiver's log | Chosen. Replicas agree for free, and a few pages in flight throttle the copy by itself. |
 
 Only the third was built.
 

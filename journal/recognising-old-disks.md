@@ -41,6 +41,22 @@ A replica that finds itself on a copy waits for a leader or for everyone, while 
 `BadDiskTest` plays out the story above. What remains open is a rollback below the file system together with the loss of every
 witness, which is two faults in a group that is built for one.
 
+## The last quarter of a second
+
+Marks travel four times a second, so a disk that lost only its last moments, as one with a lying `fsync` does, passed as sound.
+Then it could elect the third replica without the write, even though the leader had been up and had answered its inquiry.
+
+| Option | Why, or why not |
+|---|---|
+| A mark in every acknowledgement | Only the leader would hear it, and would not store it. It adds nothing to the leader's own commit index. |
+| Treat every restart as unproven | One dead machine and one restart would stop the group. |
+| Never vote for a log shorter than the longest heard of | Stops the group for good if that log's tail is uncommitted and its owner dies. |
+| **Never vote for a log that lacks an index heard to be committed** | Free, since no such candidate can win among honest disks. Peers' answers already carried the index. |
+| **Prefer the longest log heard of, for 2 s** | Covers a restart of all, after which nobody knows the commit index. It costs at most those 2 s. |
+
+A lost vote is covered in the same way: every starting replica now forfeits the terms that it hears of, for one more synced write.
+`AdmissionTest` has a story for each of the three. They play Raft by hand; no test rolls back a real disk by so little.
+
 ## Damage
 
 A damaged replica must be thrown away, but an exception is poor evidence of damage. A full disk, too few file descriptors or

@@ -74,7 +74,7 @@ under 1,000 writes/s, a wiped node with 2 GB of live data to fetch was level aga
 write meanwhile took 342 ms (one run of `bench storage --recovery`).
 
 A fault scenario then damaged a replica in a place that nothing read until later. It reported itself healthy, a second replica was
-wiped, and the group was lost. We had trusted RocksDB's checksums, but they only speak when a block is read. So the whole log is
+wiped, and the group was lost. We had trusted RocksDB's checksums, but they only speak when a block is read. So the log is
 now checked at each start, and every file of a snapshot has a checksum of ours, which also keeps a leader from handing on rot.
 
 Filling a real 600 MB file system under a cluster found one more fault. Writes were refused and reads went on, as planned, but a

@@ -43,7 +43,7 @@ long as the gap between writes. Keeping entries 4 ms apart gathers three or four
 - Blob files, collected only while 40% of them is garbage. RocksDB's collector, once on, rewrites the
   oldest quarter of the blob files in every compaction, so its work grows with the data and not with
   the garbage. At 800 MB the table shows no gain from switching it; the choice rests on that reading
-  of its source, and we did not measure the two at a larger size.
+  of its source. [ten-times-the-data.md](ten-times-the-data.md) has the size of its steps.
 - Entries 4 ms apart, but only while writes overlap. A lone writer, who would otherwise be held to 250
   writes a second, never waits, and nor does an install.
 - Flushes that wait for each megabyte to reach the disk, and one RocksDB write for each batch of

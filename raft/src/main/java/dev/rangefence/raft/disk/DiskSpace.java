@@ -14,6 +14,7 @@ public final class DiskSpace {
   private final LongSupplier gauge;
   private final long reserveBytes;
   private volatile long freeBytes;
+  private long claimedBytes;
 
   public DiskSpace(LongSupplier gauge, long reserveBytes) {
     this.gauge = gauge;
@@ -34,14 +35,26 @@ public final class DiskSpace {
     freeBytes = gauge.getAsLong();
   }
 
-  /** Whether {@code bytes} more would leave the reserve untouched. */
-  public boolean hasRoomFor(long bytes) {
-    return freeBytes - bytes >= reserveBytes;
+  /** Sets room aside for a large copy, so that several cannot fill the disk and all fail. */
+  public synchronized boolean claim(long bytes) {
+    boolean fits = freeBytes - claimedBytes - bytes >= reserveBytes;
+    claimedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
+  /** Ends a claim to {@code bytes}, because they have been written or never will be. */
+  public synchronized void release(long bytes) {
+    claimedBytes -= bytes;
+  }
+
+  /** Whether {@code bytes} would fit if {@code freed} were deleted, and nobody is copying. */
+  public synchronized boolean wouldFitAlone(long bytes, long freed) {
+    return claimedBytes == 0 && freeBytes - bytes >= reserveBytes - freed;
   }
 
   /** A leader takes no new command. */
   public boolean low() {
-    return !hasRoomFor(0);
+    return freeBytes < reserveBytes;
   }
 
   /** A follower takes no data. This comes later, so that what leaders have taken can commit. */

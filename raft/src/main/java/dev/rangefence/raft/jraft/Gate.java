@@ -134,7 +134,7 @@ final class Gate {
       case AppendEntriesRequest append ->
           admission.mayFollow()
               && (append.getData().size() <= SMALL_APPEND_BYTES || !around.disk().exhausted());
-      case InstallSnapshotRequest _ -> admission.mayFollow() && !around.disk().low();
+      case InstallSnapshotRequest _ -> admission.mayFollow();
       case RequestVoteRequest vote -> maySupport(vote);
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();
       default -> false;

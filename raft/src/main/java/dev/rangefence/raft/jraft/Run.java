@@ -74,7 +74,7 @@ final class Run<C, R> {
         new SegmentLog(
             data.resolve("log"), around.settings().segmentBytes(), snapshotIndex, around.workers());
 
-    snapshotStorage = new SnapshotAdapter(group.name(), shelf, records, around);
+    snapshotStorage = new SnapshotAdapter(group.name(), shelf, records, around, faults);
 
     node = Library.newNode(around.self().name());
     errands = new Errands(node, around.loop());

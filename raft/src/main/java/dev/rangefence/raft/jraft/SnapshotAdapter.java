@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.rangefence.raft.admission.Records;
+import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Download;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
@@ -21,6 +22,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,11 @@ final class SnapshotAdapter implements SnapshotStorage {
   private final Shelf shelf;
   private final Records records;
   private final Surroundings around;
+  private final Consumer<Throwable> faults;
 
-  SnapshotAdapter(String group, Shelf shelf, Records records, Surroundings around) {
+  SnapshotAdapter(
+      String group, Shelf shelf, Records records, Surroundings around, Consumer<Throwable> faults) {
+    this.faults = faults;
     this.group = group;
     this.shelf = shelf;
     this.records = records;
@@ -219,6 +224,9 @@ final class SnapshotAdapter implements SnapshotStorage {
             } catch (IOException | RuntimeException e) {
               LOG.log(Level.WARNING, "group {0}: copying a snapshot failed: {1}", group, e);
               setError(RaftError.EAGAIN, "%s", e);
+              if (e instanceof NoRoomException) {
+                faults.accept(e);
+              }
             } finally {
               ended.complete(null);
             }

@@ -7,6 +7,7 @@ import dev.rangefence.raft.admission.Ledger;
 import dev.rangefence.raft.admission.LedgerFile;
 import dev.rangefence.raft.admission.Records;
 import dev.rangefence.raft.disk.DamagedException;
+import dev.rangefence.raft.disk.NoRoomException;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -24,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps one replica running, on a thread of its own. After any fault it opens the replica's files
  * again, which is all that a disk needs once it has room again.
  *
- * <p>Files that are damaged, or that keep failing, are thrown away and fetched anew (G9), but only
- * after a majority has committed an entry without this replica. So a fault that all replicas share
- * never deletes anything, and neither does one that strikes while a peer is down.
+ * <p>Files that are damaged, keep failing, or leave no room for their successors are thrown away
+ * and fetched anew (G9), but only after a majority has committed an entry without this replica. So
+ * a fault that all replicas share never deletes anything, and neither does one that strikes while a
+ * peer is down.
  */
 final class Supervisor<C, R> {
   private static final Logger LOG = System.getLogger(Supervisor.class.getName());
@@ -119,13 +121,14 @@ final class Supervisor<C, R> {
       }
       report(fault.get());
       around.disk().measure();
-      if (around.disk().low()) {
+      boolean inTheWay = fault.get() instanceof NoRoomException;
+      if (around.disk().low() && !inTheWay) {
         faults = 0; // A full disk explains any fault, and says nothing against the files.
         continue;
       }
       faults = System.nanoTime() - startNanos > HEALTHY_RUN.toNanos() ? 1 : faults + 1;
       boolean damaged = damageReported || fault.get() instanceof DamagedException;
-      if ((damaged || faults >= FAULTS_THAT_MEAN_DAMAGE) && discardData()) {
+      if ((damaged || inTheWay || faults >= FAULTS_THAT_MEAN_DAMAGE) && discardData()) {
         faults = 0;
       }
     } while (!pause());

@@ -3,6 +3,7 @@ package dev.rangefence.raft.snapshot;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.DiskSpace;
+import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -14,6 +15,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -30,10 +33,16 @@ import java.util.stream.Collectors;
  * is interrupted, or outrun by new writes, still gets closer each time.
  */
 public final class Download {
-  private static final int CHUNKS_IN_FLIGHT = 4;
+  private static final int CHUNKS_IN_FLIGHT = 8;
 
   /** Syncing as it goes spares the log's own syncs a wait behind one huge flush. */
   private static final long BYTES_PER_SYNC = 4L * SnapshotMessage.CHUNK_BYTES;
+
+  /** Room for the log that the replica takes once it has the snapshot. */
+  private static final int BYTES_PER_SPARE_BYTE = 8;
+
+  private static final int CLAIM_TRIES = 50;
+  private static final Duration CLAIM_PAUSE = Duration.ofMillis(100);
 
   private final String group;
   private final long index;
@@ -59,7 +68,11 @@ public final class Download {
     this.disk = disk;
   }
 
-  /** Blocks until the snapshot is the shelf's latest. */
+  /**
+   * Blocks until the snapshot is the shelf's latest.
+   *
+   * @throws NoRoomException if only deleting the replica's outdated files would let it
+   */
   public void run() throws IOException {
     Manifest manifest =
         await(leader.apply(new GetManifest(group, index)), Listing.class).manifest();
@@ -69,19 +82,22 @@ public final class Download {
             .filter(part -> !Files.exists(waiting(part)))
             .mapToLong(Part::bytes)
             .sum();
-    if (!disk.hasRoomFor(missingBytes)) {
-      throw new IOException("the disk has no room for " + missingBytes + " bytes");
-    }
-    Path draft = shelf.newDraft();
-    for (int number = 0; number < manifest.parts().size(); number++) {
-      Part part = manifest.parts().get(number);
-      if (!Files.exists(waiting(part))) {
-        fetch(number, part);
+    long claimedBytes = claim(missingBytes + missingBytes / BYTES_PER_SPARE_BYTE);
+    try {
+      Path draft = shelf.newDraft();
+      for (int number = 0; number < manifest.parts().size(); number++) {
+        Part part = manifest.parts().get(number);
+        if (!Files.exists(waiting(part))) {
+          fetch(number, part);
+          disk.release(part.bytes());
+          claimedBytes -= part.bytes();
+        }
+        Files.createLink(draft.resolve(part.name()), waiting(part));
       }
-      Files.createLink(draft.resolve(part.name()), waiting(part));
+    } finally {
+      disk.release(claimedBytes);
     }
     shelf.publish(manifest);
-    Folders.delete(shelf.incoming());
   }
 
   /** Makes {@link #run} fail soon, unless it has all that it needs. Any thread may call it. */
@@ -92,6 +108,27 @@ public final class Download {
 
   static int chunkBytes(Part part, long offset) {
     return Math.clamp(part.bytes() - offset, 0, SnapshotMessage.CHUNK_BYTES);
+  }
+
+  /**
+   * The old copy is in the way only if nobody else is copying for the whole wait, since a replica
+   * that has just finished is about to drop its own.
+   */
+  private long claim(long bytes) throws IOException {
+    long oldBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
+    boolean inTheWay = true;
+    for (int tries = 1; !disk.claim(bytes); tries++) {
+      inTheWay &= disk.wouldFitAlone(bytes, oldBytes);
+      if (cancelled.isDone()) {
+        throw new IOException(cancelled.join().toString());
+      } else if (tries == CLAIM_TRIES) {
+        throw inTheWay
+            ? new NoRoomException(bytes)
+            : new IOException("the disk has no room for " + bytes + " bytes");
+      }
+      LockSupport.parkNanos(CLAIM_PAUSE.toNanos());
+    }
+    return bytes;
   }
 
   private void gatherWhatIsHere(Manifest manifest) throws IOException {

@@ -95,6 +95,8 @@ public final class Shelf {
       Folders.rename(draft(), homeOf(manifest.index()));
       latest = manifest;
     }
+    // The copy is complete, or else the replica has gone on by its log and has no use for it.
+    Folders.delete(incoming());
     tidy();
   }
 

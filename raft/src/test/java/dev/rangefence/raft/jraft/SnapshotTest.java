@@ -229,6 +229,23 @@ class SnapshotTest {
   }
 
   @Test
+  void aReplicaWithNoRoomForTwoCopiesGivesUpItsOldOne() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      outrunTheLog(group);
+      TestNode late = group.others(group.leader()).getFirst();
+      late.kill();
+      outrunTheLog(group);
+      Path old = Files.createFile(late.file("data/machine/old"));
+      late.freeBytes = group.settings.reserveBytes() + 100;
+      late.start();
+
+      group.await("the old copy to go", () -> !Files.exists(old));
+      late.freeBytes = Long.MAX_VALUE;
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
   void aSmallStateKeepsAShortLog() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       group.write(400, 100_000);

@@ -64,8 +64,11 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             // The log shares the disk, and its syncs must not queue behind a whole file.
             .setBytesPerSync(1 << 20)
             .setStrictBytesPerSync(true)
+            // Every snapshot copies the manifest, which by default grows to 1 GiB. With this it is
+            // rewritten at six times its least size.
+            .setMaxManifestFileSize(1 << 20)
             .setKeepLogFileNum(2)
-            .setMaxLogFileSize(8 << 20)
+            .setMaxLogFileSize(2 << 20)
             .setTableFormatConfig(
                 new BlockBasedTableConfig()
                     .setBlockCache(blocks)

@@ -2,6 +2,7 @@ package dev.rangefence.storage.group;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.storage.tablet.Command.Activate;
@@ -38,6 +39,9 @@ final class TabletSender {
   /** While writes wait, it is better to give up soon. */
   private static final Duration HASTE = Duration.ofMillis(1500);
 
+  /** Pages under way at once. One alone waits for a disk, a network and a commit in turn. */
+  private static final int STREAMS = 3;
+
   private static final int FEW_KEYS = 64;
   private static final int MAX_CATCH_UPS = 8;
 
@@ -61,7 +65,7 @@ final class TabletSender {
           tablet.watch(key -> changed.add(key));
           return courier
               .deliver(new Open(arriving), PATIENCE)
-              .thenCompose(_ -> copy(arriving, Cursor.over(route.bounds())))
+              .thenCompose(_ -> copyAll(arriving))
               .thenCompose(_ -> catchUp(arriving, MAX_CATCH_UPS))
               .thenCompose(_ -> term.commit(new Freeze(route)))
               .thenCompose(_ -> copyChanged(arriving, takeChanged(), HASTE))
@@ -79,6 +83,15 @@ final class TabletSender {
 
   private TabletRoute arriving(Tablet tablet) {
     return new TabletRoute(tablet.bounds(), tablet.route().generation(), destination.group());
+  }
+
+  private CompletableFuture<Void> copyAll(TabletRoute arriving) {
+    Interval bounds = arriving.bounds();
+    boolean narrow = Long.compareUnsigned(bounds.last() - bounds.first(), STREAMS) < 0;
+    return CompletableFuture.allOf(
+        bounds.divide(narrow ? 1 : STREAMS).stream()
+            .map(part -> copy(arriving, Cursor.over(part)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> copy(TabletRoute arriving, @Nullable Cursor cursor) {
