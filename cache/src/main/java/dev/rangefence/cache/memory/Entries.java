@@ -62,8 +62,11 @@ public final class Entries {
   }
 
   public void unpin(int pin) {
-    pins.unpin(pin);
-    Reference.reachabilityFence(this); // A reader may hold bare addresses until now.
+    try {
+      pins.unpin(pin);
+    } finally {
+      Reference.reachabilityFence(this); // A reader may hold bare addresses until now.
+    }
   }
 
   /** Off the partition's thread, this may on rare occasions miss an entry that is there. */
