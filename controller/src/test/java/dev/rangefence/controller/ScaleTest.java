@@ -21,6 +21,23 @@ class ScaleTest {
   @TempDir Path folder;
 
   @Test
+  void aServerWithThousandsOfRangesThatIsCutOffFromStorageIsEmptiedInTime() {
+    ControlPlane cluster =
+        new ControlPlane(1, folder, ControllerSettings.defaults().withRanges(RANGES), 3);
+    long position = ControlPlane.WATCHED.getFirst();
+    Owner unfit = cluster.ownerAt(position);
+    cluster.world.wires().delay("controller-*", "cache-*", Duration.ofMillis(50));
+
+    cluster.wires.get(unfit.name()).cut = true;
+    unfit.agent.storageFailed(position);
+
+    cluster.runFor(Duration.ofSeconds(12));
+
+    assertThat(cluster.statusOf(unfit).ranges()).isZero();
+    assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
   void newcomersGetTheMapFromEachOtherRatherThanAllFromTheLeader() {
     ControllerSettings settings = ControllerSettings.defaults().withRanges(RANGES);
     ControlPlane cluster = new ControlPlane(1, folder, settings.withSharder(false), 3);

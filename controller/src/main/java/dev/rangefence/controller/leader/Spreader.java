@@ -37,6 +37,7 @@ final class Spreader {
   private static final int SERVERS_SURVEYED_PER_TICK = 50;
 
   private static final int MAX_MOVES_PER_SERVER = 16;
+  private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
   private static final int MAX_EVENING_MOVES = 256;
 
   private final Leader leader;
@@ -147,13 +148,17 @@ final class Spreader {
       }
     }
 
-    /** A server that is leaving releases its ranges even if nobody can take them. */
+    /**
+     * A server that is leaving releases its ranges even if nobody can take them. One that is unfit
+     * gives up many at once, since they are out of service until they have moved.
+     */
     private void evacuate(Outlook source) {
       if (takers.isEmpty() && !source.tenant.leaving) {
         return;
       }
+      int maxMoves = source.tenant.unfit ? MAX_MOVES_PER_UNFIT_SERVER : MAX_MOVES_PER_SERVER;
       for (Range range : ranges.ownedBy(source.tenant.id())) {
-        if (source.moves >= MAX_MOVES_PER_SERVER && !takers.isEmpty()) {
+        if (source.moves >= maxMoves && !takers.isEmpty()) {
           return;
         }
         if (leader.mover.of(range) == null) {
