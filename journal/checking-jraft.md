@@ -35,6 +35,7 @@ otherwise. The last column is where our code deals with it.
 | The install call times out after five minutes, and takes the copy's source away with it. | A large group could never be copied | no timeout; it fails with its connection |
 | Snapshots go by time, and the log is cut back whoever still needs it. | An unbounded log; a copy that never catches up | `SnapshotPolicy` |
 | Every snapshot cuts the log, and a restart reads every entry after the latest one, even those that the machine has. | A restart as slow as the log is long | `SnapshotPolicy` reports most snapshots to it as failed, which changes none of its state |
+| A node whose configuration has one voter elects itself, even while it starts, with no message that `Gate` could hold back. | Two leaders (reproduced) | `Solitude`, `Records.founders`, `ElectionPacer` |
 | To learn an entry's term it reads the whole entry from storage, for each append, heartbeat and ReadIndex. | Reading up to 16 MiB for a heartbeat | `LogAdapter` keeps the newest entries |
 | Memory for entries is unbounded by default, and the queues count entries. | Running out of heap behind a slow disk | 64 MiB pending on a leader, 192 MiB on a follower |
 | It dials peers synchronously while holding its lock. | A dead peer stalls the group | `PeerClient` calls every peer connected |
@@ -43,7 +44,6 @@ otherwise. The last column is where our code deals with it.
 
 ## Left as they are
 
-- A node whose configuration has one voter elects itself while it starts, with no message that `Gate` could hold back.
 - A follower with a diverged log is walked back one entry a round trip. A leader has at most 4,096 entries pending.
 - During a change of members, ReadIndex counts only the new voters, and a node whose new configuration has one voter trusts its
   whole log. We change one voter at a time, so every old majority overlaps every new one, and both are safe.

@@ -57,6 +57,17 @@ Then it could elect the third replica without the write, even though the leader 
 A lost vote is covered in the same way: every starting replica now forfeits the terms that it hears of, for one more synced write.
 `AdmissionTest` has a story for each of the three. They play Raft by hand; no test rolls back a real disk by so little.
 
+## A founder that was alone
+
+A second reading of JRaft found a way round all of this. We keep a replica out by holding back its messages, and a sole voter needs none.
+A group may be founded by one node and grow later. If that node was then damaged, wiped, or restored from its early days, it elected itself
+beside the real leader, with an empty or old state. `LoneFounderTest` failed in all three ways.
+
+After damage the ledger still names the peers, so the replica now starts with no voters at all. In the other two cases nothing on the disk
+can tell, so it listens for a second before it opens its files. That is the one place where G9 rests on time, and on being reachable.
+The alternative was a flag for the first start of a group of one, which would not have covered the backup. A replica that catches up from
+the start of such a log passes entries that make it the only voter, so its election timer is held meanwhile; no test reaches that.
+
 ## Damage
 
 A damaged replica must be thrown away, but an exception is poor evidence of damage. A full disk, too few file descriptors or

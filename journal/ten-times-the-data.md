@@ -38,8 +38,8 @@ to check it, and JRaft then read all that followed the snapshot once more. At 17
 | An index beside each of the log's files | Saves the first reading but not JRaft's, and is a new thing on disk. |
 | **Snapshots between cuts, and reading only the log's end** | Chosen. A restarted replica loses the older part of its log, which matters only to a peer that went down before it did. |
 
-With all nodes killed and cold caches, a node's replicas were open 1.2 s after its process was, against 2.7 to
-3.4 s before. It was ready in 4.8 to 7.7 s against 7.0 to 9.6 s. That is little at this size; the gain at larger ones is by
+With all nodes killed and cold caches, one node's replicas opened in 1.2 to 1.3 s, and those of one on the old code in 2.7 to
+3.4 s. Nodes were ready in 4.8 to 7.7 s against 7.0 to 9.6 s. That is little at this size; the gain at larger ones is by
 reasoning only. What a start no longer checks, a slow scrubber does.
 
 ## Collecting garbage
@@ -49,8 +49,8 @@ size it did not, but it does show on the disk:
 
 | Each step rewrites | Nodes | One node's disk over 200 s | Mean | Written to disk, each node |
 |---|---|---|---|---|
-| a quarter of the files | 3 | 14.6–20.7 GB | 16.9 GB | 26–28 GB |
-| 256 MiB | 9 | 16.3–19.7 GB | 17.8 GB | 24–28 GB |
+| a quarter of the files | 3 | 14.6–20.7 GB | 16.9 GB | 24–27 GB |
+| 256 MiB | 9 | 16.3–19.7 GB | 17.8 GB | 23–26 GB |
 
 So small steps cost 5% more room on average, and take away two thirds of the swing on any one node. We kept them for
 the peak, and because a quarter of a large node is tens of gigabytes in one compaction.

@@ -59,8 +59,17 @@ public final class Records {
     return self;
   }
 
+  /**
+   * The voters, until the log names any. A lone founder that has met peers gets none: if its log is
+   * empty then it has lost it, and must not elect itself.
+   */
   public List<String> founders() {
-    return founders;
+    return foundedAlone() && !peers.isEmpty() ? List.of() : founders;
+  }
+
+  /** Whether this replica knows of no peer, and is not just waiting to be added to a group. */
+  public boolean seemsAlone() {
+    return peers.isEmpty() && (lineage != 0 || foundedAlone());
   }
 
   public long lineage() {
@@ -114,12 +123,18 @@ public final class Records {
             .anyMatch(peer -> peer.member().name().equals(name) && peer.mark().boot() >= boot);
   }
 
-  boolean isForeign(long otherLineage) {
+  public boolean isForeign(long otherLineage) {
     return lineage != 0 && otherLineage != 0 && lineage != otherLineage;
   }
 
-  /** Forgets those who are not among {@code voters} and have not been in touch for a while. */
+  /**
+   * Forgets those who are not among {@code voters} and have not been in touch for a while. A sole
+   * voter forgets nobody, or it would take a former member's call for proof that its disk is old.
+   */
   void forgetAllBut(Collection<String> voters) {
+    if (voters.size() == 1) {
+      return;
+    }
     metNanos.values().removeIf(met -> clock.nanos() - met > STRANGER_MEMORY_NANOS);
     peers.keySet().removeIf(name -> !voters.contains(name) && !metNanos.containsKey(name));
   }
@@ -135,6 +150,10 @@ public final class Records {
     queuedSave = next;
     previous.thenRun(() -> write(next));
     return next;
+  }
+
+  private boolean foundedAlone() {
+    return founders.equals(List.of(self.name()));
   }
 
   private void write(CompletableFuture<Boolean> result) {

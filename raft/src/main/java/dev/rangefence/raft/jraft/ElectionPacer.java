@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.core.State;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,15 +24,24 @@ final class ElectionPacer {
   private static final int WIDEST_SPREAD_MS = 6400;
   private static final int HASTY_TIMEOUT_MS = 20;
 
+  private static final int FOR_EVER_MS = 1 << 30;
+
   private final Node node;
+  private final BooleanSupplier mustNotWin;
   private final Clock clock;
   private final Duration timeout;
   private @Nullable String leader;
   private long heardNanos;
   private long lastVoteTerm;
   private boolean hasty;
+  private boolean held;
 
-  ElectionPacer(Node node, Clock clock, Duration timeout) {
+  /**
+   * @param mustNotWin whether the replica has yet to catch up, and has come to a part of the log
+   *     where it is the only voter. It would win with no message that could be held back.
+   */
+  ElectionPacer(Node node, Clock clock, Duration timeout, BooleanSupplier mustNotWin) {
+    this.mustNotWin = mustNotWin;
     this.node = node;
     this.clock = clock;
     this.timeout = timeout;
@@ -60,6 +70,11 @@ final class ElectionPacer {
   }
 
   void tick() {
+    if (held != (node.getNodeState() == State.STATE_FOLLOWER && mustNotWin.getAsBoolean())) {
+      held = !held;
+      hasty = false;
+      node.resetElectionTimeoutMs(held ? FOR_EVER_MS : (int) timeout.toMillis());
+    }
     if (node.isLeader(false)) {
       spread(NARROW_SPREAD_MS);
     }
@@ -84,7 +99,10 @@ final class ElectionPacer {
   }
 
   private void hasten() {
-    if (!hasty && node.getNodeState() == State.STATE_FOLLOWER) {
+    if (!hasty
+        && !held
+        && node.getNodeState() == State.STATE_FOLLOWER
+        && !mustNotWin.getAsBoolean()) {
       hasty = true;
       node.resetElectionTimeoutMs(HASTY_TIMEOUT_MS);
     }

@@ -92,7 +92,9 @@ final class Run<C, R> {
     admission = replica.admission;
     witness = new Witness(records, replica);
     gossip = new Gossip(around.loop(), records, replica, around.peersOf(group.name()));
-    pacer = new ElectionPacer(node, around.loop().clock(), around.settings().electionTimeout());
+    pacer =
+        new ElectionPacer(
+            node, around.loop().clock(), around.settings().electionTimeout(), this::mustNotWin);
     gate = new Gate(group.name(), node, records, admission, vitals, pacer, around);
     changes = new Changes(node, around.loop(), records, gossip, driver::followed);
     snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, around);
@@ -168,6 +170,10 @@ final class Run<C, R> {
     if (leadership.leading()) {
       watchDisks();
     }
+  }
+
+  private boolean mustNotWin() {
+    return !admission.mayStand() && Changes.votersOf(node).equals(List.of(around.self().name()));
   }
 
   /** Logs each change of state that an operator would want to trace. */

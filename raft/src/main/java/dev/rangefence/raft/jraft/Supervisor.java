@@ -38,6 +38,8 @@ final class Supervisor<C, R> {
   private static final int FAULTS_THAT_MEAN_DAMAGE = 3;
   private static final int HEARINGS_PER_TRY = 8;
 
+  final Solitude solitude;
+
   private final Group<C, R> group;
   private final Surroundings around;
   private final LedgerFile ledgerFile;
@@ -52,6 +54,7 @@ final class Supervisor<C, R> {
 
   Supervisor(Group<C, R> group) {
     this.group = group;
+    this.solitude = new Solitude(group);
     this.around = group.around();
     this.ledgerFile = new LedgerFile(group.folder(), around.self().name());
   }
@@ -152,7 +155,9 @@ final class Supervisor<C, R> {
     Run<C, R> current = null;
     try {
       Folders.delete(group.folder().resolve("discarded"));
-      current = new Run<>(group, loadRecords(members), fault -> end.complete(Optional.of(fault)));
+      Records known = loadRecords(members);
+      solitude.check(known);
+      current = new Run<>(group, known, fault -> end.complete(Optional.of(fault)));
       current.start();
       Run<C, R> started = current;
       CompletableFuture.runAsync(started::join, around.loop()).join();

@@ -57,6 +57,10 @@ final class Switchboard {
         || !request.to().equals(around.self().name())) {
       return CompletableFuture.completedFuture(NOBODY);
     }
+    Supervisor<?, ?> supervisor = groups.get(request.group());
+    if (supervisor != null && supervisor.run() == null && request instanceof Inquire inquire) {
+      supervisor.solitude.overhear(inquire.inquiry());
+    }
     return runOf(request.group())
         .map(run ->
             switch (request) {

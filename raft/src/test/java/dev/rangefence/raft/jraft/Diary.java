@@ -21,6 +21,7 @@ class Diary implements StateMachine<Diary.Line, Integer> {
 
   final List<String> lines = new CopyOnWriteArrayList<>();
   final AtomicInteger restores = new AtomicInteger();
+  final AtomicInteger leads = new AtomicInteger();
   volatile List<String> linesWhenLeadBegan = List.of();
 
   /** Applying waits for this, as it would for a disk that hangs. */
@@ -70,5 +71,6 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   @Override
   public void onLead() {
     linesWhenLeadBegan = List.copyOf(lines);
+    leads.incrementAndGet();
   }
 }

@@ -46,9 +46,13 @@ final class TestNode {
   }
 
   void listen() throws IOException {
+    listen(Address.loopback(0));
+  }
+
+  private void listen(Address address) throws IOException {
     Identity identity = new Identity("test", name, Role.STORAGE);
     loops = new Loops(name, 2);
-    server = NettyServer.bind(Address.loopback(0), identity, Security.none(), loops);
+    server = NettyServer.bind(address, identity, Security.none(), loops);
     member = new Member(name, server.address());
     Wires wires =
         new Wires(
@@ -73,6 +77,12 @@ final class TestNode {
   /** Starts again with the same command line as at first, but for the peers' new ports. */
   void start() throws IOException {
     listen();
+    open(group.founders());
+  }
+
+  /** Starts again where its peers will look for it. */
+  void startOnTheSamePort() throws IOException {
+    listen(member.address());
     open(group.founders());
   }
 
