@@ -70,10 +70,13 @@ final class LeaderPlanner {
     return Optional.empty();
   }
 
-  /** None while a tablet moves, because a change of leader would abort the move. */
+  /** A change of leader would abort a tablet's move, and start a snapshot's copy all over again. */
   private List<String> heirs(GroupPlan group) {
     Lead lead = requireNonNull(survey.lead(group));
-    if (unavailable.test(group.id()) || group.leaving() != null || lead.isMovingTablets()) {
+    if (unavailable.test(group.id())
+        || group.leaving() != null
+        || lead.isMovingTablets()
+        || group.members().stream().anyMatch(node -> survey.isCatchingUp(node, group))) {
       return List.of();
     }
     return group.members().stream()

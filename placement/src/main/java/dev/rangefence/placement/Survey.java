@@ -176,12 +176,12 @@ final class Survey {
     return plan.groupsOn(node).stream()
         .anyMatch(group ->
             group.members().stream()
-                .anyMatch(peer -> !peer.equals(node) && isUp(peer) && isCatchingUp(peer, group)));
+                .anyMatch(peer -> !peer.equals(node) && isCatchingUp(peer, group)));
   }
 
-  private boolean isCatchingUp(String node, GroupPlan group) {
+  boolean isCatchingUp(String node, GroupPlan group) {
     Lead lead = lead(group);
-    return lead != null && !isHealthyVoter(node, group, lead);
+    return isUp(node) && lead != null && !isHealthyVoter(node, group, lead);
   }
 
   private static Optional<ReplicaReport> replicaIn(NodeReport report, int group) {

@@ -343,6 +343,25 @@ final class StorageStoriesTest {
   }
 
   @Test
+  void leadersAreNotEvenedOutWhileAReplicaIsCatchingUp() {
+    storage.up();
+    List<FakeGroup> groups =
+        Stream.of(1, 2, 3).map(id -> storage.raft.group(Group.nameOf(id))).toList();
+    for (FakeGroup group : groups) {
+      group.elect("storage-1");
+      group.holdApplies("storage-3", true);
+    }
+    storage.own();
+    world.runFor(Duration.ofSeconds(2));
+    groups.forEach(group -> group.elect("storage-1"));
+    world.runFor(Duration.ofSeconds(40));
+    assertThat(groups).allMatch(group -> group.leader().equals(Optional.of("storage-1")));
+
+    groups.forEach(group -> group.holdApplies("storage-3", false));
+    assertEven(storage.settle(), 3);
+  }
+
+  @Test
   void leadershipsThatKeepComingBackAreTransferredLessAndLessOften() {
     storage.up();
     int transfers = 0;
