@@ -32,7 +32,7 @@ once more, took its own silence for the servers', and gave up the lead. Pushing 
 every judgement of a server by time needs it. They now all use one clock that stands still while the leader is behind.
 
 Three more changes keep the leader's one thread free for moves. Renewals wait up to 10 ms to share a confirmation of
-leadership. The list of ranges comes in pages of 2,048. The search for ranges to merge looks at 4,096 a round.
+leadership. The list of ranges comes in pages. The search for ranges to merge looks at 4,096 a round.
 
 ## The runs
 
@@ -53,6 +53,55 @@ Where a move's time goes, as medians of 100 moves on an unloaded cluster of thre
 leadership 0.4 ms, prefetch 1.1, release 0.7, the grant's commit 1.6, the install 3.8, and the fence's commit 1.7. Three
 quarters of it is three commits in a row, so the tail of a move is the tail of the disk. We could answer `move` before
 the last commit, since the fence is in by then. We did not: the figure would fall, and no write would wait any less.
+
+## The tail of a move
+
+With cores to spare, everything held but the moves' p99, and even their median was 15 ms. We profiled each kind of
+process, and timed each step at the leader in a scratch build.
+
+| Found | Share | Change |
+|---|---|---|
+| Each install stored all of its tablet's guards again: 2,700 of them, 64 KB and 2 ms. | 90% of storage's group threads | A tablet also splits at 256 guards. Those threads fell from 0.22 cores a node to 0.09. |
+| Clients pinged to keep leases that they read once a second. | About one core in all | See [client copies](client-copies.md). |
+| The leader surveyed all servers ten times a second, 3 ms each time. | 13% of its thread | Every 2 s, while nothing is to be placed or evened out. |
+| A page of 2,048 ranges held up the moves behind it. | | 512 a page. |
+| A move first waited for a confirmation of leadership, and then for its prefetch to start. | About 1.5 ms | Neither. Its own commits confirm the leader, and a release is safe under any. |
+| Counting unsettled ranges for a gauge put each into a set. | 37% of the leader's thread, while 50,000 had no owner | It counts by server. |
+
+For the guards we also considered storing each install as a row of its own. That changes the disk format, for a cost
+that only a nearly empty cluster has: at 6 TB a tablet has three guards.
+
+| Run | Cores, all on a busy machine | Move p50, p99 at 500 a minute | At 5,000 | Leader's cores at 5,000 |
+|---|---|---|---|---|
+| Before, with a profiler attached | 24, shared | 15.6, 33.9 ms | 15.3, 44.7 ms | 0.99 |
+| Tablets split by guards; 25 s a rate | 8 | 13.8, 27.6 ms | 40.8, 240 ms | 0.64 |
+| Also pings, surveys, pages and the confirmation; 25 s a rate | 8 | 14.0, 20.7 ms | 18.9, 88 ms | 0.67 |
+| All of the changes | 16 | 9.8, 20.7 ms | 11.2, 24.2 ms | 0.70 |
+
+The rows differ in cores and in the machine's other work, so they do not price any one change. On 8 cores the higher
+rate leaves no core free: each of the 1,600 copies of the map takes every move. The third run's steps, at 500 a minute:
+
+| Step | Prefetch | Release | Grant's commit | Install | Fence's commit |
+|---|---|---|---|---|---|
+| p50 | 1.2 ms | 1.0 ms | 2.9 ms | 4.3 ms | 3.0 ms |
+| p99 | 4.1 ms | 4.3 ms | 6.3 ms | 7.7 ms | 7.3 ms |
+
+No step has a tail of its own left. The target is still missed, and what remains is the three commits. We worked out
+four ways to overlap them, and built none, so their gains are estimates.
+
+| Design | Gain | Against it |
+|---|---|---|
+| The leader reserves tokens ahead. B installs one as soon as A has released, and one commit records grant and fence. | One commit, 3 ms, for writes too | New messages and log entries, and a second path beside today's, which failovers still need. Grants no longer get tokens in order (G1), so the model must change. **The next to try.** |
+| The leader installs too, as soon as the grant has committed. | Two hops, 1 ms | Twice the installs. |
+| The leader guesses the token, and installs it while the grant commits. | One commit | Storage would see tokens that were never issued, and G6 argues from those that were. |
+| Answer before the fence's commit. | One commit, in the figure alone | Clients learn of B only from that commit. |
+
+## Losing most ranges at once
+
+To shorten the scratch runs we killed the first three servers while they still held over 50,000 ranges, just after 997
+others had started on the same 8 cores. Keys were out for 46 and 65 s, which breaks promise 4. By the logs, the three
+kills themselves took some 20 s. The leader's thread got a quarter of a core, so its clock for leases may have stood still for long too. The count
+of unsettled ranges, above, came from that profile. We did not repeat it after that fix, or with enough cores.
 
 ## What we had wrong
 

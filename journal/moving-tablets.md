@@ -69,6 +69,16 @@ spread a lost node's work further, but each has an fsync stream of its own.
 - Under 3,000 writes/s, spreading 5 GB over a fourth node took three times as long as refilling an
   empty disk. We did not look into why.
 
+## Silence, and when not to act
+
+Three faults of the planners lost no data, but copied much of it for nothing or left it with two copies.
+
+| Fault | Found by | Now |
+|---|---|---|
+| After all storage had been down for longer than `--gone-after`, the first nodes back saw the rest as gone. With six nodes that returned 3 s apart, three of six groups were emptied and ended. | Reading the code | Silence counts only while some other node reports. We did not ask for most nodes, or the survivors of a large loss would never be repaired. |
+| A group that retired for a dead, drained node kept two copies until its last tablet had left. | A run with 40 GB | It replaces a draining member that is silent. |
+| Evening out the leaders restarted a snapshot's copy, since the new leader's files differ. | The same run | No transfer while a member that is up is behind. |
+
 ## Finding a leader
 
 Following "not leader" hints fails in the case that matters: followers go on naming a paused leader

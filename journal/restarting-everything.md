@@ -76,6 +76,25 @@ The other cost was the controllers' log, of which a restart replayed up to 128 M
 and timed `cluster up` and a `put`. That took 25.3 to 28.9 s before these two changes, and 16.7 to 20.2 s after. Other work
 may have shared the cores during the slower runs. From admission to a leader took the controllers 3.7 s before, and 0.3 to 1.2 s after.
 
+## On exactly three cores
+
+We then ran the scenarios on three cores of their own, before the class archive. With no fault, the cluster, the load
+and the proxy used 2.85 of them.
+
+| Run | Longest outage | Where the time went |
+|---|---|---|
+| `chaos --seed 912 --for 5m` | 33.8 s, after all nine were killed | 21 s until the controllers had started and elected, 6.7 s of lease, 5 s of backlog |
+| `traps --short --seed 21` | 58.8 s, after storage and the caches were killed | 34 s until storage led, then 24 s of backlog |
+
+Cores are shared out by thread. While six JVMs started, each one's main thread got 0.13 of a core, and the waiting
+clients, the linked server and the proxy took half of all three. Their profile is flat: sweeps for deadlines, new routes
+for parked reads, and timers. We found no loop in the control plane, only no spare CPU to start with or to catch up.
+
+But the same run showed a fault of design. An owner that was cut off from storage was found out in 6 s, and then took up
+to 16 s more to get round. It was emptied like a drained server, 16 moves at a time, although its ranges were out of
+service meanwhile. So the outage grew with its ranges and with the time of a move. In a simulation with 6,667 ranges and
+delays of up to 50 ms, 5,591 were still waiting after 12 s. At 1,024 moves at a time, none is.
+
 ## What we left
 
 - The term could overlap the election, if each voter told the new leader when it last heard from an old one. That
