@@ -47,6 +47,25 @@ Under `bench catalog --interface gateway`, a third of the gateway's CPU was the 
 copies save the hop to the cache server, but every value still crosses a socket to the application. So the gateway offers freshness to
 any language, and cannot offer the Java client's speed.
 
+## A window for replies
+
+Timing inputs that nothing had been tuned to showed one failure. A connection ran 256 reads at once whatever their size, and each had
+1.75 s. Three runs each, on four busy cores:
+
+| Pipeline | 256 at once | With the window |
+|---|---|---|
+| 100 `GET` of 16 MiB | 2.1 to 2.6 s; 7, 1 and 0 timed out | 1.7 to 1.8 s; none |
+| 30 `MGET` of 1,024 times 50 KB | 1.8 to 2.0 s; 5, 0 and 0 timed out | 1.9 to 2.3 s; none |
+| 200,000 `GET` of a few bytes | 0.20 to 0.27 s | 0.14 to 0.27 s |
+| The gateway's peak resident size | 3.0 GB | 1.2 GB |
+
+The window starts at 8, grows by one with each reply, and shrinks so that about 16 MiB are on their way. Pipelines five and six times
+as deep then ran with no error and no more memory. Reads that stall must not wait for it to grow, or their
+errors would come after 2 s, so it opens fully for a command that has waited 400 ms. Large values that follow a long run of small ones still
+meet a full window once. We considered repeating a read that timed out instead, but that sends the bytes twice and bounds no memory.
+
+The widest gap to Redis stays: a connection commits one write at a time, about 350 a second here. That is the price of the order above.
+
 ## Checked against Valkey's documentation
 
 The pages for `HELLO`, `AUTH`, `SET`, `DEL`, `EXISTS`, `MGET`, `PING`, `RESET`, `QUIT`, `SELECT`, `CLIENT SETINFO` and the protocol.

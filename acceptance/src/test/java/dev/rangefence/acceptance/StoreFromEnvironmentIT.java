@@ -1,8 +1,15 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.postgres.LocalPostgres;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,5 +32,35 @@ class StoreFromEnvironmentIT {
       Cli.rangefence().run("cluster", "up", "--dir", folder, flag).fails(2, "can read a flag");
     }
     assertThat(folder).isEmptyDirectory();
+    Cli.rangefence().run("bench", "catalog", "--store", url).fails(2, "can read a flag");
+    Cli.rangefence().run("verify", "churn", "--store", url).fails(2, "can read a flag");
+  }
+
+  @Test
+  void nodesLogInWithThePasswordFromTheEnvironment(@TempDir Path folder) throws Exception {
+    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
+    try (PortClaim claim = PortClaim.any(1);
+        LocalPostgres postgres =
+            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of())) {
+      try (Connection connection = DriverManager.getConnection(postgres.url());
+          Statement statement = connection.createStatement()) {
+        statement.execute("alter role rangefence password 'hunter2'");
+        Files.writeString(
+            folder.resolve("pg/data/pg_hba.conf"), "host all all 127.0.0.1/32 scram-sha-256\n");
+        statement.execute("select pg_reload_conf()");
+      }
+      Cli cli = Cli.rangefence().with("RANGEFENCE_DIR", folder.resolve("cluster"));
+      Object[] up = {
+        "cluster", "up", "--controllers=1", "--cache=1", "--gateways=0", "--store", postgres.url()
+      };
+      try {
+        cli.with("PGPASSWORD", "wrong").run(up).fails(3, "password authentication failed");
+        cli.run("cluster", "down");
+        cli.with("PGPASSWORD", "hunter2").ok(up);
+        cli.ok("put", "greeting", "hello");
+      } finally {
+        cli.run("cluster", "down");
+      }
+    }
   }
 }

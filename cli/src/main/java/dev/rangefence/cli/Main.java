@@ -14,6 +14,7 @@ import dev.rangefence.cli.admin.UndrainCommand;
 import dev.rangefence.cli.common.Converters;
 import dev.rangefence.cli.common.Failures;
 import dev.rangefence.cli.common.LayeredSettings;
+import dev.rangefence.cli.common.StoreAddress;
 import dev.rangefence.cli.data.DeleteCommand;
 import dev.rangefence.cli.data.ExportCommand;
 import dev.rangefence.cli.data.GetCommand;
@@ -143,8 +144,18 @@ public final class Main {
         .setAllowSubcommandsAsOptionParameters(true)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(30)
+        .setExecutionStrategy(Main::execute)
         .setParameterExceptionHandler((wrong, _) -> Failures.reportUsage(wrong))
         .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
+  }
+
+  private static int execute(CommandLine.ParseResult typed) {
+    try {
+      StoreAddress.refusePasswordInFlag(typed);
+    } catch (IllegalArgumentException e) {
+      return Failures.report(e);
+    }
+    return new CommandLine.RunLast().execute(typed);
   }
 
   private static void addHelp(CommandLine command) {

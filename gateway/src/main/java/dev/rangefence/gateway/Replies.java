@@ -8,7 +8,12 @@ import java.util.Objects;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** Sends one connection's replies in the order of their commands, many to a system call. */
+/**
+ * Sends one connection's replies in the order of their commands, many to a system call.
+ *
+ * <p>A reply's size is not known until it is here. So the window of replies that may be on their
+ * way starts small, grows by one with each, and shrinks at once to fit a large one.
+ */
 final class Replies {
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -16,6 +21,11 @@ final class Replies {
   private static final int SMALL_BYTES = 1024;
 
   private static final long MAX_REPLY_BYTES = 1 << 30;
+
+  private static final int MIN_WINDOW = 2;
+  private static final int FIRST_WINDOW = 8;
+  private static final int MAX_WINDOW = 256;
+  private static final long WINDOW_BYTES = 16 << 20;
 
   /** The place of one reply in the order. */
   final class Slot {
@@ -26,6 +36,7 @@ final class Replies {
     /** Takes the reply, or an error in its stead if there is no memory for it. */
     void fill(Resp answer, boolean inResp3) {
       long bytes = answer.maxBytes();
+      window = Math.clamp(Math.min(window + 1, WINDOW_BYTES / bytes), MIN_WINDOW, MAX_WINDOW);
       if (bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
         memory.take(bytes);
       } else if (bytes > MAX_REPLY_BYTES || !memory.tryTake(bytes)) {
@@ -49,6 +60,7 @@ final class Replies {
   private final Runnable flush = this::flush;
   private final Queue<Slot> slots = new ArrayDeque<>();
   private Resp.@Nullable Problem last;
+  private int window = FIRST_WINDOW;
   private boolean flushQueued;
   private boolean closing;
   private boolean closed;
@@ -66,9 +78,14 @@ final class Replies {
     return slot;
   }
 
-  /** The replies that have a place and have not been handed to the socket. */
-  int outstanding() {
-    return slots.size();
+  /** Whether the window has room for another reply. */
+  boolean hasRoom() {
+    return slots.size() < window;
+  }
+
+  /** Whether the widest window has, for a command that cannot wait any longer. */
+  boolean hasAnyRoom() {
+    return slots.size() < MAX_WINDOW;
   }
 
   /** Sets an error to follow every other reply. */

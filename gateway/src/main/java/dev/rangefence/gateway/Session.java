@@ -49,7 +49,6 @@ final class Session extends ChannelInboundHandlerAdapter {
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LOGIN_SECONDS = 10;
-  private static final int MAX_RUNNING = 256;
   private static final int MAX_QUEUED = 4096;
   private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final int QUEUE_ENTRY_BYTES = 160;
@@ -156,9 +155,10 @@ final class Session extends ChannelInboundHandlerAdapter {
   private void regulateReading() {
     boolean room = queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES;
     // Some clients send a whole pipeline before they read, and would wait for us for ever.
-    boolean read = room || !channel.isWritable() || (isHeldUp() && shard.memory().hasPlenty());
+    boolean read =
+        room || !channel.isWritable() || (hasWaited(HELD_UP_NANOS) && shard.memory().hasPlenty());
     channel.config().setAutoRead(read);
-    if (!read && !willLookAgain) {
+    if (!queue.isEmpty() && !willLookAgain) {
       willLookAgain = true;
       Future<?> _ =
           channel.eventLoop().schedule(this::lookAgain, HELD_UP_NANOS, TimeUnit.NANOSECONDS);
@@ -167,16 +167,19 @@ final class Session extends ChannelInboundHandlerAdapter {
 
   private void lookAgain() {
     willLookAgain = false;
-    regulateReading();
+    advance();
   }
 
-  private boolean isHeldUp() {
-    return shard.clock().nanos() - excusedNanos - queue.element().arrivedNanos >= HELD_UP_NANOS;
+  /** Whether the first in the queue has used this much of its time. */
+  private boolean hasWaited(long nanos) {
+    return shard.clock().nanos() - excusedNanos - queue.element().arrivedNanos >= nanos;
   }
 
   private boolean mayStart(Verb verb) {
     boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !writing);
-    return inOrder && replies.outstanding() < MAX_RUNNING && channel.isWritable();
+    return inOrder
+        && channel.isWritable()
+        && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
   }
 
   private void start(Queued next) {

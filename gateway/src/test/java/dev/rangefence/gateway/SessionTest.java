@@ -6,8 +6,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.client.Reason;
+import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import java.util.Collections;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +57,31 @@ class SessionTest {
     rig.finish(0, ofMillis(1400));
 
     assertThat(rig.client.held.getFirst().timeout()).isEqualTo(ofMillis(500));
+  }
+
+  @Test
+  void aPipelineOfLargeValuesIsFetchedAFewAtATimeAndOneOfSmallValuesAllAtOnce() {
+    Bytes large = Bytes.wrap(new byte[8 << 20]);
+    rig.client.table.put(Key.of("large"), new Versioned(large, new Version(1)));
+    rig.ask(times(12, "GET large"));
+    rig.ask(times(1000, "GET small"));
+
+    for (int i = 0; i < 12; i++) {
+      assertThat(rig.client.held).hasSizeLessThanOrEqualTo(Math.max(2, 8 - i));
+      assertThat(rig.finish(0, ofMillis(300))).startsWith("$8388608|");
+    }
+    for (int i = 0; i < 300; i++) {
+      rig.finish(0, ZERO);
+    }
+    assertThat(rig.client.held).hasSize(256);
+  }
+
+  @Test
+  void readsBehindStalledOnesDoNotWaitForTheWindowToGrow() {
+    rig.ask(times(200, "GET stalled"));
+    rig.pass(ofMillis(400));
+    assertThat(rig.client.held).hasSize(200);
+    assertThat(rig.client.held.getLast().timeout()).isEqualTo(ofMillis(1350));
   }
 
   @Test

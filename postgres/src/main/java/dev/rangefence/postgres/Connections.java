@@ -29,6 +29,8 @@ final class Connections {
     source.setUrl(url);
     if (password != null) {
       source.setPassword(password);
+    } else if (source.getPassword() == null) {
+      source.setPassword(System.getenv("PGPASSWORD")); // As psql does, though the driver does not.
     }
     source.setApplicationName("rangefence");
     source.setConnectTimeout(CONNECT_SECONDS);

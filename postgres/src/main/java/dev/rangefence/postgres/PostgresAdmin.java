@@ -26,6 +26,13 @@ public final class PostgresAdmin {
     query("call rangefence.drop_guards()", row -> row);
   }
 
+  /** Deletes all keys and frees the database, but only if the schema is {@code cluster}'s. */
+  public void dropSchemaOf(String cluster) {
+    if (query("select cluster from rangefence.meta", row -> row.getString(1)).contains(cluster)) {
+      query("drop schema rangefence cascade", row -> row);
+    }
+  }
+
   /** The latest 4,096 fenced writes, in no order. */
   public List<RefusedWrite> refusedWrites() {
     return query(

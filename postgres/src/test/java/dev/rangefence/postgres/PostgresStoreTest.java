@@ -212,6 +212,16 @@ class PostgresStoreTest extends StoreContract {
     assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 2");
   }
 
+  @Test
+  void aClusterDropsOnlyItsOwnSchema() {
+    grant();
+    new PostgresAdmin(server.url(), null).dropSchemaOf("beta");
+    assertThat(read(KEY).value()).isEqualTo(YES);
+
+    new PostgresAdmin(server.url(), null).dropSchemaOf("alpha");
+    connect("beta").close();
+  }
+
   private static CompletableFuture<Void> writeUntilFenced(
       Store store, Key key, Token token, AtomicInteger sequence) {
     return store

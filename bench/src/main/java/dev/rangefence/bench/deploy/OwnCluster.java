@@ -12,6 +12,7 @@ import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.postgres.PostgresAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -111,6 +112,11 @@ public final class OwnCluster implements Deployment {
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      String database = cluster.spec().storeUrl();
+      if (database != null) {
+        new PostgresAdmin(database, null).dropSchemaOf(cluster.name());
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.rangefence.cli.admin;
 
+import static dev.rangefence.cli.common.Output.label;
+
 import dev.rangefence.cli.common.CommandFailure;
 import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.common.Output;
@@ -15,7 +17,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -155,10 +156,6 @@ public final class StatusCommand extends TargetedCommand {
     String state = own.equals(NodeState.UP.label()) ? seen : own;
     boolean leader = control != null && control.leader().equals(address);
     return new Node(name, role.label(), address.toString(), pid, state, ranges, leader, http);
-  }
-
-  private static String label(Enum<?> state) {
-    return state.name().toLowerCase(Locale.ROOT);
   }
 
   private static void print(Report report) {

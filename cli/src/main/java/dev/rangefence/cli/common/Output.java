@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public final class Output {
   public static void json(Object value) throws IOException {
     System.out.write(new ObjectMapper().writeValueAsBytes(value));
     System.out.println();
+  }
+
+  /** A state as users read it. */
+  public static String label(Enum<?> state) {
+    return state.name().toLowerCase(Locale.ROOT);
   }
 
   /** Text in aligned columns. A missing value shows as a dash. */

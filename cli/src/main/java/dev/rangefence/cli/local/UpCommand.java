@@ -14,17 +14,13 @@ import java.util.EnumMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Makes a cluster, or brings an existing one back to life. */
 @Command(name = "up", description = "Start whatever is down, and wait until reads and writes work.")
 final class UpCommand extends TargetedCommand {
   private static final int MOST_NODES = 200;
   private static final String STORE = "--store (or RANGEFENCE_STORE)";
-
-  @Spec private CommandSpec command;
 
   @Option(
       names = "--port",
@@ -110,7 +106,7 @@ final class UpCommand extends TargetedCommand {
   }
 
   private ClusterSpec spec() {
-    StoreAddress.check(store, command);
+    StoreAddress.check(store);
     if (port != null && (port < 1 || port > 65_535)) {
       throw new IllegalArgumentException("--port must be from 1 to 65535");
     } else if (store != null && storage != null) {

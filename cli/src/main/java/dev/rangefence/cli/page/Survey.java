@@ -1,5 +1,6 @@
 package dev.rangefence.cli.page;
 
+import static dev.rangefence.cli.common.Output.label;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.rangefence.control.admin.AdminClient;
@@ -19,7 +20,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -176,9 +176,5 @@ final class Survey {
         node.leads(),
         node.bytes(),
         node.counters().fencedWrites());
-  }
-
-  private static String label(Enum<?> state) {
-    return state.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -14,10 +14,7 @@ public final class NodeFlags {
         new CommandLine(commandOf(role)).setCaseInsensitiveEnumValuesAllowed(true);
     Converters.register(command);
     try {
-      command.parseArgs("--" + name + "=" + value);
-      if (name.equals("store")) {
-        StoreAddress.check(value, command.getCommandSpec());
-      }
+      StoreAddress.refusePasswordInFlag(command.parseArgs("--" + name + "=" + value));
     } catch (CommandLine.ParameterException e) {
       throw new IllegalArgumentException("for a " + role.label() + " node: " + e.getMessage(), e);
     }

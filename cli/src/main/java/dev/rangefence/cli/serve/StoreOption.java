@@ -8,15 +8,10 @@ import dev.rangefence.postgres.UnfitDatabaseException;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** Chooses the backing store, on which controllers and cache servers must agree. */
 final class StoreOption {
-  @Spec(Spec.Target.MIXEE)
-  private CommandSpec command;
-
   @Option(
       names = "--store",
       paramLabel = "JDBC_URL",
@@ -30,7 +25,7 @@ final class StoreOption {
   }
 
   void check() {
-    StoreAddress.check(url, command);
+    StoreAddress.check(url);
   }
 
   Store.Opener open(Host host) {
