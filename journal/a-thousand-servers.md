@@ -86,6 +86,9 @@ rate leaves no core free: each of the 1,600 copies of the map takes every move. 
 | p50 | 1.2 ms | 1.0 ms | 2.9 ms | 4.3 ms | 3.0 ms |
 | p99 | 4.1 ms | 4.3 ms | 6.3 ms | 7.7 ms | 7.3 ms |
 
+In the last run, writes twice stalled for 150 to 230 ms at the higher rate, while reads hardly did. That is enough to
+fill over half of the slowest 1% of moves. We suspect the shared disk, but did not show it.
+
 No step has a tail of its own left. The target is still missed, and what remains is the three commits. We worked out
 four ways to overlap them, and built none, so their gains are estimates.
 

@@ -13,7 +13,6 @@ import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What scenarios ask of whichever store is behind a cluster. */
 sealed interface Backing {
@@ -22,7 +21,7 @@ sealed interface Backing {
 
   static Backing of(LocalCluster cluster, StorageAdmin storage) {
     String url = cluster.spec().storeUrl();
-    return url == null ? new Replicated(storage) : new Postgres(new PostgresAdmin(url, password()));
+    return url == null ? new Replicated(storage) : new Postgres(new PostgresAdmin(url, null));
   }
 
   /** Opens the cluster's store as a cache server would. */
@@ -30,11 +29,7 @@ sealed interface Backing {
     String url = cluster.spec().storeUrl();
     return url == null
         ? ReplicatedStore.opener(network, cluster.addresses(Role.CONTROLLER))
-        : PostgresStorage.connect(url, password(), cluster.name());
-  }
-
-  private static @Nullable String password() {
-    return System.getenv("PGPASSWORD");
+        : PostgresStorage.connect(url, null, cluster.name());
   }
 
   /** Makes every copy lose its guards, and the floor too where the store can lose that. */

@@ -177,7 +177,7 @@ public final class Run implements AutoCloseable {
     expect(
         claim,
         nanos <= limit.toNanos(),
-        nanos > Long.MAX_VALUE / 2 ? "never" : "%,d ms".formatted(nanos / 1_000_000));
+        nanos > Long.MAX_VALUE / 2 ? "never" : "%,.1f ms".formatted(nanos / 1e6));
   }
 
   public void expectNoFailedRead() {
