@@ -126,8 +126,10 @@ final class Copy {
     readsPerVersion = earlier.readsPerVersion;
   }
 
-  boolean leasePays() {
-    return !hollow && expectedReads() >= READS_TO_REPAY_A_RECALL;
+  /** A new copy is expected just to break even, so it fails if it must be {@code proven}. */
+  boolean leasePays(boolean proven) {
+    float gain = expectedReads() - READS_TO_REPAY_A_RECALL;
+    return !hollow && (proven ? gain > 0 : gain >= 0);
   }
 
   boolean keepingPays() {

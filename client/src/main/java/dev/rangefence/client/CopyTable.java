@@ -34,6 +34,7 @@ final class CopyTable {
   private final boolean leases;
   private final long limitBytes;
   private final Popularity popularity;
+  private final RecallAccount account = new RecallAccount();
   private final CopyIndex index = new CopyIndex();
   private final List<Copy> slots = new ArrayList<>();
 
@@ -83,6 +84,7 @@ final class CopyTable {
 
   /** Takes the leases off these keys' copies (R2), and returns how many had one. */
   int recall(List<Key> keys) {
+    account.payForRecall();
     int recalled = 0;
     for (Key key : keys) {
       Copy copy = index.find(key);
@@ -92,6 +94,10 @@ final class CopyTable {
       }
     }
     return recalled;
+  }
+
+  RecallAccount account() {
+    return account;
   }
 
   @Nullable Copy find(Key key) {
@@ -106,7 +112,7 @@ final class CopyTable {
   }
 
   boolean wantsLease(@Nullable Copy copy) {
-    return leases && copy != null && copy.leasePays();
+    return leases && copy != null && copy.leasePays(account.inDebt());
   }
 
   /**

@@ -144,6 +144,7 @@ final class RoutingClient implements RangefenceClient {
   }
 
   private boolean tick() {
+    copies.account().earn(counters.local.sum());
     boolean waiting = operations.expire();
     return !operations.closed() && (router.tick() || waiting);
   }

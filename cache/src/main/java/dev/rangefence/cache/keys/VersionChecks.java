@@ -4,6 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class VersionChecks {
   private static final int CONCURRENT_BATCHES = 2;
   private static final int KEYS_PER_BATCH = 512;
+  private static final int MIN_KEYS_PER_TURN = 6;
+  private static final long NANOS_PER_FURTHER_KEY = 100_000;
   private static final int MAX_QUEUED = 2 * CONCURRENT_BATCHES * KEYS_PER_BATCH;
+
+  /** Quick storage would otherwise fill the loop with tiny batches, at the expense of its hits. */
+  private static final long MIN_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
   /** The question about one key. */
   interface Check {
@@ -41,9 +47,11 @@ final class VersionChecks {
   private int batches;
 
   private boolean sendDue;
+  private long nextSendNanos;
 
   VersionChecks(Shard shard) {
     this.shard = shard;
+    this.nextSendNanos = shard.loop().clock().nanos();
   }
 
   /** Never answers inside this call. */
@@ -60,12 +68,13 @@ final class VersionChecks {
     if (!sendDue && batches < CONCURRENT_BATCHES && !queue.isEmpty()) {
       sendDue = true;
       batches++;
-      shard.loop().execute(this::send);
+      shard.loop().schedule(Math.max(0, nextSendNanos - shard.loop().clock().nanos()), this::send);
     }
   }
 
   private void send() {
     sendDue = false;
+    nextSendNanos = shard.loop().clock().nanos() + MIN_GAP_NANOS;
     List<Check> batch = new ArrayList<>();
     while (batch.size() < KEYS_PER_BATCH && !queue.isEmpty()) {
       batch.add(queue.remove());
@@ -83,12 +92,28 @@ final class VersionChecks {
         shard.loop(),
         (versions, _) -> {
           stall.cancel();
-          batches--;
-          for (int i = 0; i < batch.size(); i++) {
-            batch.get(i).checked(versions == null ? null : versions.get(i));
-          }
-          sendSoon();
+          report(batch, versions, 0, shard.loop().clock().nanos());
         });
     sendSoon();
+  }
+
+  /**
+   * A few keys at a time, and the next by a timer, so that the loop sees to its hits in between.
+   * The longer those took, the more keys follow, or an overloaded loop would starve them.
+   */
+  private void report(
+      List<Check> batch, @Nullable List<Version> versions, int from, long lastTurnNanos) {
+    long nowNanos = shard.loop().clock().nanos();
+    long keys = MIN_KEYS_PER_TURN + (nowNanos - lastTurnNanos) / NANOS_PER_FURTHER_KEY;
+    int to = (int) Math.min(batch.size(), from + keys);
+    for (int i = from; i < to; i++) {
+      batch.get(i).checked(versions == null ? null : versions.get(i));
+    }
+    if (to < batch.size()) {
+      shard.loop().schedule(1, () -> report(batch, versions, to, nowNanos));
+    } else {
+      batches--;
+      sendSoon();
+    }
   }
 }
