@@ -54,7 +54,9 @@ class SecurityIT {
   @BeforeAll
   static void addUsers() {
     ADMIN.ok("put", KEY, VALUE);
-    ADMIN.ok("user", "add", "reader", "--rights", "read", "--keyring", KEYRING.path());
+    Cli.rangefence()
+        .with("RANGEFENCE_DIR", CLUSTER.folder())
+        .ok("user", "add", "reader", "--rights", "read");
     ADMIN.ok("user", "add", "writer", "--rights", "write", "--keyring", KEYRING.path());
     ADMIN.ok("user", "add", "leaver", "--rights", "read,write", "--keyring", KEYRING.path());
     try (ClusterAccess last = CLUSTER.accessWith(KEYRING.ofUser("leaver").forClient())) {

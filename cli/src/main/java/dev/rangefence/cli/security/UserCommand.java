@@ -3,75 +3,91 @@ package dev.rangefence.cli.security;
 import dev.rangefence.cli.common.CommandFailure;
 import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.common.Output;
+import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Edits a keyring's list of users. Secrets go into files, and are never printed. */
-@Command(name = "user", description = "Add, remove and list the users of a cluster with TLS.")
+@Command(
+    name = "user",
+    description = "Add, remove and list the users of a cluster with TLS.",
+    subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.Show.class})
 public final class UserCommand {
-  static final class Where {
+  abstract static class OnKeyring extends TargetedCommand {
     @Option(
         names = "--keyring",
         paramLabel = "DIR",
-        defaultValue = ".rangefence/tls",
-        description = "The folder that 'certs' made (default: ${DEFAULT-VALUE}).")
-    private Path folder;
+        description = "The folder that 'certs' made (default: that of the local cluster).")
+    private @Nullable Path folder;
 
     Keyring keyring() {
-      return new Keyring(folder);
+      return new Keyring(folder != null ? folder : target.folder().resolve("tls"));
     }
 
     void remind() {
-      System.out.println(
-          "Nodes on other machines need " + folder.resolve("users") + " in their --tls folder.");
+      Path users = keyring().path().resolve("users");
+      System.out.println("Nodes on other machines need " + users + " in their --tls folder.");
     }
   }
 
-  @Command(description = "Add a user, with a new secret.")
-  void add(
-      @Mixin Where where,
-      @Parameters(paramLabel = "NAME", description = "The user's name.") String name,
-      @Option(
-              names = "--rights",
-              required = true,
-              split = ",",
-              paramLabel = "RIGHT",
-              description = "Any of read, write and admin.")
-          Set<Right> rights,
-      @Option(names = "--replace", description = "Replace the user, ending its old secret.")
-          boolean replace)
-      throws IOException {
-    if (!replace && where.keyring().users().containsKey(name)) {
-      throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
+  @Command(name = "add", description = "Add a user, with a new secret.")
+  static final class Add extends OnKeyring {
+    @Parameters(paramLabel = "NAME", description = "The user's name.")
+    private String name;
+
+    @Option(
+        names = "--rights",
+        required = true,
+        split = ",",
+        paramLabel = "RIGHT",
+        description = "Any of read, write and admin.")
+    private Set<Right> rights;
+
+    @Option(names = "--replace", description = "Replace the user, ending its old secret.")
+    private boolean replace;
+
+    @Override
+    protected void run() throws IOException {
+      if (!replace && keyring().users().containsKey(name)) {
+        throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
+      }
+      TlsFolder credentials = keyring().setUser(name, rights);
+      System.out.println("--credentials for " + name + ": " + credentials.path());
+      remind();
     }
-    TlsFolder credentials = where.keyring().setUser(name, rights);
-    System.out.println("--credentials for " + name + ": " + credentials.path());
-    where.remind();
   }
 
-  @Command(description = "Remove a user, also from the connections that it has open.")
-  void remove(
-      @Mixin Where where,
-      @Parameters(paramLabel = "NAME", description = "The user's name.") String name)
-      throws IOException {
-    if (!where.keyring().removeUser(name)) {
-      throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
+  @Command(
+      name = "remove",
+      description = "Remove a user, also from the connections that it has open.")
+  static final class Remove extends OnKeyring {
+    @Parameters(paramLabel = "NAME", description = "The user's name.")
+    private String name;
+
+    @Override
+    protected void run() throws IOException {
+      if (!keyring().removeUser(name)) {
+        throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
+      }
+      remind();
     }
-    where.remind();
   }
 
-  @Command(description = "List the users and their rights.")
-  void list(@Mixin Where where) throws IOException {
-    Output.Table table = new Output.Table("USER", "RIGHTS");
-    where.keyring().users().forEach((name, user) -> table.row(name, user.rightsText()));
-    table.print();
+  @Command(name = "list", description = "List the users and their rights.")
+  static final class Show extends OnKeyring {
+    @Override
+    protected void run() throws IOException {
+      Output.Table table = new Output.Table("USER", "RIGHTS");
+      keyring().users().forEach((name, user) -> table.row(name, user.rightsText()));
+      table.print();
+    }
   }
 }
