@@ -95,6 +95,11 @@ to 16 s more to get round. It was emptied like a drained server, 16 moves at a t
 service meanwhile. So the outage grew with its ranges and with the time of a move. In a simulation with 6,667 ranges and
 delays of up to 50 ms, 5,591 were still waiting after 12 s. At 1,024 moves at a time, none is.
 
+With that fix, the archive and other changes of the same day, we ran both once more, side by side on three cores each.
+`traps` passed, with 20.3 s. `chaos` got far enough for a second blackout, and failed with 49.5 s: 21 s until the
+controllers led, 7 s of lease, and 21 s until a hot key's writes took under a second again. Storage evened out its leaders
+twice in that backlog, for 1.5 to 2 s each. So on three cores the bound still does not hold.
+
 ## What we left
 
 - The term could overlap the election, if each voter told the new leader when it last heard from an old one. That
