@@ -13,15 +13,16 @@ import java.util.Queue;
  * in a queue, as would any request sent after it.
  *
  * <ul>
- *   <li>A request with room for more keys leaves unless an earlier one is late. If a lone one is
- *       far later than usual, a packet may be lost. One more request then leaves, because TCP
- *       notices a loss at once only if another packet follows.
+ *   <li>A request with room for more keys leaves unless an earlier one is late.
  *   <li>A full request leaves if few enough are unanswered. That number grows while replies are on
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
  */
 final class ReadWindow {
-  /** One that the server works on, and one for it to turn to. */
+  /**
+   * These always leave. The second gives the server something to turn to, and TCP notices a lost
+   * packet at once only if another follows.
+   */
   private static final int MIN_UNANSWERED = 2;
 
   private static final int FIRST_UNANSWERED = 8;
@@ -33,14 +34,14 @@ final class ReadWindow {
   private static final int MIN_KEYS = 16;
   private static final int MAX_KEYS = 128;
 
-  private static final int TIMES_USUAL_FOR_LOSS = 4;
+  /** A shorter queue is a burst, which passes soonest if nothing is held back. */
+  private static final long MIN_LATE_NANOS = 4_000_000;
 
   private record Read(long call, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
   private int maxUnanswered = FIRST_UNANSWERED;
   private long fastestReplyNanos = -1;
-  private long usualReplyNanos;
   private int meanAnswerBytes;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -52,13 +53,10 @@ final class ReadWindow {
 
   boolean admits(boolean full, long nowNanos) {
     Read oldest = unanswered.peek();
-    if (oldest == null || full) {
-      return unanswered.size() < maxUnanswered;
+    if (oldest == null || unanswered.size() < MIN_UNANSWERED) {
+      return true;
     }
-    boolean mayBeLost =
-        unanswered.size() == 1
-            && nowNanos - oldest.sentNanos > TIMES_USUAL_FOR_LOSS * usualReplyNanos;
-    return mayBeLost || !isLate(oldest, nowNanos);
+    return full ? unanswered.size() < maxUnanswered : !isLate(oldest, nowNanos);
   }
 
   void sent(long call, long nowNanos) {
@@ -69,9 +67,7 @@ final class ReadWindow {
   void reached(long call, long nowNanos) {
     while (!unanswered.isEmpty() && unanswered.element().call <= call) {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
-      Read read = unanswered.remove();
-      usualReplyNanos += (nowNanos - read.sentNanos - usualReplyNanos) / 8;
-      if (isLate(read, nowNanos)) {
+      if (isLate(unanswered.remove(), nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
         maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
@@ -95,6 +91,6 @@ final class ReadWindow {
   }
 
   private boolean isLate(Read read, long nowNanos) {
-    return nowNanos - read.sentNanos > 2 * fastestReplyNanos;
+    return nowNanos - read.sentNanos > Math.max(MIN_LATE_NANOS, 2 * fastestReplyNanos);
   }
 }
