@@ -27,6 +27,9 @@ After 10,000 moves in 150 s on a local cluster, which is twenty minutes' worth:
 Looking for the rest of storage's growth turned up RocksDB's manifest, which by default grows to 1 GiB, and which
 every snapshot copies. It is now rewritten from 1 MiB on.
 
+A last run took a cluster that the old code had written, and made 36,000 more moves in 270 s, which is 72 minutes' worth. From the
+45th second on, a controller's folder stayed at 12 to 16 MB, a storage node's at 47 to 57 MB, and its open files at 177 to 186.
+
 ## A restart that grew with the data
 
 The log is cut every sixteenth of the state, so that a peer can be away for a while. A start read all of that log

@@ -87,6 +87,11 @@ final class Term {
         loop.execute(() ->
             result.completeExceptionally(
                 new StorageAdminException(Kind.UNAVAILABLE, damage.toString())));
+      } catch (RuntimeException bug) {
+        // On the loop it stops the node. Here it would leave the group's reads waiting for ever.
+        loop.execute(() -> {
+          throw bug;
+        });
       }
     });
     return result;
