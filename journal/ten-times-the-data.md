@@ -69,9 +69,11 @@ that is in the way is discarded. Our first rule for that was too eager, and stru
 finishing and its dropping its old files. It now has to hold for 5 s. Discarding first in every case would be simpler,
 but a replica with no copy cannot vote.
 
+Balancing the leaders also cancelled copies that were under way, one of them a minute old. Replicas' files differ, so it began
+again. Placement now leaves such a group alone. That change and the 5 s rule came after the run, so its times include neither.
+
 ## Seen, and not cured
 
-- Balancing the leaders twice cancelled a copy that was a minute old. Replicas' files differ, so it began again.
 - While a node replayed the log that had gathered during its copy, writes stalled for 1.2 s once and 3.6 s once. We
   suspect that the leader reads old entries from its disk on the loop that all its groups share, but did not show it.
 - A tablet of 210 MB moved in about 7 s with one page under way, and in about 5 s with three, onto a node that was copying two
