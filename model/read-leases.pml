@@ -16,7 +16,7 @@
 #define min(a, b) (a < b -> a : b)
 #define runDown(timer) timer = (timer > 0 -> timer - 1 : 0)
 
-mtype = { Read, Keepalive, Ack, Grant, Plain, Recall, Serving, Releasing, Gone };
+mtype = { Read, Keepalive, Ack, Farewell, Grant, Plain, Recall, Serving, Releasing, Gone };
 
 chan toOwner = [3] of { mtype, byte };          /* kind, number of the recall */
 chan toClient = [3] of { mtype, byte, byte };   /* kind, value or number of the recall, term */
@@ -97,6 +97,7 @@ end:
   :: d_step { toOwner ? [Keepalive, _] && nfull(toClient) -> toOwner ? _, _; reply(Plain) }
   :: d_step { toOwner ? [Ack, _] -> toOwner ? _, n;
        recallLeft = (acknowledges(n) -> 0 : recallLeft); n = 0 }
+  :: d_step { toOwner ? [Farewell, _] -> toOwner ? _, _; holderLeft = 0; recallLeft = 0 }
   :: d_step { holder && holderLeft == 0 -> holder = false }       /* It forgets a silent client. */
 #ifdef BUG_EVICTION_FORGETS_HOLDERS
   :: d_step { holder -> holder = false }
@@ -156,5 +157,14 @@ end:
   :: d_step { toClient ? [Recall, _, _] && nfull(toOwner) -> toClient ? _, n, _;
        leased = false; toOwner ! Ack, n; n = 0 }
   :: atomic { reconnect() }
+  :: atomic { nfull(toOwner) -> toOwner ! Farewell, 0;
+#ifndef BUG_FAREWELL_KEEPS_LEASES
+       leased = false;                                            /* R2 */
+#endif
+       break }
+  od;
+endClosed:
+  do
+  :: d_step { leased && leaseLeft > 0 -> assert(copy == stored) }
   od
 }

@@ -61,6 +61,24 @@ final class ReadLeasesTest extends Story {
   }
 
   @Test
+  void aHolderThatSaysFarewellHoldsUpNoWrite() {
+    await(holder.lease("k"));
+    await(holder.lease("other"));
+    holder.acknowledges = false;
+    CompletableFuture<CacheMessage> waiting = client.put("k", "v");
+    settle();
+    assertThat(waiting).isNotDone();
+
+    holder.call(new Request.Farewell());
+    settle();
+    CompletableFuture<CacheMessage> later = client.put("other", "v");
+    settle();
+
+    assertThat(waiting).isDone();
+    assertThat(later).isDone();
+  }
+
+  @Test
   void aClosedLinkIsWaitedOutBecauseItsClientMayNotKnow() {
     await(holder.lease("k"));
     holder.close();

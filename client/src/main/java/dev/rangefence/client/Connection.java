@@ -284,6 +284,11 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   void close(Closure why) {
+    if (state == State.OPEN) {
+      // In this order, since the server may let writes through as soon as it hears.
+      leases.dropAll();
+      link.send(new Request.Farewell());
+    }
     link.close();
     onClosed(why);
   }

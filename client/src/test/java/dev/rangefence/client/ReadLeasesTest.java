@@ -45,6 +45,15 @@ class ReadLeasesTest {
   }
 
   @Test
+  void aClientThatClosesGivesItsLeasesBack() {
+    client.close();
+    world.runFor(ofMillis(10));
+
+    assertThat(cluster.heard(Request.Farewell.class)).hasSize(1);
+    assertThat(client.getAsync(KEY)).isCompletedExceptionally();
+  }
+
+  @Test
   void whileRecallsCostMoreThanLeasesSaveAKeyMustProveItselfFirst() {
     for (int i = 0; i < 40; i++) {
       cluster.recall(Key.of("written " + i));

@@ -78,4 +78,8 @@ public sealed interface Request extends CacheMessage {
    */
   @Tag(7)
   record AwaitMap(long epoch) implements Request {}
+
+  /** The client has dropped every lease of this link, and will take no further reply from it. */
+  @Tag(8)
+  record Farewell() implements Request {}
 }

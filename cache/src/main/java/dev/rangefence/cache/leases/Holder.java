@@ -123,6 +123,13 @@ public final class Holder {
     }
   }
 
+  /** The client has dropped all its leases for good, so nothing need wait for it. */
+  public void endLeases() {
+    expiryNanos = loop.clock().nanos();
+    barredUntilNanos = expiryNanos + PENALTY * TERM_NANOS;
+    completeRecalls(lastNumber);
+  }
+
   /** From any thread. Completes once the client can no longer be using its copies of the keys. */
   CompletableFuture<Void> recall(List<Key> keys) {
     CompletableFuture<Void> done = new CompletableFuture<>();

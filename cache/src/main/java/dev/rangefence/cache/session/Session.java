@@ -74,7 +74,7 @@ public final class Session implements Receiver<CacheMessage> {
       case Request.Read _, Request.Scan _ -> link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
-      case Request.Ping _, Request.Recalled _, Request.AwaitMap _ -> true;
+      case Request.Ping _, Request.Recalled _, Request.AwaitMap _, Request.Farewell _ -> true;
     };
   }
 
@@ -88,6 +88,10 @@ public final class Session implements Receiver<CacheMessage> {
               call,
               new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
       case Request.Recalled(long number) -> holder.completeRecalls(number);
+      case Request.Farewell _ -> {
+        holder.endLeases();
+        link.close();
+      }
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ -> link.send(call, stats.get());
