@@ -24,7 +24,7 @@ Each step is a sound answer to one slow peer, and each adds load when everybody 
 | Hold only the newest request, and only while an earlier one is late (315e43d) | Better batches, but the same collapse: full requests still left without bound. |
 | The same, with a window for full requests, and a limit on a request's expected bytes (b3335c8) | Kept. |
 
-"Late" is twice the link's fastest round trip. Such a request is in a queue, so holding the next one costs almost nothing. The rule needs the
+"Late" was twice the link's fastest round trip. Such a request is in a queue, so we thought that holding the next one costs almost nothing. The rule needs the
 server to reply to every read at once. Otherwise a read that waits for a commit would look late, and hold up the hits behind it.
 
 ## What it gained
@@ -48,5 +48,18 @@ It did little for that. Three runs of each commit in turn, alone on a machine, w
 | Queries/s per core at that load | 9,480; 10,600; 10,400 | 10,700; 10,500; 11,400 |
 | Query p99 at 22,000 a second, ms | 9.0; 15; 4.3 | 7.0; 35; 12 |
 
-It also took away something that we had not known we relied on. TCP notices a lost packet at once only if a later one arrives, and a
-held request sends none. So a lone read that is four times later than usual is now followed by one more.
+**And it made the p99 worse**, as that last row hints. Runs differ too much to show such a thing, so we switched the rule every
+0.2 to 0.4 s within one run, and kept a histogram for each setting. Query p99 in ms, at 16,000 to 24,000 queries/s:
+
+| Rule | Its p99, against no window in the same run |
+|---|---|
+| Late after twice the fastest round trip (b1c45cf) | 4.5 / 4.4, 19.1 / 12.7, 10.3 / 6.2, 8.1 / 5.2, 4.9 / 4.2 |
+| The same, but two requests always leave, and four full ones | 10.3 / 6.2, 6.4 / 5.2, 4.8 / 4.2 |
+| Two always leave, and nothing is late before 4 ms (0d701ab, kept) | 18.3 / 15.8, 8.8 / 8.4, 26.0 / 22.7 |
+
+On loopback twice the round trip is 60 µs, so every burst counted as a queue. And a held request does not only wait as it would have at
+the server: it needs the client's loop to read a reply before it can leave, and in a burst that loop is busy too. The rule that we kept
+still costs 4 to 16% at the p99 near the peak. That is the price of not collapsing above it.
+
+The window also took away something that we had not known we relied on. TCP notices a lost packet at once only if a later one arrives, and a
+held request sends none. That is the other reason why a second request may always follow a first.

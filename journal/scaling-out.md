@@ -1,4 +1,4 @@
-# What broke between 12 and 127 machines
+# What broke between 12 and 129 machines
 
 ## The problem
 
@@ -37,10 +37,42 @@ the loss that we see, but we have not proved that it is the whole cause.
 One client per generator in place of eight halved the generators' CPU at a fixed load (21.7 to 10.7 cores
 in all, with a longer warm-up too) and took the median from 8.0 to 3.1 ms. It did not help the p99.
 
+## Third attempt
+
+If the loss came from lone keys, then fuller messages should undo it. By now clients held reads back behind a queue
+([a-window-for-reads.md](a-window-for-reads.md)), both ends had a native TLS library, and idle leases cost fewer pings. But the
+flood itself stood in the way: it kept 32 queries open in each client, which is 2.7 remote keys for each of 42 servers whatever the
+client does. So we varied that too. Reads/s per cache machine, at 6520e92:
+
+| Clients on each generator, and queries open in each | N = 3 | N = 10 | N = 42 |
+|---|---|---|---|
+| 8 and 32, in the second attempt | 23,800 | 20,400 | 12,600 |
+| 8 and 32 | 39,700 | 41,300 | 25,700 |
+| 1 and 512 | 24,000; 23,200 | 47,100; 46,300 | 41,200; 48,600 |
+| 1 and 2,048 | | | 46,700 |
+
+The code doubled the rate at every size, probably by its TLS, and left the slope much as it was. **The slope went with the depth of
+the flood.** That settles the cause, and it is not a cure: the deep flood's median query waited 55 ms. An application that keeps a short
+queue and spreads its keys over hundreds of servers will send them one by one, so [sizing.md](../docs/sizing.md) plans with the lower row.
+We did not run the old code under the deep flood, so we cannot say how much of its result is the window's.
+
+At N = 3 one client was slower than eight, with the servers 40% busy. Three connections each way is all that it has, and the
+tunnel carries about 0.5 Gbit/s on each. A ratio against that cell would flatter us.
+
+## The tail
+
+The second attempt's p99 of 225 ms looked like TCP's least timeout, and BBR's pacing was another suspect. The kernel's counters
+cleared the first: at the light load there were at most 40 timeouts among 35 million segments. CUBIC in place of BBR changed nothing at
+N = 10 (12.9 ms both times). With warm caches the p99 at N = 42 was 10 to 12 ms, as at the other sizes. We cannot say which change
+removed the rest. Hosts took up to 45% of some machine's CPU time during a step, and the one run of 39 ms had a generator that lost 37%.
+
+Move p99 was about 400 ms in nearly every run with many generators, which is the rest of a read lease's term. Generators end at slightly
+different times, and a closed link was waited out, since its client might not know. An application that is redeployed would do the same
+to its keys' writes. A closing client now says that it has dropped its leases (2abb519). We have not run the large clusters since.
+
 ## Not tried
 
-- Holding a request for a fraction of a round trip, to fill it. It trades latency for packets.
-- A native TLS library. These runs used the JDK's.
+- Holding a request on an idle link, to fill it. It trades latency for packets.
 - Sending a second read to the backup when an owner is slow rather than silent, to cut the tail.
 - A sharder that weighs a server's speed as well as its load.
 
