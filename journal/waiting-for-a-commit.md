@@ -37,8 +37,9 @@ Each part fed the next: a late loop made commits look longer, and a longer commi
 - **Pacing in the kernel.** This host uses BBR, and one link in 116 was held to 220 Mbit/s with 68 KB unsent. With Reno
   the p99 was 91 ms against 97.
 
-The bad seconds were those in which the drifting hot set put a very large value on top, while the host was slow. Both
-loops were then saturated, and the wait was a plain queue.
+Its worst p99s come from single bad seconds, in which a server's loop runs 40 to 70 ms late and has only part of a core. We suspect the
+drifting hot set, which now and then puts a value of several hundred KB on top, but did not catch it in the act. The one run in which we
+counted large values had no such half second, and a p99 of 19 ms.
 
 ## What `contended` did waste
 
@@ -56,3 +57,19 @@ recalls, and gives no lease on trust while that is in debt.
 now asks for the change along with its next call. The price is a redirect for a client that touches the moved
 range first.
 
+## Before and after
+
+`--objects 20000 --warm-up 20s --duration 12s`, with storage on disk. The second figure of each pair is from a traced run, which for `contended` lasted 25 s.
+
+| | Before | After |
+|---|---|---|
+| `hot-key --rate 30000`, that key's p99, ms | 42; 71 | 16; 21 |
+| `contended --rate 7000`, query p99, ms | 136 | 119; 19 |
+| The same, queries/s per core | 2,970 | 3,530; 3,130 |
+
+In each of the traced `hot-key` run's 11 seconds, a reader's p99 wait at the owner was within 0.1 ms of the commit's, or below it. The commit
+itself took 12 to 37 ms, since storage had 4 cores.
+
+Flooded, with storage in memory, `contended` reached 1.02, 0.99 and 0.81 times Valkey's queries per core in three rounds, and 0.71 in a traced one
+with a tenth of the recalls. So the account's gain is not proven beyond the noise. What remains is that 93% of the reads move their
+bytes, as all of Valkey's do, and a quarter of them wait for a commit. The client also spends about a fifth of its time on copies that hardly help.

@@ -53,3 +53,5 @@ run. One run showed a gain (the mean p99 of a first reply went from 4.1 to 3.4 m
 
 We suspected hand-over and the listing of keys. Timed in CPU time, with 40,000 objects, their longest task in 11 s of moves took 1.9 ms, and most
 stayed under 0.5 ms. A read that falls between release and install does wait for storage, but such reads were under one in a thousand.
+Yet moves do cost the tail on 8 cores: one pair of `catalog` runs at 10,000 queries/s had a p99 of 16 ms with them and 3.5 without. They nearly double the
+controllers' CPU, on cores that storage had already filled, and keep the servers' compilers at work. We did not separate those two from the host's noise.
