@@ -209,6 +209,7 @@ final class Connection implements Receiver<CacheMessage> {
       listener.onMapUpdate(this, newMap.update());
     } else if (message instanceof Reply.SharedValue shared) {
       shared.askers().forEach(asker -> onReply(asker.call(), shared.to(asker)));
+      onWritable();
     } else if (message instanceof Reply reply) {
       onReply(callNumber, reply);
       onWritable();

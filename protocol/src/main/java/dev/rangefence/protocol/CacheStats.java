@@ -30,7 +30,9 @@ public record CacheStats(
     HITS,
     /** Keys answered without their value, because the client held it. */
     UNCHANGED,
-    /** Keys read from storage for a miss, a condition or a backup read. */
+    /**
+     * Keys whose value or version was read from storage, for a miss, a condition or a backup read.
+     */
     STORAGE_READS,
     /** Those of the storage reads that were made without owning the key (C2). */
     BACKUP_READS,

@@ -119,7 +119,7 @@ final class NativeBlock {
     }
   }
 
-  /** A reader that is still at it gets an exception, not other data. */
+  /** Only once no reader is pinned, since a linked one reads by bare address. */
   synchronized void free() {
     release(memory); // malloc may keep what it is given back.
     arena.close();

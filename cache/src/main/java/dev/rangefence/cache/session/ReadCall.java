@@ -67,16 +67,16 @@ final class ReadCall {
       shared.samples().record(request.keys().get(i).key(), SAMPLE_ONE_IN);
     }
     toLookUp.set(0, size);
-    advance();
-    if (!replied && !paused) {
-      // The client takes a read with no reply for a queue at the server, and holds others back.
-      send(List.of(), 0);
-    }
+    resume();
   }
 
   void resume() {
     paused = false;
     advance();
+    if (!replied && !paused) {
+      // The client takes a read with no reply for a queue at the server, and holds others back.
+      send(List.of(), 0);
+    }
   }
 
   private void advance() {

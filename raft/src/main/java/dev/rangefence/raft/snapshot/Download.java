@@ -82,7 +82,7 @@ public final class Download {
             .filter(part -> !Files.exists(waiting(part)))
             .mapToLong(Part::bytes)
             .sum();
-    long claimedBytes = claim(missingBytes + missingBytes / BYTES_PER_SPARE_BYTE);
+    long claimedBytes = claim(withSpare(missingBytes), withSpare(manifest.bytes()));
     try {
       Path draft = shelf.newDraft();
       for (int number = 0; number < manifest.parts().size(); number++) {
@@ -113,12 +113,13 @@ public final class Download {
   /**
    * The old copy is in the way only if nobody else is copying for the whole wait, since a replica
    * that has just finished is about to drop its own.
+   *
+   * @param bytesAfresh what a copy takes once the replica's files, shared ones too, are gone
    */
-  private long claim(long bytes) throws IOException {
-    long oldBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
-    boolean inTheWay = true;
+  private long claim(long bytes, long bytesAfresh) throws IOException {
+    boolean inTheWay = shelf.latest().isPresent();
     for (int tries = 1; !disk.claim(bytes); tries++) {
-      inTheWay &= disk.wouldFitAlone(bytes, oldBytes);
+      inTheWay = inTheWay && disk.wouldFitAlone(bytesAfresh, shelf.replicaBytes());
       if (cancelled.isDone()) {
         throw new IOException(cancelled.join().toString());
       } else if (tries == CLAIM_TRIES) {
@@ -129,6 +130,10 @@ public final class Download {
       LockSupport.parkNanos(CLAIM_PAUSE.toNanos());
     }
     return bytes;
+  }
+
+  private static long withSpare(long bytes) {
+    return bytes + bytes / BYTES_PER_SPARE_BYTE;
   }
 
   private void gatherWhatIsHere(Manifest manifest) throws IOException {

@@ -10,8 +10,11 @@ import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -117,6 +120,21 @@ public final class Shelf {
 
   Optional<Manifest> findLent(long index) {
     return lent.stream().filter(snapshot -> snapshot.index() == index).findFirst();
+  }
+
+  /** What deleting the replica's folder, in which the shelf lies, would free. */
+  long replicaBytes() throws IOException {
+    Map<Object, Long> bytesByFile = new HashMap<>();
+    Files.walkFileTree(
+        folder.resolve(".."),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path path, BasicFileAttributes file) {
+            bytesByFile.put(file.fileKey(), file.size()); // Links to one file count once.
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return bytesByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Where files wait that were fetched for a snapshot that is not complete yet. */

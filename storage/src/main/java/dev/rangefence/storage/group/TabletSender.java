@@ -49,6 +49,7 @@ final class TabletSender {
   private final GroupRoute destination;
   private final Courier courier;
   private Set<Key> changed = new LinkedHashSet<>();
+  private boolean streamFailed;
 
   TabletSender(Term term, Caller<TransferMessage> caller, GroupRoute destination) {
     this.term = term;
@@ -91,11 +92,13 @@ final class TabletSender {
     return CompletableFuture.allOf(
         bounds.divide(narrow ? 1 : STREAMS).stream()
             .map(part -> copy(arriving, Cursor.over(part)))
+            .map(stream -> stream.whenComplete((_, failure) -> streamFailed |= failure != null))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> copy(TabletRoute arriving, @Nullable Cursor cursor) {
-    if (cursor == null) {
+    // The stream that failed fails the whole copy, so the others need not go on.
+    if (cursor == null || streamFailed) {
       return completedFuture(null);
     }
     return term.read(records -> records.records(cursor))
