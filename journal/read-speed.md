@@ -70,21 +70,44 @@ from it: each frame that straddled two reads cost a fresh, zeroed allocation. Th
 `unsafe_setmemory` under `FrameReader.read`, and we had put it down to the pool. With that fixed the ratio went from
 1.08 to 1.2 and the highest load from 23,000 to 31,000. It was another machine and a few other commits too, so not all of that need be the fix.
 
-## What still stands in the way
+## A second round
 
-- **`catalog`.** Flooded, we answer about a quarter more per core than in a load that we can sustain, because a flood fills every
-  request. In open loop the p99 jumps to hundreds of milliseconds above about 33,000 queries/s, and stays there for several
-  trials after an overload. We did not find out why. Below that load each query pays for two wake-ups and four system calls,
-  however few values it fetches. The peers' blocking clients batch by themselves as they fall behind; ours sends at once.
-  A window of requests for each link is the next thing to try.
-- **Its p99.** Without moves it was 2.0 ms and with them 3.1. The rest is probably the collector and the compiler, which
-  share two cores with the loops.
-- **`permissions`.** This and the next were measured before that fix. There are no bytes to save. Valkey serves a small key in 0.7 µs, and a local hit, with its hashing
-  and its cache misses, costs us not much less. The 15% of reads that do travel are the coldest, at over 2 µs each in the server.
-- **`contended` and `hot-key`.** A read that meets a write waits for the commit, and then gets a reply of its own: a quarter
-  of all reads in a flood of `contended`. Why their p99 is 70 ms when a commit's is 8, we have not established.
-- **Moves.** One takes a release, a commit at the controllers and a commit in storage, in turn, and the last two wait for the disk that the writes use.
-- **A killed server.** The two that are left take half as much load again, and read all of the dead one's keys from storage, on the same loops.
+| Idea | Result |
+|---|---|
+| A window of reads for each link | It ended the collapse above the peak, and raised the highest load by about 15%. Per core it gained 5%, which is within the noise. See [a-window-for-reads.md](a-window-for-reads.md). |
+| Touch each page of a batch's values first, so that their misses overlap | No gain. In a loop over cold arrays, a 20 KB copy or checksum took 1.9 to 2.8 µs without, and the same or more with a touch every 4,096 to 64 bytes. One core's bandwidth is the limit, not latency. |
+| Huge pages for the heap, which ZGC cannot have on these machines | They took a quarter off that loop. In the benchmark G1 with huge pages gave 6,350 to 6,890 per core against ZGC's 5,460 to 6,710, and generational Shenandoah 4,710 to 5,780. Those were three runs with four benchmarks at once, and G1 pauses, so ZGC stays. |
+| `sendfile` from the page cache, in the C program of [one-transport.md](one-transport.md) | 17 to 33 µs a value, sender plus receiver, where a copy and `write` took 8 to 19. `writev` beat the copy in six of eight pairs, by about 4% of a query, which did not seem worth holding entries until a flush. |
+| Reno in place of BBR on our sockets | Not done. BBR's pacing timers are 8% of a server's CPU here. But the peers pay them too and cannot choose, so the gain would be the kernel's setting and not ours. |
+| Fewer objects on the way to a key set's table | Kept, but not timed alone. The lookup was 12% of a server on `permissions`. |
+
+We also learnt to run one benchmark on a machine at a time. With four on separate cores, each system's rate per core fell by over a third, and the
+p99s meant nothing. The work is bound by memory, which cores share.
+
+## Why not twice
+
+Profiles near the peak, with exact attribution of inlined code:
+
+| Cache server | Share | Client | Share |
+|---|---|---|---|
+| `sendto`, with the zeroing of its pages and the receiver's wake-up | 45% | The benchmark's checksum | 18% |
+| Fetching values from memory | 18% | `recvfrom` | 18% |
+| Finding entries and their tenures | 9% | `sendto` and waiting for events | 19% |
+| Writes, apart from their sends | 5% | Finding and admitting copies | 10% |
+| All the rest | 23% | All the rest, the load generator included | 35% |
+
+About 60% of a query is the kernel's work and the touching of bytes, which no change to our logic removes. If everything else cost nothing we would be
+a little above twice the peers. The model that promised 2.3 times took all values to cost the same. They do not: the hot values, which our clients keep,
+are in a peer's processor cache and cheap for it to send. The check is Valkey with a client-side cache of the same size, which promises nothing and keeps
+nothing: in our one run it gained 1.26 times over plain Valkey.
+
+- **`permissions`.** There are no bytes to save. Valkey spends about 1.1 µs on a key, client and generator included, and a quarter of that is the
+  generator, which we pay too. Twice its rate leaves 0.27 µs for each key, which is two misses in the processor's cache. A local hit has more than that, and the 15% of
+  reads that travel are the coldest, at about 3 µs each in the server.
+- **`contended`** and **`hot-key`** are in [waiting-for-a-commit.md](waiting-for-a-commit.md), and **a killed server** in
+  [when-a-server-dies.md](when-a-server-dies.md).
+- **The p99.** The collector and the compiler share two cores with the loops, and a loop that wakes behind one of them waits for its slice to end.
+- **Moves** are three commits in a row, on the disk that the writes use: see [a-thousand-servers.md](a-thousand-servers.md).
 - **PostgreSQL** does 1,470 per core here, a fifth of Valkey, so ten times that is the same target as twice Valkey.
 
 A flaw in the workload adds noise: as the hot set drifts, now and then a value of 200 KB or more is the hottest key for
