@@ -77,7 +77,7 @@ from it: each frame that straddled two reads cost a fresh, zeroed allocation. Th
 | A window of reads for each link | It ended the collapse above the peak, and raised the highest load by about 15%. Per core it gained 5%, which is within the noise. See [a-window-for-reads.md](a-window-for-reads.md). |
 | Touch each page of a batch's values first, so that their misses overlap | No gain. In a loop over cold arrays, a 20 KB copy or checksum took 1.9 to 2.8 µs without, and the same or more with a touch every 4,096 to 64 bytes. One core's bandwidth is the limit, not latency. |
 | Huge pages for the heap, which ZGC cannot have on these machines | They took a quarter off that loop. In the benchmark G1 with huge pages gave 6,350 to 6,890 per core against ZGC's 5,460 to 6,710, and generational Shenandoah 4,710 to 5,780. Those were three runs with four benchmarks at once, and G1 pauses, so ZGC stays. |
-| `sendfile` from the page cache, in the C program of [one-transport.md](one-transport.md) | 17 to 33 µs a value, sender plus receiver, where a copy and `write` took 8 to 19. `writev` beat the copy in six of eight pairs, by about 4% of a query, which did not seem worth holding entries until a flush. |
+| `sendfile` from the page cache, in the C program of [one-transport.md](one-transport.md) | 17 to 33 µs a value, sender plus receiver, where a copy and `write` took 8 to 19. `writev` beat the copy in five of eight noisy pairs. The copy that it would spare is 3% of a server's profile, which is not worth holding entries until a flush. |
 | Reno in place of BBR on our sockets | Not done. BBR's pacing timers are 8% of a server's CPU here. But the peers pay them too and cannot choose, so the gain would be the kernel's setting and not ours. |
 | Fewer objects on the way to a key set's table | Kept, but not timed alone. The lookup was 12% of a server on `permissions`. |
 

@@ -8,7 +8,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
-import io.netty.util.concurrent.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -52,9 +51,15 @@ public final class Loops implements AutoCloseable {
   /** Runs the tasks that are queued, closes all links, and ends the threads. */
   @Override
   public void close() {
-    Future<?> ended = group.shutdownGracefully(0, 2, SECONDS);
+    // By a task behind the others, since Netty closes the links before it runs what is queued.
+    loops.forEach(loop -> loop.execute(() -> shutDown(loop)));
     if (loops.stream().noneMatch(Loop::inLoop)) {
-      ended.awaitUninterruptibly(5, SECONDS);
+      group.terminationFuture().awaitUninterruptibly(5, SECONDS);
     }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The group's own future covers every loop.
+  private static void shutDown(Loop loop) {
+    eventLoop(loop).shutdownGracefully(0, 2, SECONDS);
   }
 }
