@@ -5,10 +5,14 @@ from collections import Counter, defaultdict, namedtuple
 from math import inf
 from pathlib import Path
 
+import heirlooms
 from linearize import ABSENT, DOUBTFUL, Op, first_unexplained
 
 SECOND = 10**9
 DOORS = ("client", "linked", "gateway")
+WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a reply",
+        "reads held back until a later write had passed", "copies that a backup confirmed",
+        "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3")
 Event = namedtuple("Event", "what start end detail")
 
 
@@ -27,6 +31,10 @@ def spans(events, first, last):
     return zip(named(events, first), named(events, last))
 
 
+def within(op, event):
+    return event.start < op.start and op.end < event.end
+
+
 def writes(ops):
     return [op for op in ops if op.kind != "read"]
 
@@ -41,8 +49,19 @@ def with_deadline(op, moves):
 def linearizable(ops, events):
     """Promises 1 to 3: each key is linearizable, up to and including the export from storage"""
     moves = named(events, "moved")
-    keys = grouped((with_deadline(op, moves) for op in ops), lambda op: op.key)
+    keys = grouped((with_deadline(op, moves) for op in ops if not op.key.startswith("ordered")),
+                   lambda op: op.key)
     return f"{len(keys)} keys", [op for op in map(first_unexplained, keys.values()) if op]
+
+
+def in_order(ops, _):
+    """Gateway: a connection's commands take effect in the order sent"""
+    # The record has them in that order, and the export last. Nobody else uses their keys.
+    keys = grouped((op for op in ops if op.key.startswith("ordered")), lambda op: op.key)
+    turns = ([op._replace(start=turn, end=turn + 0.5) for turn, op in enumerate(commands)]
+             for commands in keys.values())
+    faults = [op for op in map(first_unexplained, turns) if op]
+    return f"{sum(map(len, keys.values()))} commands", faults if keys else ["not exercised"]
 
 
 def applied_once(ops, _):
@@ -79,7 +98,7 @@ def back_in_time(ops, events):
     for fault, repair in spans(events, "fault", "repair"):
         worst = {"read": 0, "write": 0}
         # An answer during a fault's command may precede the fault. One during a restart is real.
-        since = fault.start if fault.detail == "cluster up" else fault.end
+        since = fault.start if fault.detail.startswith("cluster up") else fault.end
         for (kind, *_), tries in probes.items():
             served = min((op.end for op in tries if op.outcome == "ok" and op.start > since
                           and op.end < repair.end), default=inf)
@@ -90,11 +109,47 @@ def back_in_time(ops, events):
     return "\n       ".join(figures), faults
 
 
+def older_disks(ops, events):
+    """Promise 1: an older disk makes no majority with a peer that lags"""
+    acknowledged = [op for op in writes(ops) if op.outcome == "ok"]
+    figures, faults = [], []
+    for lagging, outdated in spans(events, "lagging", "outdated"):
+        at_stake = sum(within(op, lagging) for op in acknowledged)
+        figures.append(f"{lagging.detail}: {at_stake} writes while the peer lagged")
+        if not at_stake:
+            faults.append(f"not exercised: {lagging.detail}")
+        # The controllers' turn is judged by the exit code of `status`.
+        if outdated.detail == "storage":
+            faults += [op for op in acknowledged if within(op, outdated)]
+    return ", ".join(figures), faults
+
+
+def around(op, events):
+    """A client finds an idle connection closed only when it next uses it."""
+    return any(op.end > event.start and op.start < event.end + 5 * SECOND for event in events)
+
+
+def unnoticed(ops, events):
+    """Moves, a drain and a rolling restart fail no read and no write. The gateway's clients reconnect"""
+    restarts, spells = named(events, "gateway-restart"), named(events, "maintenance")
+    seen = {op.value for op in ops if op.kind == "read" and op.outcome == "ok"} - {ABSENT}
+    during = [op for op in ops if op.door not in ("closing", "closed")
+              and any(e.start < op.start < e.end for e in spells)]
+
+    def only_reconnected(op):
+        return (op.door in ("gateway", "ordered") and op.outcome in ("closed", "unsent")
+                and around(op, restarts) and op.value not in seen)
+
+    slowest = max(op.end - op.start for op in during) / SECOND
+    return (f"{len(during)} operations, slowest {slowest:.2f} s",
+            [op for op in during if op.outcome not in ("ok", "conflict") and not only_reconnected(op)])
+
+
 def gateway_up(ops, events):
-    """The gateway's operations, but for those around the time when it was killed."""
-    return [op for op in ops if op.door in ("gateway", "pipeline")
-            and not any(op.end > e.start and op.start < e.end + 5 * SECOND
-                        for e in named(events, "blackout"))]
+    """The gateway's operations, but for those around the time when it was killed, or cut short by its restart."""
+    blackouts, restarts = named(events, "blackout"), named(events, "gateway-restart")
+    return [op for op in ops if op.door in ("gateway", "pipeline") and not around(op, blackouts)
+            and not (op.outcome in ("closed", "unsent") and around(op, restarts))]
 
 
 def gateway_answers(ops, events):
@@ -130,21 +185,57 @@ def paused_holder(ops, events):
     """Leases: keys were written while a client that leased them was paused"""
     pauses = [e for e in named(events, "paused") if e.detail == "holder"]
     waits = [op.end - op.start for op in writes(ops) if op.key.startswith("mostly")
-             and op.outcome == "ok" and any(e.start < op.start and op.end < e.end for e in pauses)]
-    leased = sum(int(e.detail) for e in named(events, "holder.leased"))
-    return (f"{leased} leased reads, {len(waits)} writes, slowest {max(waits, default=0) / SECOND:.2f} s",
-            [] if waits and leased else ["not exercised"])
+             and op.outcome == "ok" and any(within(op, e) for e in pauses)]
+    return (f"{len(waits)} writes, slowest {max(waits, default=0) / SECOND:.2f} s",
+            [] if waits else ["not exercised"])
+
+
+def closed_client(ops, _):
+    """Client: once closed, it answers no read and refuses every write"""
+    late = [op for op in ops if op.door == "closed"]
+    return f"{len(late)} attempts", (
+        [op for op in late if op.outcome not in ("failed", "refused")] if late else ["not exercised"])
+
+
+def leases_given_back(ops, _):
+    """Leases: a client that has closed holds up no write. Faults may delay a fifth of them"""
+    waits = [op.end - op.start for op in writes(ops)
+             if op.door == "crowd" and op.key == "parting:1" and op.outcome == "ok"]
+    late = sum(wait > 0.4 * SECOND for wait in waits)
+    figure = f"{late} of {len(waits)} writes just after a close took over 400 ms"
+    return figure, [] if 5 * late < len(waits) else [figure]
+
+
+def exercised(_, events):
+    """The load took each way of answering a read"""
+    counts = Counter()
+    for event in named(events, "count"):
+        counts[event.detail[0]] += int(event.detail[1])
+    return ("\n       ".join(f"{counts[way]} {way}" for way in WAYS),
+            [f"no {way}" for way in WAYS if not counts[way]])
+
+
+def inherited(_, events):
+    """Upgrade: what an earlier release stored is all there at the end, with its versions"""
+    for event in named(events, "inherited"):
+        given, before, after = event.detail
+        faults = [key for key in given.keys() | before.keys() | after.keys()
+                  if not given.get(key, (None,))[0] == before.get(key, (None,))[0]
+                  or before.get(key) != after.get(key)]
+        return f"{len(given)} keys", faults
+    return "not checked, since AUDIT_OLD_RELEASE is not set", []
 
 
 def exit_codes(_, events):
-    """Command line: exit codes 0, 1, 3 and 4 where each is due"""
+    """Exit codes: of writes, of `status` beside an older controller disk, and of SQL past the cache"""
     pairs = [event.detail.split() for event in named(events, "exit")]
     return (" ".join(got for _, got in pairs),
             [f"{got} in place of {due}" for due, got in pairs if due != got])
 
 
-CHECKS = (linearizable, applied_once, stalled, back_in_time, gateway_answers, gateway_pipelines,
-          paused_holder, exit_codes)
+CHECKS = (linearizable, applied_once, stalled, older_disks, back_in_time, unnoticed, gateway_answers,
+          gateway_pipelines, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
+          inherited, exercised)
 
 
 def rows(path):
@@ -154,10 +245,13 @@ def rows(path):
 def load(folder):
     events = [Event(what, int(start), int(end), detail)
               for what, start, end, detail in rows(folder / "events")]
-    events.append(Event("holder.leased", 0, 0, (folder / "holder.leased").read_text()))
+    events += [Event("count", 0, 0, row) for path in folder.glob("*.counts") for row in rows(path)]
+    if (folder / "inherited.jsonl").exists():
+        files = ("heirlooms.jsonl", "inherited.jsonl", "export.jsonl")
+        events.append(Event("inherited", 0, 0, [heirlooms.read(folder / name) for name in files]))
     ops = [Op(*row[:5], int(row[5]), int(row[6]), *row[7:])
            for path in folder.glob("*.ops") for row in rows(path)]
-    stored = {row["key"]: row for row in map(json.loads, (folder / "export.jsonl").open())}
+    stored = {row.get("key"): row for row in map(json.loads, (folder / "export.jsonl").open())}
     export = named(events, "export")[0]
     for key in {op.key for op in ops}:
         row = stored.get(key, {"value": ABSENT, "version": 0})

@@ -103,6 +103,51 @@ class PlantedViolations(unittest.TestCase):
                      for word in ("ok", "unknown"))
         self.catches(check.gateway_pipelines, good, bad)
 
+    def test_commands_out_of_order(self):
+        key = {"key": "ordered1:0"}
+        first, second = put("a", 0, 9, **key), put("b", 0, 9, **key)
+        self.catches(check.in_order, [first, get("a", 0, 9, **key), second],
+                     [first, get("b", 0, 9, **key), second])
+        self.catches(check.in_order, [first, second, get("b", 0, 9, **key)],
+                     [first, second, get("a", 0, 9, **key)])
+
+    def test_older_disk_makes_a_majority(self):
+        events = [Event("lagging", 0, 3 * SECOND, "storage"),
+                  Event("outdated", 4 * SECOND, 9 * SECOND, "storage")]
+        for bad in [put("a", 1, 2), put("b", 5, 6)], []:
+            self.catches(check.older_disks, [put("a", 1, 2), put("b", 5, 6, "unknown")], bad, events)
+
+    def test_maintenance_is_noticed(self):
+        events = [Event("maintenance", 0, 20 * SECOND, ""), event("gateway-restart", 10)]
+        cut_short = put("a", 11, 12, "closed", door="gateway")
+        for bad in (get("-", 1, 2, outcome="failed"), put("b", 1, 2, "refused"),
+                    get("-", 1, 2, outcome="closed", door="gateway"), get("a", 21, 22)):
+            self.catches(check.unnoticed, [cut_short], [cut_short, bad], events)
+
+    def test_closed_client_answers(self):
+        for bad in get("a", 0, 1, door="closed"), put("a", 0, 1, door="closed"):
+            self.catches(check.closed_client, [get("-", 0, 1, door="closed", outcome="failed")], [bad])
+
+    def test_leases_run_out_after_a_close(self):
+        prompt, late = (put("a", 0, end, door="crowd", key="parting:1") for end in (0.01, 0.5))
+        self.catches(check.leases_given_back, [prompt] * 9 + [late], [prompt, late])
+
+    def test_way_not_taken(self):
+        counts = [event("count", 0, (way, "1")) for way in check.WAYS]
+        self.assertFalse(check.exercised([], counts)[1])
+        self.assertTrue(check.exercised([], counts[1:])[1])
+
+    def test_upgrade_changes_data(self):
+        given, stored = {b"k": (b"v", None)}, {b"k": (b"v", 7)}
+
+        def faults(before, after):
+            return check.inherited([], [event("inherited", 0, (given, before, after))])[1]
+
+        self.assertFalse(faults(stored, stored))
+        self.assertTrue(faults({}, {}))
+        for after in {}, {b"k": (b"w", 7)}, {b"k": (b"v", 8)}, {**stored, b"deleted": (b"v", 1)}:
+            self.assertTrue(faults(stored, after))
+
     def test_wrong_exit_code(self):
         self.assertTrue(check.exit_codes([], [event("exit", 0, "4 3")])[1])
 

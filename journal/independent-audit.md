@@ -6,6 +6,37 @@
 A blind spot there would hide a bug from both. So [audit/](../audit/README.md) was written from the documents, shares no
 code with them, and searches for an order by values alone. All judgements below are model-labelled.
 
+## Results at commit b9f948d
+
+Each run had 8 cores of a busy 32-core machine, and began on data that commit e677f30 had written before it was killed.
+Operations and times are counted as in the next section.
+
+| | Replicated | PostgreSQL |
+|---|---|---|
+| Operations; keys; moves | 2,183,922; 51,320; 5,412 | 1,834,172; 44,616; 5,674 |
+| Keys not linearizable; values applied twice; commands out of order | 0; 0; 0 | 0; 0; 0 |
+| Keys of the earlier release that were lost or changed, of 4,003 | 0 | 0 |
+| Operations during moves, a drain and a rolling restart; failures, but for the gateway's reconnects | 352,286; 0 | 245,859; 0 |
+| Service resumes after an owner is killed; paused; cut from storage; cut from its clients | 8.2; 8.3; 9.2; 9.5 s | 7.1; 7.4; 13.3; 8.2 s |
+| Service resumes after guards are lost; after a restart of everything | 2.9; 14.5 s | 2.4; 11.6 s |
+| The gateway's slowest answer | 1.77 s | 1.77 s |
+| Reads that shared a reply; that a later write passed | 59,496; 3,081 | 31,079; 2,573 |
+| Client copies that a backup confirmed; keys read in place | 382; 373,716 | 469; 306,244 |
+| **Writes that waited out the lease of a closed client** | **251 of 316** | **206 of 271** |
+
+Both runs failed on the last row alone. A client on its own loop mostly closed without its farewell arriving, which cost the
+next write about 500 ms and gave no wrong answer. With a loop from the application, ten such writes took 4 to 29 ms. From the
+code, the loop's shutdown seems to close the sockets before the queued farewell is sent. The unit test has a simulated loop, and
+cannot see that. At first the audit asked only for one prompt write, and passed. The low count gave it away, and it now asks for four in five.
+
+A first replicated run, of 2,292,309 operations, also gave no wrong answer, but failed by the audit's own fault. It dated the
+gateway's restart by the output of `cluster restart`, and noted that 0.8 s after the gateway's log showed the drain, so it blamed the
+closed connections in between. It now polls `/health`, and counts from the last request that found the gateway well.
+
+The signs that the load takes each way of answering are indirect, so in that first run JFR counted method calls for 200 s. The process of
+`Shortcuts` took 1,075,108 answers from shared replies, and its windows were asked 124,439 times and let 95,883 requests leave. The linked server,
+as a backup, looked for its own copy of a version 4,686 times, and read a value from storage 196 times. No public count shows a backup's own copy.
+
 ## Results at commit 9512d37
 
 Each run had 8 cores of a busy 32-core machine, and every link went through the fault proxy. Each key of a read counts as
@@ -56,3 +87,15 @@ Each test that was changed after it had failed was compared with its original.
 | `ArchitectureTest`: `NativeBlock` may touch the real world | One more exception, for the memory allocator |
 | `ThousandServers`, `Load` | Stricter |
 | `Simulation`, `FormerOwner`, `Overload`, `StalledWrite`, `Observed`, `Episode`, `MoveTest`, `StorageStoriesTest` | The test was wrong, and is as strict as before |
+
+Between e677f30 and b9f948d, no fault test's limit, timing, workload or seed was loosened.
+
+| Change | Judgement |
+|---|---|
+| `aLeaseCountsFromTheRequestNotFromItsLateReply`: a local read comes first | As strict. It fails when a lease is made to count from the reply |
+| `backupReadsAreMerged...`: three questions and no hits, for two reads and no entries | As strict. It fails when a reader is made to join a round that has left |
+| `leasesInUseAreKeptAlive...`: ten reads a second, for one | It asks less, as the client now pings less on purpose. That is about cost. Its check of freshness is the same |
+| `anOwnerWhoseLeaseLapsed...`: counts storage reads by the server's own counter | The same numbers, from a less independent witness |
+| `HitPathRaceTest`: the holder skips empty frames | As strict, and it still requires recalls. It would now ignore a message of another kind, where it used to throw |
+| `PostgresStoreTest`, `LeaseTest`, `LinkedModeIT`, the Spin models, `PlantedBugsTest` | Stricter |
+| `SegmentLogTest`, `SnapshotTest`, `AdmissionTest`, `SecurityIT`, `ThousandServers`, test rigs | As strict |

@@ -1,0 +1,31 @@
+import java.io.IOException;
+import java.util.List;
+
+/** A way into the cluster. A value is known by its name, which no other write uses. */
+interface Door {
+  String NONE = "-";
+  Seen ABSENT = new Seen(NONE, "0");
+  Seen DAMAGED = new Seen("damaged", NONE);
+
+  record Seen(String name, String version) {}
+
+  record Outcome(String word, String version) {}
+
+  /** {@code test} is any, present or is. The last holds if the key is still as in {@code basis}. */
+  record Write(String key, String name, String test, Seen basis) {}
+
+  /** Empty if the read failed. */
+  List<Seen> read(List<String> keys) throws IOException;
+
+  Outcome write(Write write) throws IOException;
+
+  /** From a few bytes to about 20 KB, all of which follow from the name. */
+  static String valueOf(String name) {
+    return (name + " ").repeat(name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
+  }
+
+  static String nameOf(String value) {
+    String name = value.split(" ", 2)[0];
+    return value.equals(valueOf(name)) ? name : DAMAGED.name;
+  }
+}
