@@ -181,6 +181,12 @@ def gateway_pipelines(ops, events):
             f"or {longest / SECOND:.2f} s counting all"), faults
 
 
+def pipeline_stalled(ops, _):
+    """The long pipeline did meet an owner without storage"""
+    failed = sum(op.door == "pipeline" and op.outcome != "ok" for op in ops)
+    return f"{failed} writes failed", [] if failed else ["not exercised"]
+
+
 def paused_holder(ops, events):
     """Leases: keys were written while a client that leased them was paused"""
     pauses = [e for e in named(events, "paused") if e.detail == "holder"]
@@ -234,8 +240,8 @@ def exit_codes(_, events):
 
 
 CHECKS = (linearizable, applied_once, stalled, older_disks, back_in_time, unnoticed, gateway_answers,
-          gateway_pipelines, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
-          inherited, exercised)
+          gateway_pipelines, pipeline_stalled, in_order, paused_holder, closed_client,
+          leases_given_back, exit_codes, inherited, exercised)
 
 
 def rows(path):

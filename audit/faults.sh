@@ -129,10 +129,13 @@ fail_under_churn() {
 }
 
 fail_owners() {
+  give probe:1 cache-3
   outage fault kill cache-3
   must fault start cache-3
+  give probe:2 cache-2
   outage fault pause cache-2
   must fault resume cache-2
+  give probe:0 cache-1
   give '{stall}' cache-1
   (sleep 2 && recorder pipeline "$gateway" && finish_recorder pipeline) &
   local pipeline=$!

@@ -103,6 +103,10 @@ class PlantedViolations(unittest.TestCase):
                      for word in ("ok", "unknown"))
         self.catches(check.gateway_pipelines, good, bad)
 
+    def test_pipeline_that_met_no_fault(self):
+        self.catches(check.pipeline_stalled, [put("a", 0, 1, "refused", door="pipeline")],
+                     [put("a", 0, 1, door="pipeline")])
+
     def test_commands_out_of_order(self):
         key = {"key": "ordered1:0"}
         first, second = put("a", 0, 9, **key), put("b", 0, 9, **key)

@@ -6,30 +6,35 @@
 A blind spot there would hide a bug from both. So [audit/](../audit/README.md) was written from the documents, shares no
 code with them, and searches for an order by values alone. All judgements below are model-labelled.
 
-## Results at commit b9f948d
+## Results at commit bc7b0da
 
 Each run had 8 cores of a busy 32-core machine, and began on data that commit e677f30 had written before it was killed.
-Operations and times are counted as in the next section.
+Operations and times are counted as in the next section. Both runs passed.
 
 | | Replicated | PostgreSQL |
 |---|---|---|
-| Operations; keys; moves | 2,183,922; 51,320; 5,412 | 1,834,172; 44,616; 5,674 |
+| Operations; keys; moves | 2,571,662; 56,807; 5,449 | 1,958,052; 45,115; 5,707 |
 | Keys not linearizable; values applied twice; commands out of order | 0; 0; 0 | 0; 0; 0 |
 | Keys of the earlier release that were lost or changed, of 4,003 | 0 | 0 |
-| Operations during moves, a drain and a rolling restart; failures, but for the gateway's reconnects | 352,286; 0 | 245,859; 0 |
-| Service resumes after an owner is killed; paused; cut from storage; cut from its clients | 8.2; 8.3; 9.2; 9.5 s | 7.1; 7.4; 13.3; 8.2 s |
-| Service resumes after guards are lost; after a restart of everything | 2.9; 14.5 s | 2.4; 11.6 s |
-| The gateway's slowest answer | 1.77 s | 1.77 s |
-| Reads that shared a reply; that a later write passed | 59,496; 3,081 | 31,079; 2,573 |
-| Client copies that a backup confirmed; keys read in place | 382; 373,716 | 469; 306,244 |
-| **Writes that waited out the lease of a closed client** | **251 of 316** | **206 of 271** |
+| Operations during moves, a drain and a rolling restart; failures, but for the gateway's reconnects | 361,466; 0 | 224,468; 0 |
+| Service resumes after an owner is killed; paused; cut from storage; cut from its clients | 7.9; 8.2; see below; 9.1 s | 7.3; 7.9; 11.2; 8.9 s |
+| Service resumes after guards are lost; after a restart of everything | 2.3; 11.8 s | 3.6; 11.6 s |
+| The gateway's slowest answer | 1.78 s | 1.77 s |
+| Reads that shared a reply; that a later write passed | 66,811; 3,605 | 39,041; 2,635 |
+| Client copies that a backup confirmed; keys read in place | 622; 463,326 | 783; 338,978 |
+| Writes just after a client's `close` that took over 400 ms | 5 of 670 | 2 of 516 |
 
-Both runs failed on the last row alone. A client on its own loop mostly closed without its farewell arriving, which cost the
-next write about 500 ms and gave no wrong answer. With a loop from the application, ten such writes took 4 to 29 ms. From the
-code, the loop's shutdown seems to close the sockets before the queued farewell is sent. The unit test has a simulated loop, and
-cannot see that. At first the audit asked only for one prompt write, and passed. The low count gave it away, and it now asks for four in five.
+**One fault hit nothing.** In the replicated run, the cut from storage delayed no probe, so it was mended before the long pipeline
+began. The server seems to have owned no probe key. We do not know why, since a run that passes deletes its logs. Each victim is
+now given a probe key first, and a pipeline that meets no fault fails the run. The three faults of owners were then run alone on the
+replicated store: 322,628 operations, no wrong answer, and service back 10.6 s after the cut. No whole run has had those probe keys yet.
 
-A first replicated run, of 2,292,309 operations, also gave no wrong answer, but failed by the audit's own fault. It dated the
+**Closing clients kept their leases.** At b9f948d, 251 of 316 writes just after a `close` waited about 500 ms, and 206 of 271 on
+PostgreSQL. Those runs, of 2,183,922 and 1,834,172 operations, failed on that alone. Netty closed the sockets of the client's own loop
+before it ran the queued farewell. The unit test has a simulated loop, and could not see that. At first the audit asked only for one
+prompt write, and passed. The low count gave it away, and it now asks for four in five. Their longest outage was 14.5 s.
+
+A first replicated run at b9f948d, of 2,292,309 operations, gave no wrong answer, but failed by the audit's own fault. It dated the
 gateway's restart by the output of `cluster restart`, and noted that 0.8 s after the gateway's log showed the drain, so it blamed the
 closed connections in between. It now polls `/health`, and counts from the last request that found the gateway well.
 
@@ -88,7 +93,7 @@ Each test that was changed after it had failed was compared with its original.
 | `ThousandServers`, `Load` | Stricter |
 | `Simulation`, `FormerOwner`, `Overload`, `StalledWrite`, `Observed`, `Episode`, `MoveTest`, `StorageStoriesTest` | The test was wrong, and is as strict as before |
 
-Between e677f30 and b9f948d, no fault test's limit, timing, workload or seed was loosened.
+Between e677f30 and bc7b0da, no fault test's limit, timing, workload or seed was loosened.
 
 | Change | Judgement |
 |---|---|
