@@ -67,6 +67,9 @@ range first.
 | `contended --rate 7000`, query p99, ms | 136 | 119; 19 |
 | The same, queries/s per core | 2,970 | 3,530; 3,130 |
 
+On a machine to itself, with 40,000 objects and 36,000 reads/s of the key, three runs of each commit in turn gave that key a p99 of
+182, 16 and 51 ms before (e677f30), and 14, 11 and 13 after (bc7b0da). Beside another benchmark on a host short of CPU, the new code gave 70 to 254.
+
 In each of the traced `hot-key` run's 11 seconds, a reader's p99 wait at the owner was within 0.1 ms of the commit's, or below it. The commit
 itself took 12 to 37 ms, since storage had 4 cores.
 
