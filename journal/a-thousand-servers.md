@@ -110,3 +110,15 @@ of unsettled ranges, above, came from that profile. We did not repeat it after t
 
 We had checked that no *message* grows with servers times ranges. The trouble was in *rates*: work that is optional,
 or is a reaction to slowness, has to shrink when the system is slow.
+
+## On an idle machine
+
+| Run | Move p99 at 500, 5,000 a minute | The leader's cores |
+|---|---|---|
+| 16 cores of a busy machine | 20.7, 24.2 ms | 0.29, 0.70 |
+| 32 idle cores | 17.9, 19.7 ms | 0.30, **2.95** |
+| The same seed, with the controllers' soft heap limit raised from 256 to 512 MB | 17.1, 10.7 ms | 0.25, 0.44 |
+
+More cores made the leader ten times dearer at the higher rate, which its one thread cannot explain. We guessed that what it keeps alive had come
+close to the soft limit, so that ZGC ran without pause, on as many threads as a larger machine gives it. We did not profile that run. In the next,
+the collector took about 1% of a core. The price is 180 MB more for each controller at this size.
