@@ -24,6 +24,9 @@ public final class Churner implements AutoCloseable {
   private static final Duration SERVERS_REFRESH = Duration.ofSeconds(1);
   private static final Duration RANGES_REFRESH = Duration.ofSeconds(10);
 
+  /** A controller that has just become leader shows servers as up only once they have called. */
+  private static final Duration SERVERS_WAIT = Duration.ofSeconds(5);
+
   /** After an outage the rate doubles at most, so that catching up is not a fault of its own. */
   private static final int TICKS_PER_MOVE = 2;
 
@@ -67,8 +70,7 @@ public final class Churner implements AutoCloseable {
       throw new IllegalArgumentException("the rate must be at least one move a minute");
     }
     Churner churner = new Churner(cluster, movesPerMinute, seed, listener);
-    CompletableFuture.allOf(churner.refreshServers(), churner.refreshRanges()).join();
-    if (churner.servers.size() < 2) {
+    if (!Waiting.until(SERVERS_WAIT, churner::findsTwoServers)) {
       throw new ClusterException("moves need at least two cache servers that are up");
     }
     churner.loop.execute(churner::begin);
@@ -86,6 +88,11 @@ public final class Churner implements AutoCloseable {
   /** Why the latest failed move failed. */
   public String lastFailure() {
     return lastFailure;
+  }
+
+  private boolean findsTwoServers() {
+    CompletableFuture.allOf(refreshServers(), refreshRanges()).join();
+    return servers.size() >= 2;
   }
 
   private void begin() {
