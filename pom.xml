@@ -4,36 +4,33 @@
 
   <groupId>dev.rangefence</groupId>
   <artifactId>rangefence</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>A sharded write-through cache whose reads are always as fresh as storage.</description>
 
-  <!-- Each module depends only on modules above it. ArchitectureTest holds the exact rules. -->
+  <!-- ArchitectureTest says which package may use which. -->
   <modules>
-    <module>core</module>
-    <module>testkit</module>
-    <module>net</module>
-    <module>protocol</module>
-    <module>client</module>
-    <module>node</module>
-    <module>raft</module>
-    <module>store</module>
-    <module>postgres</module>
-    <module>control</module>
-    <module>storage</module>
-    <module>placement</module>
-    <module>controller</module>
-    <module>cache</module>
-    <module>linked</module>
-    <module>gateway</module>
-    <module>faults</module>
-    <module>cluster</module>
-    <module>bench</module>
-    <module>verify</module>
-    <module>simulation</module>
+    <!-- What clients and servers share -->
+    <module>common/wire</module>
+    <module>common/server-common</module>
+    <module>common/storage-client</module>
+    <module>common/raft</module>
+    <module>common/postgres</module>
+    <!-- What applications link -->
+    <module>libraries/client</module>
+    <module>libraries/control</module>
+    <module>libraries/linked</module>
+    <!-- What servers run -->
+    <module>servers/cache</module>
+    <module>servers/controller</module>
+    <module>servers/storage-node</module>
+    <module>servers/gateway</module>
+    <module>servers/launcher</module>
+    <!-- What only tests and measures -->
+    <module>testing/tools</module>
+    <module>testing/simulation</module>
+    <!-- The command -->
     <module>cli</module>
-    <module>acceptance</module>
-    <module>distribution</module>
   </modules>
 
   <properties>
@@ -130,42 +127,22 @@
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-core</artifactId>
+        <artifactId>rangefence-wire</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-testkit</artifactId>
+        <artifactId>rangefence-server-common</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-net</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-protocol</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-client</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-node</artifactId>
+        <artifactId>rangefence-storage-client</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-raft</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-store</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -175,27 +152,12 @@
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-client</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-control</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-storage</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-placement</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-controller</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-cache</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -205,38 +167,39 @@
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-cache</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-controller</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
+        <artifactId>rangefence-storage-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.rangefence</groupId>
         <artifactId>rangefence-gateway</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-faults</artifactId>
+        <artifactId>rangefence-launcher</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-cluster</artifactId>
+        <artifactId>rangefence-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-bench</artifactId>
+        <artifactId>rangefence-wire</artifactId>
         <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-verify</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-simulation</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-cli</artifactId>
-        <version>${project.version}</version>
+        <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
@@ -246,13 +209,13 @@
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-store</artifactId>
+        <artifactId>rangefence-storage-client</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>
       <dependency>
         <groupId>dev.rangefence</groupId>
-        <artifactId>rangefence-storage</artifactId>
+        <artifactId>rangefence-storage-node</artifactId>
         <version>${project.version}</version>
         <type>test-jar</type>
       </dependency>

@@ -4,73 +4,56 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
 
   <artifactId>rangefence-cli</artifactId>
-  <description>The rangefence command.</description>
+  <description>The rangefence command, its archive, and the tests of the whole system on real processes.</description>
+
+  <properties>
+    <distribution>${project.basedir}/../distribution</distribution>
+  </properties>
 
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-controller</artifactId>
+      <artifactId>rangefence-launcher</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-storage</artifactId>
+      <artifactId>rangefence-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-cache</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-gateway</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-postgres</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-cluster</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-verify</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.micrometer</groupId>
-      <artifactId>micrometer-registry-prometheus</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.hdrhistogram</groupId>
-      <artifactId>HdrHistogram</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <version>2.0.17</version>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-jdk-platform-logging</artifactId>
-      <version>2.0.17</version>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-testkit</artifactId>
+      <artifactId>rangefence-wire</artifactId>
+      <type>test-jar</type>
       <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <version>1.5.1</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.53.0</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- Only for order: the scenarios need the machine to themselves, and the simulation fills it. -->
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
   </dependencies>
 
@@ -108,6 +91,62 @@
             </manifest>
           </archive>
         </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-assembly-plugin</artifactId>
+        <version>3.8.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>single</goal>
+            </goals>
+            <configuration>
+              <finalName>rangefence-${project.version}</finalName>
+              <outputDirectory>${distribution}/target</outputDirectory>
+              <appendAssemblyId>false</appendAssemblyId>
+              <attach>false</attach>
+              <tarLongFileMode>posix</tarLongFileMode>
+              <descriptors>
+                <descriptor>${distribution}/archive.xml</descriptor>
+              </descriptors>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <systemPropertyVariables>
+            <rangefence.checkout>${maven.multiModuleProjectDirectory}</rangefence.checkout>
+            <rangefence.archive>${distribution}/target/rangefence-${project.version}.tar.gz</rangefence.archive>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <id>features</id>
+            <goals>
+              <goal>integration-test</goal>
+            </goals>
+            <configuration>
+              <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
+              <forkCount>0.15C</forkCount>
+              <excludedGroups>scenarios</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- The scenarios' limits are in real time, so nothing else runs beside them. -->
+          <execution>
+            <id>scenarios</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <groups>scenarios</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

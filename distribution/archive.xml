@@ -7,7 +7,7 @@
 
   <files>
     <file>
-      <source>../cli/target/lib/rangefence.jar</source>
+      <source>${project.basedir}/../cli/target/lib/rangefence.jar</source>
       <outputDirectory>lib</outputDirectory>
     </file>
   </files>
@@ -24,7 +24,7 @@
 
   <fileSets>
     <fileSet>
-      <directory>../bin</directory>
+      <directory>${project.basedir}/../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
       <includes>
@@ -33,11 +33,11 @@
       </includes>
     </fileSet>
     <fileSet>
-      <directory>../cluster/src/main/resources/dev/rangefence/cluster/jvm</directory>
+      <directory>${project.basedir}/../servers/launcher/src/main/resources/dev/rangefence/launcher/jvm</directory>
       <outputDirectory>conf/jvm</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>..</directory>
+      <directory>${project.basedir}/..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
@@ -52,15 +52,15 @@
       </excludes>
     </fileSet>
     <fileSet>
-      <directory>../core/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/core</outputDirectory>
+      <directory>${project.basedir}/../common/wire/target/reports/apidocs</directory>
+      <outputDirectory>javadoc/wire</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../client/target/reports/apidocs</directory>
+      <directory>${project.basedir}/../libraries/client/target/reports/apidocs</directory>
       <outputDirectory>javadoc/client</outputDirectory>
     </fileSet>
     <fileSet>
-      <directory>../linked/target/reports/apidocs</directory>
+      <directory>${project.basedir}/../libraries/linked/target/reports/apidocs</directory>
       <outputDirectory>javadoc/linked</outputDirectory>
     </fileSet>
   </fileSets>

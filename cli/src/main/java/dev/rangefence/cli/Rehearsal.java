@@ -1,11 +1,11 @@
 package dev.rangefence.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.PortClaim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Output;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;

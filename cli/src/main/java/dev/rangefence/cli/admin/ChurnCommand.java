@@ -1,10 +1,10 @@
 package dev.rangefence.cli.admin;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.Churner;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;

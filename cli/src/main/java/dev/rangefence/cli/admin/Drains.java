@@ -1,9 +1,9 @@
 package dev.rangefence.cli.admin;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.StorageOverview;
 import java.time.Duration;
 import java.util.Optional;

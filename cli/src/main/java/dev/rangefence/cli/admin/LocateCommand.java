@@ -1,9 +1,9 @@
 package dev.rangefence.cli.admin;
 
 import dev.rangefence.cli.common.KeyArgument;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.launcher.Output;
 import dev.rangefence.store.directory.TabletInfo;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;

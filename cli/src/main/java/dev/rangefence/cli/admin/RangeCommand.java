@@ -1,8 +1,8 @@
 package dev.rangefence.cli.admin;
 
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.launcher.Output;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,7 @@
 package dev.rangefence.cli.admin;
 
-import static dev.rangefence.cli.common.Output.label;
+import static dev.rangefence.launcher.Output.label;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
@@ -12,6 +9,9 @@ import dev.rangefence.cluster.NodeState;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Output;
 import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.time.Duration;

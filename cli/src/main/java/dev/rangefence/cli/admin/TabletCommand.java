@@ -1,7 +1,7 @@
 package dev.rangefence.cli.admin;
 
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.Target;
+import dev.rangefence.launcher.Output;
 import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,8 @@
 package dev.rangefence.cli.common;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import picocli.CommandLine.Parameters;
 
 /** A command's first argument, when that is a key. */

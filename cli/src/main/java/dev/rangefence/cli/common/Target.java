@@ -8,6 +8,9 @@ import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.LayeredSettings;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.store.directory.StorageAdmin;
 import java.nio.file.Path;
@@ -21,7 +24,7 @@ import picocli.CommandLine.Spec;
 /** The cluster that a command is about. Its connections end with the process. */
 public final class Target {
   /** The name under which commands mix this in. */
-  public static final String MIXIN = "target";
+  public static final String MIXIN = LayeredSettings.PLACE_MIXIN;
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;

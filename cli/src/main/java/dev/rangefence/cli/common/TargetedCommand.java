@@ -1,5 +1,6 @@
 package dev.rangefence.cli.common;
 
+import dev.rangefence.launcher.Exit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
 

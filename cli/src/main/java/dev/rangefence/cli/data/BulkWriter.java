@@ -1,7 +1,5 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
@@ -9,6 +7,8 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

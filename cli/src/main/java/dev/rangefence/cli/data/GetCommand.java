@@ -1,12 +1,12 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cli.common.KeyArgument;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Output;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;

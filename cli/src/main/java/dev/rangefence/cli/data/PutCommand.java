@@ -1,10 +1,10 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Limits;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Output;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package dev.rangefence.cli.local;
 
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.launcher.Exit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 

@@ -1,8 +1,6 @@
 package dev.rangefence.cli.local;
 
 import com.google.errorprone.annotations.FormatMethod;
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
@@ -18,6 +16,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Rule;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.RefusedWrite;
 import java.time.Duration;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package dev.rangefence.cli.local;
 
-import dev.rangefence.cli.common.Output;
-import dev.rangefence.cli.common.StoreAddress;
 import dev.rangefence.cli.common.TargetedCommand;
-import dev.rangefence.cli.serve.NodeFlags;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Output;
+import dev.rangefence.launcher.StoreAddress;
+import dev.rangefence.launcher.roles.NodeFlags;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumMap;

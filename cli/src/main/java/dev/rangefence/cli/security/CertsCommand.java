@@ -1,9 +1,9 @@
 package dev.rangefence.cli.security;
 
-import dev.rangefence.cli.common.Exit;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Exit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,11 +1,11 @@
 package dev.rangefence.cli.security;
 
-import dev.rangefence.cli.common.CommandFailure;
-import dev.rangefence.cli.common.Exit;
-import dev.rangefence.cli.common.Output;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.Keyring;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Output;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,0 @@
-/** The read-only status page that every controller serves. */
-@NullMarked
-package dev.rangefence.cli.page;
-
-import org.jspecify.annotations.NullMarked;

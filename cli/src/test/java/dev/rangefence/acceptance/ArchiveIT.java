@@ -1,0 +1,136 @@
+package dev.rangefence.acceptance;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Address;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The archive, unpacked outside the checkout and used as the docs say. */
+class ArchiveIT {
+  @TempDir private static Path root;
+  private static Path home;
+
+  @TempDir private Path folder;
+  @AutoClose private final PortClaim ports = PortClaim.any(50);
+  private final List<Process> nodes = new ArrayList<>();
+  private final Cli cli = Cli.of(root.resolve("rangefence"));
+
+  @BeforeAll
+  static void unpack() throws IOException {
+    home = Files.createDirectory(root.resolve("a folder with spaces"));
+    Cli.of("tar")
+        .ok("-xzf", System.getProperty("rangefence.archive"), "-C", home, "--strip-components=1");
+    Files.createSymbolicLink(root.resolve("rangefence"), home.resolve("bin/rangefence"));
+  }
+
+  @AfterEach
+  void stopNodes() {
+    nodes.forEach(node -> node.destroyForcibly().onExit().join());
+  }
+
+  @Test
+  void theExampleNeedsOnlyTheClientAndJava17() throws IOException {
+    Cli local = cli.with("RANGEFENCE_DIR", folder.resolve("cluster"));
+    local.ok("cluster", "up", "--port", ports.port(0));
+    try {
+      Path jdk = Path.of(System.getProperty("java.home"), "bin");
+      Path source = home.resolve("examples/java-client/src/main/java/example/Permissions.java");
+      Cli.of(jdk.resolve("javac")).ok("--release", 17, "-cp", clientJars(), "-d", folder, source);
+      String cacheServer =
+          local
+              .ok("status", "--json")
+              .json()
+              .get("nodes")
+              .valueStream()
+              .filter(node -> node.get("role").asText().equals("cache"))
+              .findAny()
+              .orElseThrow()
+              .get("address")
+              .asText();
+
+      String classes = clientJars() + File.pathSeparator + folder;
+      assertThat(
+              Cli.of(jdk.resolve("java"))
+                  .ok("-cp", classes, "example.Permissions", cacheServer)
+                  .out())
+          .contains("allowed 1000 times", "after the revocation, allowed: false");
+    } finally {
+      local.ok("cluster", "down");
+    }
+  }
+
+  private static String clientJars() throws IOException {
+    try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
+      String wanted = "(rangefence-(client|core|net|protocol)|netty|hash4j|caffeine|jspecify)-.*";
+      return jars.filter(jar -> jar.getFileName().toString().matches(wanted))
+          .map(Path::toString)
+          .collect(joining(File.pathSeparator));
+    }
+  }
+
+  /** The steps of docs/deployment.md, with loopback for each machine. */
+  @Test
+  void nodesStartedByHandFormAClusterUnderTls() throws IOException {
+    Path keyring = folder.resolve("keyring");
+    cli.ok("certs", keyring, "--hosts", "m1,*.example.com,10.0.0.5");
+    String controllers = address(0) + "," + address(1) + "," + address(2);
+    Path config =
+        Files.writeString(
+            folder.resolve("rangefence.conf"),
+            "cluster = production\ncontrollers = " + controllers + "\nmemory = 64m\n");
+    for (String role : List.of("controller", "storage", "cache")) {
+      for (int i = 1; i <= 3; i++) {
+        String name = role + "-" + i;
+        nodes.add(
+            cli.with("RANGEFENCE_TLS", keyring.resolve(role))
+                .with("RANGEFENCE_DATA", folder.resolve(name))
+                .with("RANGEFENCE_JAVA_OPTS", "-Djava.io.tmpdir=" + folder)
+                .builder(
+                    role,
+                    "--config",
+                    config,
+                    "--name",
+                    name,
+                    "--listen",
+                    address(nodes.size()),
+                    "--http",
+                    address(10 + nodes.size()))
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve(name + ".log").toFile())
+                .start());
+      }
+    }
+    Cli admin =
+        cli.with("RANGEFENCE_CONNECT", controllers)
+            .with("RANGEFENCE_CREDENTIALS", keyring.resolve("clients/admin"));
+    Waiting.until(Duration.ofMinutes(2), () -> admin.run("put", "greeting", "hello").exit() == 0);
+    Waiting.until(
+        Duration.ofMinutes(1), () -> admin.run("move", "greeting", "--to", "cache-3").exit() == 0);
+    assertThat(admin.ok("get", "greeting").out()).isEqualTo("hello");
+
+    Process owner = nodes.getLast();
+    owner.destroy();
+    assertThat(owner.onExit().join().exitValue()).isZero();
+    assertThat(admin.ok("range", "list").out()).doesNotContain("cache-3");
+    assertThat(admin.ok("get", "greeting").out()).isEqualTo("hello");
+  }
+
+  private Address address(int index) {
+    return Address.loopback(ports.port(index));
+  }
+}

@@ -1,0 +1,134 @@
+package dev.rangefence.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.ConflictException;
+import dev.rangefence.client.Page;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Role;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The blocking client, at its limits, and the example, against a real cluster. */
+class JavaClientIT {
+  private static LocalCluster cluster;
+  private static RangefenceClient client;
+
+  @BeforeAll
+  static void start() {
+    cluster = LocalCluster.temporary(ClusterSpec.defaults().withCount(Role.GATEWAY, 0));
+    client = cluster.newClient();
+  }
+
+  @AfterAll
+  static void stop() {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void theLargestKeyAndValueAndTheEmptyOnesSurvive() throws Exception {
+    byte[] largest = new byte[Limits.MAX_VALUE_BYTES];
+    new Random().nextBytes(largest);
+    Key longest = Key.of("k".repeat(Limits.MAX_KEY_BYTES));
+    client.put(longest, Bytes.wrap(largest));
+    client.put(Key.of(""), Bytes.EMPTY);
+
+    assertThat(client.getAll(List.of(longest, Key.of(""), longest)))
+        .map(Versioned::value)
+        .containsExactly(Bytes.wrap(largest), Bytes.EMPTY, Bytes.wrap(largest));
+  }
+
+  @Test
+  void eachConditionHoldsOrConflicts() throws Exception {
+    Key key = Key.of("conditional");
+    Bytes value = Bytes.utf8("v");
+
+    assertThatThrownBy(() -> client.put(key, value, Condition.ifPresent()))
+        .isInstanceOf(ConflictException.class);
+    Version first = client.put(key, value, Condition.ifAbsent());
+    Version second = client.put(key, value, Condition.ifVersion(first));
+    assertThatThrownBy(() -> client.delete(key, Condition.ifVersion(first)))
+        .isInstanceOfSatisfying(
+            ConflictException.class, conflict -> assertThat(conflict.current()).isEqualTo(second));
+    assertThat(client.delete(key, Condition.ifPresent())).isGreaterThan(second);
+    assertThat(client.get(key).found()).isFalse();
+  }
+
+  @Test
+  void aReadOfTheMostKeysAndAScanFindThemAll() {
+    List<Key> keys =
+        IntStream.range(0, Limits.MAX_KEYS_PER_READ).mapToObj(i -> Key.of("many-" + i)).toList();
+    keys.stream()
+        .map(key -> client.putAsync(key, key.bytes()))
+        .toList()
+        .forEach(CompletableFuture::join);
+    List<Key> scanned = new ArrayList<>();
+    Key after = null;
+    do {
+      Page page = client.scan(after).join();
+      page.items().forEach(item -> scanned.add(item.key()));
+      after = page.resumeAfter();
+    } while (after != null);
+
+    assertThat(client.getAll(keys))
+        .map(Versioned::value)
+        .isEqualTo(keys.stream().map(Key::bytes).toList());
+    assertThat(scanned).containsAll(keys).isSorted().doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aClientOfAnotherClusterIsToldSo() {
+    try (RangefenceClient stranger =
+        RangefenceClient.builder(cluster.addresses(Role.CACHE)).cluster("other").build()) {
+      assertThatThrownBy(() -> stranger.get(Key.of("any")))
+          .hasMessageContaining("belongs to cluster")
+          .isInstanceOfSatisfying(
+              ReadException.class, denied -> assertThat(denied.reason()).isEqualTo(Reason.DENIED));
+    }
+  }
+
+  @Test
+  void theExampleRunsWithTheClientsOwnJarsAlone() throws Exception {
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+            .filter(entry ->
+                entry.matches(".*/((core|net|protocol|client)/target|io/netty|hash4j|jspecify)/.*"))
+            .collect(joining(File.pathSeparator));
+    Process example =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--class-path=" + classPath,
+                "--source=17",
+                "../examples/java-client/src/main/java/example/Permissions.java",
+                cluster.addresses(Role.CACHE).getFirst().toString())
+            .redirectErrorStream(true)
+            .start();
+
+    assertThat(new String(example.getInputStream().readAllBytes(), UTF_8))
+        .contains("grant: done", "allowed 1000 times", "allowed: false", "the record has changed");
+    assertThat(example.waitFor()).isZero();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.rangefence.acceptance.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.internal.Preamble;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Condition;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A cache server's port, as docs/internals/transport.md describes it. */
+record CacheWire(Address address) implements Wire {
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final long CONTROL_CALL = Long.MIN_VALUE;
+  private static final int HELLO = 1;
+  private static final int WELCOME = 2;
+
+  @Override
+  public byte[] handshake() {
+    ByteBuf hello = Unpooled.buffer().writeByte(HELLO);
+    Codec.of(Identity.class).write(Identity.client("fuzzer"), hello);
+    Codec.of(String.class).write(CacheMessage.PROTOCOL.name(), hello);
+    hello.writeInt(CacheMessage.PROTOCOL.version()).writeBoolean(false);
+    ByteBuf out = new Preamble("fuzzer", Role.CLIENT, false).writeTo(Unpooled.buffer());
+    out.writeInt(hello.readableBytes()).writeLong(CONTROL_CALL).writeBytes(hello);
+    return ByteBufUtil.getBytes(out);
+  }
+
+  @Override
+  public void awaitWelcome(Socket socket) throws IOException {
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    int length = in.readInt();
+    assertThat(in.readLong()).isEqualTo(CONTROL_CALL);
+    assertThat(in.readNBytes(length)).as("a welcome").startsWith(WELCOME);
+  }
+
+  @Override
+  public List<byte[]> requests() {
+    Key key = Key.of("fuzz:{tag}:a");
+    Request.Ask plain = new Request.Ask(key, Version.ABSENT, false);
+    Request.Ask leased = new Request.Ask(Key.of("fuzz:b"), Version.ABSENT, true);
+    return Stream.<CacheMessage>of(
+            new Request.Read(1, false, List.of(plain, leased, plain)),
+            new Request.Read(0, true, List.of(leased)),
+            new Request.Write(1, key, Bytes.utf8("value"), Condition.ALWAYS),
+            new Request.Write(1, key, Bytes.utf8(""), Condition.IF_ABSENT),
+            new Request.Write(1, key, null, Condition.IF_PRESENT),
+            new Request.Ping(),
+            new Request.Recalled(1),
+            new Request.Scan(new Interval(Long.MIN_VALUE, Long.MAX_VALUE), key),
+            new Request.Stats(),
+            new Request.AwaitMap(0),
+            new Reply.Pong(1, 0))
+        .map(CacheMessage.PROTOCOL.codec()::encode)
+        .toList();
+  }
+
+  @Override
+  public byte[] frame(byte[] request) {
+    return ByteBuffer.allocate(HEADER_BYTES + request.length)
+        .put(claim(request.length))
+        .put(request)
+        .array();
+  }
+
+  @Override
+  public byte[] claim(long bytes) {
+    return ByteBuffer.allocate(HEADER_BYTES).putInt((int) bytes).putLong(1).array();
+  }
+}

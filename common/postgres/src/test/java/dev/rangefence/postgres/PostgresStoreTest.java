@@ -1,0 +1,269 @@
+package dev.rangefence.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.net.Loops;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.StoreContract;
+import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.WriteResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract of every store, and what is particular to this one, on a real server. */
+@Timeout(120)
+class PostgresStoreTest extends StoreContract {
+  private static final Key KEY = Key.of("grant");
+  private static final Bytes YES = Bytes.utf8("yes");
+  private static final WriteResult APPLIED = new WriteResult.Applied();
+
+  @TempDir static Path folder;
+  private static LocalPostgres server;
+
+  @AutoClose private final Loops loops = new Loops("test", 1);
+  @AutoClose private PostgresStorage storage;
+  private Store store;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = Servers.start(folder.resolve("postgres"));
+  }
+
+  @AfterAll
+  static void stopServer() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  @BeforeEach
+  void startEmpty() throws SQLException {
+    sql("drop schema if exists rangefence cascade");
+    storage = connect("alpha");
+    store = storage.open(loops.next());
+  }
+
+  @Override
+  protected <T> T await(Function<Store, CompletableFuture<T>> call) {
+    return start(call).join();
+  }
+
+  @Override
+  protected void dropGuards() {
+    new PostgresAdmin(server.url(), null).dropGuards();
+  }
+
+  @Test
+  void aWriteThatBypassesTheCacheIsRefusedByTheDatabase() {
+    grant();
+    for (String bypass :
+        List.of(
+            "update rangefence.objects set value = 'no', version = version + 1",
+            "insert into rangefence.objects values (1, 'k', 83886082, 'v')",
+            "delete from rangefence.objects",
+            "truncate rangefence.objects",
+            "set session_replication_role = replica; delete from rangefence.objects",
+            "update rangefence.guards set token = 1")) {
+      assertThatThrownBy(() -> sql(bypass)).hasMessageContaining("only through the cache");
+    }
+    assertThat(read(KEY).value()).isEqualTo(YES);
+  }
+
+  @Test
+  void noWriteLandsAfterTheInstallThatFencesIt() {
+    AtomicInteger sequence = new AtomicInteger();
+    List<Key> keys = IntStream.range(0, 64).mapToObj(i -> Key.of("key-" + i)).toList();
+    await(s -> s.install(Interval.ALL, new Token(1)));
+    for (int token = 1; token < 30; token++) {
+      Token old = new Token(token);
+      List<CompletableFuture<Void>> writers = new ArrayList<>();
+      for (Key key : keys) {
+        writers.add(start(s -> writeUntilFenced(s, key, old, sequence)));
+      }
+      assertThat(this.<InstallResult>await(s -> s.install(Interval.ALL, old.next())))
+          .isEqualTo(new InstallResult.Covered(Interval.ALL));
+      List<Version> atTheFence = await(s -> s.versions(keys));
+      writers.forEach(CompletableFuture::join);
+      assertThat(this.<List<Version>>await(s -> s.versions(keys))).isEqualTo(atTheFence);
+    }
+    assertThat(new PostgresAdmin(server.url(), null).refusedWrites()).hasSize(29 * 64);
+  }
+
+  @Test
+  void guardsMatchAnIntervalMapAndMergeLikeOne() {
+    IntervalMap<Long> model = new IntervalMap<>();
+    model.put(Interval.ALL, 0L);
+    Random random = new Random(7);
+    for (int i = 0; i < 300; i++) {
+      long first = random.nextInt(60);
+      Interval interval = new Interval(first, first + random.nextInt(20));
+      long token = 1L + i / 10 + random.nextInt(4);
+      InstallResult result = await(s -> s.install(interval, new Token(token)));
+      if (model.get(first) > token) {
+        assertThat(result).isInstanceOf(InstallResult.Outranked.class);
+      } else {
+        long last = first;
+        while (last < interval.last() && model.get(last + 1) <= token) {
+          last++;
+        }
+        assertThat(result).isEqualTo(new InstallResult.Covered(new Interval(first, last)));
+        model.put(new Interval(first, last), token);
+      }
+    }
+    assertThat(new PostgresAdmin(server.url(), null).guardFragments()).isEqualTo(model.size());
+  }
+
+  @Test
+  void tombstonesGoOnceAHigherTokenIsInstalled() throws Exception {
+    grant();
+    await(s -> s.write(KEY, Version.of(new Token(5), 2), null));
+    assertThat(sql("select count(*) from rangefence.objects")).isEqualTo("1");
+    await(s -> s.install(Interval.ALL, new Token(6)));
+    while (!sql("select count(*) from rangefence.objects").equals("0")) {
+      Thread.sleep(10);
+    }
+    assertThat(write(KEY, Version.of(new Token(5), 1), YES)).isInstanceOf(WriteResult.Fenced.class);
+  }
+
+  @Test
+  void aBatchOfLargeValuesIsReadInParts() {
+    grant();
+    Bytes large = Bytes.wrap(new byte[Limits.MAX_VALUE_BYTES]);
+    Key big = Key.of("big");
+    assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
+    List<Key> keys = List.of(big, Key.of("none"), big, KEY);
+    try (Connection connection = Connections.to(server.url(), null).getConnection()) {
+      assertThat(Lookups.read(connection, keys))
+          .extracting(Stored::value)
+          .containsExactly(large, null, large, YES);
+    } catch (SQLException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  @Test
+  void aCrashLosesNothingAndAStandbyAnswersNothing() throws Exception {
+    grant();
+    Path signal = folder.resolve("postgres/data/standby.signal");
+    restart(() -> Files.createFile(signal));
+    try {
+      assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
+      try (Connection standby = Connections.to(server.url(), null).getConnection()) {
+        assertThatThrownBy(() -> Lookups.read(standby, List.of(KEY)))
+            .hasMessageContaining("standby");
+      }
+      for (int i = 0; i < 5; i++) { // Past the pool's dead connections.
+        assertThatThrownBy(() -> read(KEY)).hasCauseInstanceOf(StoreUnavailable.class);
+      }
+    } finally {
+      restart(() -> Files.delete(signal));
+    }
+    try (PostgresStorage again = connect("alpha")) {
+      store = again.open(loops.next());
+      assertThat(read(KEY).value()).isEqualTo(YES);
+    }
+  }
+
+  @Test
+  void settingsThatCouldLoseAWriteAreRefused() throws Exception {
+    for (String setting : List.of("fsync", "full_page_writes", "synchronous_commit")) {
+      restart(() -> {}, setting + "=off");
+      try {
+        assertThatThrownBy(() -> connect("alpha")).hasMessageContaining(setting + " is off");
+      } finally {
+        restart(() -> {});
+      }
+    }
+    sql("alter table rangefence.objects set unlogged");
+    assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("unlogged");
+  }
+
+  @Test
+  void anotherClustersOrAnUnknownFormatsTablesAreRefused() throws SQLException {
+    assertThatThrownBy(() -> connect("beta")).hasMessageContaining("belong to cluster 'alpha'");
+    sql("update rangefence.meta set format = 2");
+    assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aClusterDropsOnlyItsOwnSchema() {
+    grant();
+    new PostgresAdmin(server.url(), null).dropSchemaOf("beta");
+    assertThat(read(KEY).value()).isEqualTo(YES);
+
+    new PostgresAdmin(server.url(), null).dropSchemaOf("alpha");
+    connect("beta").close();
+  }
+
+  private static CompletableFuture<Void> writeUntilFenced(
+      Store store, Key key, Token token, AtomicInteger sequence) {
+    return store
+        .write(key, Version.of(token, sequence.incrementAndGet()), YES)
+        .thenCompose(result ->
+            result instanceof WriteResult.Fenced
+                ? CompletableFuture.completedFuture(null)
+                : writeUntilFenced(store, key, token, sequence));
+  }
+
+  private void grant() {
+    await(s -> s.install(Interval.ALL, new Token(5)));
+    assertThat(write(KEY, Version.of(new Token(5), 1), YES)).isEqualTo(APPLIED);
+  }
+
+  private Stored read(Key key) {
+    return await(s -> s.read(key));
+  }
+
+  private WriteResult write(Key key, Version version, Bytes value) {
+    return await(s -> s.write(key, version, value));
+  }
+
+  private <T> CompletableFuture<T> start(Function<Store, CompletableFuture<T>> call) {
+    return CompletableFuture.completedFuture(store).thenComposeAsync(call, loops.next());
+  }
+
+  private static PostgresStorage connect(String cluster) {
+    return PostgresStorage.connect(server.url(), null, cluster);
+  }
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private static void restart(Step whileDown, String... settings) throws IOException {
+    server.close();
+    whileDown.run();
+    server = LocalPostgres.start(folder.resolve("postgres"), server.port(), List.of(), settings);
+  }
+
+  private static String sql(String text) throws SQLException {
+    return Servers.sql(server, text);
+  }
+}

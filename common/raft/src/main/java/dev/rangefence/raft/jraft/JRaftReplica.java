@@ -1,0 +1,101 @@
+package dev.rangefence.raft.jraft;
+
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Membership;
+import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.ReplicaStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** A replica as its user holds it, across all of its runs. */
+final class JRaftReplica<C, R> implements Replica<C, R> {
+  private final Group<C, R> group;
+  private final Supervisor<C, R> supervisor;
+
+  JRaftReplica(Group<C, R> group, Supervisor<C, R> supervisor) {
+    this.group = group;
+    this.supervisor = supervisor;
+  }
+
+  @Override
+  public boolean leading() {
+    Run<C, R> run = supervisor.run();
+    return run != null && run.leadership.leading();
+  }
+
+  @Override
+  public Optional<Member> leader() {
+    return leading()
+        ? Optional.of(group.around().self())
+        : run().flatMap(run -> run.driver.followed()).flatMap(supervisor::find);
+  }
+
+  @Override
+  public CompletableFuture<Outcome<R>> submit(C command) {
+    Run<C, R> run = supervisor.run();
+    if (run == null) {
+      return LeaderTerm.later(group.loop(), new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
+    }
+    Optional<Outcome.Reason> refusal = run.refusal();
+    return refusal.isPresent()
+        ? LeaderTerm.later(group.loop(), new Outcome.Refused<>(refusal.get()))
+        : run.leadership.submit(command);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> barrier() {
+    Run<C, R> run = supervisor.run();
+    return run != null && run.leadership.leading() && run.vitals.responsive()
+        ? run.leadership.barrier()
+        : LeaderTerm.later(group.loop(), false);
+  }
+
+  @Override
+  public Membership membership() {
+    return run().map(run -> run.changes.membership()).orElse(new Membership(List.of(), List.of()));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> add(Member member) {
+    return change(changes -> changes.add(member));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> remove(String name) {
+    return change(changes -> changes.remove(name));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> transferLeadership(String name) {
+    return change(changes -> changes.transfer(name));
+  }
+
+  @Override
+  public void reportDamage(Throwable evidence) {
+    supervisor.reportDamage(evidence);
+  }
+
+  @Override
+  public ReplicaStatus status() {
+    return run()
+        .map(run -> new ReplicaStatus(run.vitals.term(), run.driver.appliedIndex(), run.trouble()))
+        .orElse(new ReplicaStatus(0, 0, supervisor.whyDown()));
+  }
+
+  private CompletableFuture<Boolean> change(Function<Changes, CompletableFuture<Boolean>> change) {
+    Run<C, R> run = supervisor.run();
+    if (run == null || !run.leadership.leading()) {
+      return LeaderTerm.later(group.loop(), false);
+    }
+    return CompletableFuture.supplyAsync(() -> change.apply(run.changes), group.around().loop())
+        .thenCompose(Function.identity())
+        .handleAsync((done, failure) -> failure == null && done, group.loop());
+  }
+
+  private Optional<Run<C, R>> run() {
+    return Optional.ofNullable(supervisor.run());
+  }
+}

@@ -1,0 +1,41 @@
+package dev.rangefence.raft.jraft;
+
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.admission.Inquiry;
+import dev.rangefence.raft.admission.Testimony;
+
+/** What replicas say to each other. All groups share one connection each way between two nodes. */
+sealed interface RaftMessage {
+  /** An append is full at this size, and may go past it by one command. */
+  int APPEND_BYTES = 1 << 20;
+
+  Protocol<RaftMessage> PROTOCOL =
+      Protocol.of("raft", 1, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
+          .withMaxFrameBytes(Limits.MAX_FRAME_BYTES + 2 * APPEND_BYTES);
+
+  /** It names its receiver, because an address may have passed to another node. */
+  sealed interface Request extends RaftMessage {
+    String group();
+
+    String to();
+  }
+
+  @Tag(1)
+  record Call(String group, String to, long lineage, Packet request) implements Request {}
+
+  @Tag(2)
+  record Reply(Packet response) implements RaftMessage {}
+
+  @Tag(3)
+  record Inquire(String group, String to, Inquiry inquiry) implements Request {}
+
+  @Tag(4)
+  record Testify(Testimony testimony) implements RaftMessage {}
+
+  /** The request was not acted on. */
+  @Tag(5)
+  record Declined(String reason) implements RaftMessage {}
+}

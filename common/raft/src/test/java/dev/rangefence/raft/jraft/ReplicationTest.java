@@ -1,0 +1,211 @@
+package dev.rangefence.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.Replica;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** The promises of the consensus interface, while leaders come and go. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReplicationTest {
+  @TempDir Path root;
+
+  @Test
+  void onlyTheLeaderTakesCommandsAndPassesBarriers() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(20, 20_000);
+      group.write(1, Limits.MAX_VALUE_BYTES);
+      group.awaitAgreement();
+      TestNode leader = group.leader();
+      TestNode follower = group.others(leader).getFirst();
+
+      assertThat(leader.passesBarrier()).isTrue();
+      assertThat(follower.passesBarrier()).isFalse();
+      assertThat(follower.submit("astray", 0).join())
+          .isEqualTo(new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
+      assertThat(follower.replica.leader()).contains(leader.member);
+    }
+  }
+
+  @Test
+  void commandsAreAppliedInTheOrderOfTheCalls() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode leader = group.leader();
+      List<CompletableFuture<Outcome<Integer>>> outcomes =
+          IntStream.rangeClosed(1, 1000).mapToObj(i -> leader.submit("line " + i, 2000)).toList();
+
+      for (int i = 1; i <= outcomes.size(); i++) {
+        assertThat(outcomes.get(i - 1).join()).isEqualTo(new Outcome.Applied<>(i));
+      }
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aGroupOfOneLeadsItself() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, RaftSettings.defaults(), Diary::new)) {
+      group.write(5, 10);
+      group.nodes.getFirst().kill();
+      group.nodes.getFirst().start();
+      assertThat(group.leader().passesBarrier()).isTrue();
+      group.awaitAgreement();
+    }
+  }
+
+  /** JRaft fails such a command with the same "not leader" as one that it never took. */
+  @Test
+  void aCommandWhoseLeaderFallsIsInDoubtAndMayStillCommit() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode old = group.leader();
+      group.losing =
+          (caller, message) -> caller.equals(old) && message instanceof RaftMessage.Reply;
+
+      assertThat(old.submit("orphan", 0).join()).isEqualTo(new Outcome.InDoubt<>());
+
+      group.await("a successor", () -> !group.leader().equals(old));
+      assertThat(group.leader().diary.linesWhenLeadBegan).contains("orphan");
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffPassesNoBarrierAndCommitsNothing() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode old = group.leader();
+      group.cutOff.add(old.name);
+      CompletableFuture<Outcome<Integer>> lost = old.submit("lost", 0);
+      assertThat(old.passesBarrier()).isFalse();
+
+      group.write(5, 10);
+      assertThat(old.passesBarrier()).isFalse();
+      assertThat(lost.join()).isNotInstanceOf(Outcome.Applied.class);
+
+      group.cutOff.clear();
+      group.awaitAgreement();
+      assertThat(old.diary.lines).doesNotContain("lost");
+    }
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsMakesWay() throws IOException {
+    RaftSettings settings = RaftSettings.defaults().withStallLimit(Duration.ofSeconds(1));
+    try (TestGroup group = new TestGroup(root, 3, settings, Diary::new)) {
+      TestNode stuck = group.leader();
+      stuck.diary.disk = new CompletableFuture<>();
+      stuck.submit("stuck", 0);
+
+      try {
+        group.await(
+            "a successor", () -> group.others(stuck).stream().anyMatch(it -> it.replica.leading()));
+        assertThat(stuck.trouble()).contains("stalled");
+      } finally {
+        stuck.diary.disk.complete(null);
+      }
+      group.write(5, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void twoOfThreeCarryOnAfterAllWereKilled() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(20, 100);
+      TestNode gone = group.leader();
+      List<TestNode> rest = group.others(gone);
+      group.nodes.forEach(TestNode::kill);
+      for (TestNode node : rest) {
+        node.start();
+      }
+      group.write(5, 100);
+      gone.start();
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aRestartedFollowerIsNotReadyUntilItIsLevel() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      late.kill();
+      group.write(50, 20_000);
+      late.start();
+
+      group.await("it to be ready", () -> late.trouble() == null);
+      assertThat(late.passesBarrier()).isFalse(); // This also waits for its loop to empty.
+      assertThat(late.diary.lines).containsSubsequence(group.acknowledged);
+    }
+  }
+
+  @Test
+  void leadershipIsHandedOverWithAllEarlierCommandsApplied() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(10, 100);
+      TestNode heir = group.others(group.leader()).getFirst();
+
+      group.await(
+          "the handover", () -> group.leader().on(it -> it.transferLeadership(heir.name)).join());
+
+      group.await("the heir to lead", heir.replica::leading);
+      assertThat(heir.diary.linesWhenLeadBegan).containsSubsequence(group.acknowledged);
+    }
+  }
+
+  @Test
+  void aLeaderHandsOverToWhoeverIsUp() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode leaving = group.leader();
+      group.others(leaving).getFirst().kill();
+
+      group.await("the handover", () -> leaving.on(Replica::handOver).join());
+
+      group.await("the other to lead", group.others(leaving).getFirst().replica::leading);
+    }
+  }
+
+  @Test
+  void everyMemberIsReplacedWhileTheGroupRuns() throws IOException {
+    RaftSettings settings = RaftSettings.defaults().withSnapshotLogBytes(100_000);
+    try (TestGroup group = new TestGroup(root, 3, settings, Diary::new)) {
+      for (TestNode leaving : List.copyOf(group.nodes)) {
+        group.write(30, 10_000);
+        TestNode joining = group.newNode();
+        joining.open(List.of());
+        group.await("the addition", () -> group.leader().on(it -> it.add(joining.member)).join());
+        group.await("the removal", () -> group.leader().on(it -> it.remove(leaving.name)).join());
+        leaving.consensus.destroy(TestNode.GROUP).join();
+        assertThat(leaving.folder).isEmptyDirectory();
+        leaving.kill();
+      }
+      group.awaitAgreement();
+      assertThat(group.leader().replica.membership().voters())
+          .map(Member::name)
+          .containsExactlyInAnyOrder("node-4", "node-5", "node-6");
+
+      // The newcomers can vote and stand, or this would stop the group.
+      group.leader().kill();
+      group.write(5, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aSilentNodeIsNotAdded() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode silent = group.newNode();
+      silent.kill();
+      assertThat(group.leader().on(it -> it.add(silent.member)).join()).isFalse();
+      assertThat(group.leader().replica.membership().voters()).hasSize(3);
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.rangefence.raft.jraft;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.disk.DiskSpace;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A node with one replica, on real threads, sockets and files. Each start takes a new port. */
+final class TestNode {
+  static final String GROUP = "diary";
+
+  final String name;
+  final Path folder;
+  Diary diary;
+  Replica<Diary.Line, Integer> replica;
+  Consensus consensus;
+  volatile Member member;
+  volatile long freeBytes = Long.MAX_VALUE;
+
+  private final TestGroup group;
+  private Loops loops;
+  private NettyServer server;
+
+  TestNode(TestGroup group, String name, Path folder) {
+    this.group = group;
+    this.name = name;
+    this.folder = folder;
+  }
+
+  void listen() throws IOException {
+    listen(Address.loopback(0));
+  }
+
+  private void listen(Address address) throws IOException {
+    Identity identity = new Identity("test", name, Role.STORAGE);
+    loops = new Loops(name, 2);
+    server = NettyServer.bind(address, identity, Security.none(), loops);
+    member = new Member(name, server.address());
+    Wires wires =
+        new Wires(
+            new NettyNetwork(identity, Security.none()),
+            (to, message) -> group.loses(this, to, message));
+    consensus =
+        JRaftConsensus.start(
+            member,
+            folder,
+            wires,
+            server,
+            loops.list().get(0),
+            group.settings,
+            new DiskSpace(() -> freeBytes, group.settings.reserveBytes()));
+  }
+
+  void open(List<Member> members) {
+    diary = group.machines.get();
+    replica = consensus.open(GROUP, members, diary, loops.list().get(1));
+  }
+
+  /** Starts again with the same command line as at first, but for the peers' new ports. */
+  void start() throws IOException {
+    listen();
+    open(group.founders());
+  }
+
+  /** Starts again where its peers will look for it. */
+  void startOnTheSamePort() throws IOException {
+    listen(member.address());
+    open(group.founders());
+  }
+
+  boolean running() {
+    return loops != null;
+  }
+
+  /** Stops without a word to its peers. */
+  void kill() {
+    if (running()) {
+      boolean wasCut = !group.cutOff.add(name);
+      server.close();
+      if (consensus != null) {
+        consensus.close();
+      }
+      loops.close();
+      loops = null;
+      if (!wasCut) {
+        group.cutOff.remove(name);
+      }
+    }
+  }
+
+  void wipe() throws IOException {
+    kill();
+    Folders.delete(folder);
+  }
+
+  /** Copies the disk of a node that is down. */
+  Path backUp() throws IOException {
+    Path backup = Files.createTempDirectory(folder.getParent(), "backup").resolve(name);
+    try (Stream<Path> paths = Files.walk(folder)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, backup.resolve(folder.relativize(path)));
+      }
+    }
+    return backup;
+  }
+
+  void rollBackTo(Path backup) throws IOException {
+    wipe();
+    Files.move(backup, folder);
+  }
+
+  Path file(String path) {
+    return folder.resolve(GROUP).resolve(path);
+  }
+
+  String trouble() {
+    return replica.status().trouble();
+  }
+
+  CompletableFuture<Outcome<Integer>> submit(String text, int paddingBytes) {
+    return on(it -> it.submit(new Diary.Line(text, Bytes.wrap(new byte[paddingBytes]))));
+  }
+
+  boolean passesBarrier() {
+    return on(Replica::barrier).join();
+  }
+
+  <T> CompletableFuture<T> on(Function<Replica<Diary.Line, Integer>, CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(() -> call.apply(replica), loops.list().get(1))
+        .thenCompose(Function.identity())
+        .orTimeout(TestGroup.PATIENCE.toSeconds(), TimeUnit.SECONDS);
+  }
+}

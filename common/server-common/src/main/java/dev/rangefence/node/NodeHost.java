@@ -1,0 +1,180 @@
+package dev.rangefence.node;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.NettyServer;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Host} of real threads and sockets. Close it after its role. */
+public final class NodeHost implements Host, AutoCloseable {
+  private final HostSettings settings;
+  private final MeterRegistry meters;
+  private final Network network;
+  private final List<Loops> threads = new CopyOnWriteArrayList<>();
+  private final Loops own;
+  private final Map<String, HealthCheck> checks = new ConcurrentSkipListMap<>();
+  private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private volatile Supplier<List<Address>> cacheServers = List::of;
+  private volatile boolean started;
+  private volatile boolean everReady;
+  private volatile boolean draining;
+  private @Nullable NettyServer server;
+
+  public NodeHost(HostSettings settings, MeterRegistry meters) {
+    this.settings = settings;
+    this.meters = meters;
+    this.network = new NettyNetwork(settings.identity(), settings.security());
+    this.own = new Loops("host", 1);
+    threads.add(own);
+    Gauge.builder("rangefence.node.ready", () -> about().state() == About.State.UP ? 1 : 0)
+        .description("1 while the node passes its health checks")
+        .register(meters);
+  }
+
+  @Override
+  public Identity identity() {
+    return settings.identity();
+  }
+
+  @Override
+  public Security security() {
+    return settings.security();
+  }
+
+  @Override
+  public Address address() {
+    return settings.advertise();
+  }
+
+  @Override
+  public Address listenAddress() {
+    return settings.listen();
+  }
+
+  @Override
+  public List<Address> controllers() {
+    return settings.controllers();
+  }
+
+  @Override
+  public Network network() {
+    return network;
+  }
+
+  @Override
+  public synchronized Server server() {
+    if (server == null) {
+      server = NettyServer.bind(settings.listen(), identity(), security(), own);
+      server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
+    }
+    return server;
+  }
+
+  /** The host's own thread, for light work that belongs to no role. */
+  public Loop loop() {
+    return own.list().getFirst();
+  }
+
+  @Override
+  public List<Loop> newLoops(String name, int count) {
+    Loops loops = new Loops(name, count);
+    threads.add(loops);
+    loops.list().forEach(loop -> loop.execute(this::failOnUncaught));
+    return loops.list();
+  }
+
+  /** Thread by thread, since a node may be linked into a process that is not ours. */
+  private void failOnUncaught() {
+    Thread.currentThread()
+        .setUncaughtExceptionHandler(
+            (thread, bug) -> fail(new IllegalStateException(thread.getName() + ": " + bug, bug)));
+  }
+
+  @Override
+  public MeterRegistry meters() {
+    return meters;
+  }
+
+  @Override
+  public void addHealthCheck(String name, HealthCheck check) {
+    checks.put(name, check);
+  }
+
+  @Override
+  public void advertiseCacheServers(Supplier<List<Address>> cacheServers) {
+    this.cacheServers = cacheServers;
+  }
+
+  @Override
+  public void fail(Throwable cause) {
+    failure.complete(cause);
+  }
+
+  /** Completes with the first cause that was given to {@link #fail}. */
+  public CompletableFuture<Throwable> failure() {
+    return failure;
+  }
+
+  /** Says that the role has added all its health checks. Until then the node is not ready. */
+  public void markStarted() {
+    started = true;
+  }
+
+  public void markDraining() {
+    draining = true;
+  }
+
+  /** Runs the health checks, and describes the node. */
+  public About.Answer about() {
+    boolean checksAreIn = started;
+    List<String> problems =
+        checks.entrySet().stream()
+            .flatMap(c -> c.getValue().problem().map(why -> c.getKey() + ": " + why).stream())
+            .toList();
+    return new About.Answer(
+        clusterName(),
+        name(),
+        identity().role(),
+        ProcessHandle.current().pid(),
+        state(checksAreIn && problems.isEmpty()),
+        some(problems),
+        some(controllers()),
+        some(cacheServers.get()));
+  }
+
+  private About.State state(boolean ready) {
+    if (draining) {
+      return About.State.DRAINING;
+    } else if (ready) {
+      everReady = true;
+      return About.State.UP;
+    }
+    return everReady ? About.State.UNHEALTHY : About.State.STARTING;
+  }
+
+  private static <T> List<T> some(List<T> all) {
+    return all.stream().limit(About.MOST_LISTED).toList();
+  }
+
+  @Override
+  public synchronized void close() {
+    if (server != null) {
+      server.close();
+    }
+    threads.reversed().forEach(Loops::close);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.rangefence.node.security;
+
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Login;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.Certified;
+import dev.rangefence.net.internal.Tls;
+import dev.rangefence.node.ConfigFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Map;
+
+/**
+ * All that one process needs for TLS, as {@code rangefence certs} and {@code rangefence user add}
+ * lay it out. A node's folder has a certificate, its key and the users; a client's has a login.
+ */
+public record TlsFolder(Path path) {
+  public Path authority() {
+    return path.resolve("ca.pem");
+  }
+
+  public Path certificate() {
+    return path.resolve("node.pem");
+  }
+
+  public Path key() {
+    return path.resolve("node.key");
+  }
+
+  public Path users() {
+    return path.resolve("users");
+  }
+
+  public Path loginFile() {
+    return path.resolve("login");
+  }
+
+  /** Loads a node's files. Call {@link FileAccounts#reload} on its accounts from time to time. */
+  public Security forNode(Role role) {
+    require("a " + role.label() + " node", authority(), certificate(), key(), users());
+    if (!Certified.as(role, readCertificate(certificate()))) {
+      throw new IllegalArgumentException(certificate() + " is not for the role " + role.label());
+    }
+    if (expiry().isBefore(Instant.now())) {
+      throw new IllegalArgumentException(
+          certificate() + " expired at " + expiry() + ": run 'rangefence certs' again");
+    }
+    try {
+      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users()));
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  public Security forClient() {
+    require("a client", authority(), loginFile());
+    return Security.client(authority(), login());
+  }
+
+  public Login login() {
+    Map<String, ConfigFile.Setting> login = ConfigFile.read(loginFile());
+    ConfigFile.Setting user = login.get("user");
+    ConfigFile.Setting secret = login.get("secret");
+    if (user == null || secret == null) {
+      throw new IllegalArgumentException(loginFile() + " must set 'user' and 'secret'");
+    }
+    return new Login(user.value(), secret.value());
+  }
+
+  /** When the node's certificate runs out. */
+  public Instant expiry() {
+    return readCertificate(certificate()).getNotAfter().toInstant();
+  }
+
+  public static X509Certificate readCertificate(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
+    } catch (IOException | CertificateException e) {
+      throw new IllegalArgumentException(file + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  private void require(String whose, Path... files) {
+    for (Path file : files) {
+      if (!Files.isReadable(file)) {
+        throw new IllegalArgumentException(
+            "cannot read " + file + ": name the folder that was made for " + whose);
+      }
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package dev.rangefence.store.directory;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.IntervalMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The newest route heard of for each position. It is only ever a hint: a group checks for itself
+ * that it has the tablet (G7). One thread only.
+ */
+public final class Directory {
+  private final IntervalMap<TabletRoute> routes = new IntervalMap<>();
+
+  /** Takes {@code route} wherever nothing newer is known, and says whether that was anywhere. */
+  public boolean learn(TabletRoute route) {
+    List<Interval> outdated = outdatedBy(route);
+    outdated.forEach(part -> routes.put(part, route));
+    return !outdated.isEmpty();
+  }
+
+  public boolean isNews(TabletRoute route) {
+    return !outdatedBy(route).isEmpty();
+  }
+
+  /** Whether any of the route's positions has reached a later generation. */
+  public boolean hasOvertaken(TabletRoute route) {
+    return routes.spans(route.bounds()).stream()
+        .anyMatch(span -> span.value().generation() > route.generation());
+  }
+
+  public @Nullable TabletRoute at(long position) {
+    return routes.get(position);
+  }
+
+  /**
+   * The routes inside {@code window}, in order, each cut to the part for which it is the newest.
+   */
+  public List<TabletRoute> routes(Interval window) {
+    return routes.spans(window).stream().map(Directory::cut).toList();
+  }
+
+  /** Up to {@code limit} neighbouring routes, from the one at {@code position} on. */
+  public List<TabletRoute> page(long position, int limit) {
+    List<TabletRoute> page = new ArrayList<>();
+    IntervalMap.Span<TabletRoute> span = routes.spanAt(position);
+    while (span != null && page.size() < limit) {
+      page.add(cut(span));
+      long last = span.interval().last();
+      span = last == Long.MAX_VALUE ? null : routes.spanAt(last + 1);
+    }
+    return page;
+  }
+
+  public List<Interval> gaps(Interval window) {
+    return routes.gaps(window);
+  }
+
+  public void clear() {
+    routes.clear();
+  }
+
+  private static TabletRoute cut(IntervalMap.Span<TabletRoute> span) {
+    return new TabletRoute(span.interval(), span.value().generation(), span.value().group());
+  }
+
+  private List<Interval> outdatedBy(TabletRoute route) {
+    List<Interval> parts = new ArrayList<>(routes.gaps(route.bounds()));
+    for (IntervalMap.Span<TabletRoute> span : routes.spans(route.bounds())) {
+      if (span.value().generation() < route.generation()) {
+        parts.add(span.interval());
+      }
+    }
+    return parts;
+  }
+}

@@ -1,0 +1,235 @@
+package dev.rangefence.store.replicated;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.CallFailure;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.replicated.StorageMessage.InDoubt;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Shed;
+import dev.rangefence.store.replicated.StorageMessage.Standing;
+import dev.rangefence.store.replicated.StorageMessage.ToGroup;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The errands that one store has with one group. An errand waits here until a leader is known, and
+ * a read or a write also until there is room for it, so that no store can flood storage.
+ *
+ * <p>While any request is slow, the search for a leader goes on beside it. So a successor is found
+ * as soon as it is elected, with no wait for the old leader's requests to time out.
+ */
+final class GroupChannel {
+  /** Hears how each errand's attempt ended. */
+  interface Listener {
+    void answered(PendingRequest errand, Reply reply);
+
+    /** The attempt had no effect, or may be repeated whatever effect it had. */
+    void retry(PendingRequest errand);
+  }
+
+  private static final int MAX_READS_IN_FLIGHT = 256;
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A write is reported doubtful much sooner, but keeps its place in the window for this long. */
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
+  private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
+
+  private record Attempt(PendingRequest errand, Address to, long sentNanos) {}
+
+  private final int group;
+  private final Loop loop;
+  private final Caller<StorageMessage> caller;
+  private final Listener listener;
+  private final LeaderSearch search;
+  private final WriteWindow window;
+  private final Deque<PendingRequest> installs = new ArrayDeque<>();
+  private final Deque<PendingRequest> writes = new ArrayDeque<>();
+  private final Deque<PendingRequest> reads = new ArrayDeque<>();
+  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, reads);
+  private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
+  private long lastAttempt;
+  private int readsInFlight;
+  private long probedNanos;
+  private boolean searching;
+
+  GroupChannel(int group, Loop loop, Caller<StorageMessage> caller, Listener listener) {
+    this.group = group;
+    this.loop = loop;
+    this.caller = caller;
+    this.listener = listener;
+    this.search = new LeaderSearch(group, caller, this::onNewLeader, this::onNotLeading);
+    this.probedNanos = loop.clock().nanos();
+    this.window = new WriteWindow(probedNanos);
+  }
+
+  void suggest(List<Address> members) {
+    search.suggest(members);
+  }
+
+  void submit(PendingRequest errand) {
+    (errand.isRead() ? reads : errand.isWrite() ? writes : installs).add(errand);
+    flush();
+  }
+
+  /**
+   * Gives up on what is overdue, and keeps up the search.
+   *
+   * @return an errand that has no leader to go to, whose route may therefore be out of date
+   */
+  @Nullable PendingRequest tick() {
+    long now = loop.clock().nanos();
+    boolean slow =
+        !inFlight.isEmpty() && now - inFlight.values().iterator().next().sentNanos() > SLOW_NANOS;
+    if (slow) {
+      reviewAttempts(now);
+    }
+    boolean leaderless = search.leader() == null;
+    PendingRequest waiting = queues.stream().flatMap(Deque::stream).findFirst().orElse(null);
+    searching = leaderless && waiting != null;
+    if (searching || (slow && now - probedNanos >= PROBE_PAUSE_NANOS)) {
+      probedNanos = now;
+      search.askAll();
+    }
+    if (leaderless) {
+      return waiting;
+    }
+    shedOverdue(writes, now);
+    shedOverdue(reads, now);
+    return null;
+  }
+
+  /** Hands back every errand that has not been sent, to be routed anew. */
+  void handBack() {
+    for (Deque<PendingRequest> queue : queues) {
+      while (!queue.isEmpty()) {
+        listener.retry(queue.remove());
+      }
+    }
+  }
+
+  private static void shedOverdue(Deque<PendingRequest> queue, long now) {
+    Predicate<PendingRequest> tooOld = errand -> errand.isOverdue(now);
+    List<PendingRequest> shed = queue.stream().filter(tooOld).toList();
+    queue.removeIf(tooOld);
+    shed.forEach(errand -> errand.reply.complete(new Shed(WriteResult.Reason.OVERLOADED)));
+  }
+
+  private void flush() {
+    Address leader = search.leader();
+    if (leader == null) {
+      if (!searching) {
+        searching = true;
+        search.askAll();
+      }
+      return;
+    }
+    while (!installs.isEmpty()) {
+      send(installs.remove(), leader);
+    }
+    while (!writes.isEmpty() && window.hasRoom()) {
+      window.sent(writes.element().writeBytes());
+      send(writes.remove(), leader);
+    }
+    while (!reads.isEmpty() && readsInFlight < MAX_READS_IN_FLIGHT) {
+      readsInFlight++;
+      send(reads.remove(), leader);
+    }
+  }
+
+  private void send(PendingRequest errand, Address leader) {
+    long id = ++lastAttempt;
+    inFlight.put(id, new Attempt(errand, leader, loop.clock().nanos()));
+    caller
+        .call(
+            leader,
+            new ToGroup(group, errand.request),
+            errand.isWrite() ? WRITE_TIMEOUT : CALL_TIMEOUT)
+        .whenComplete((reply, failure) -> {
+          if (end(id)) {
+            hear(errand, leader, reply, failure);
+            flush();
+          }
+        });
+  }
+
+  private void hear(
+      PendingRequest errand,
+      Address from,
+      @Nullable StorageMessage reply,
+      @Nullable Throwable failure) {
+    if (reply instanceof Reply answer && !(reply instanceof Standing || reply instanceof InDoubt)) {
+      // A write that was reported doubtful is its sender's again, and must not be routed on.
+      if (!errand.reply.isDone()) {
+        listener.answered(errand, answer);
+      }
+    } else {
+      search.doubt(from);
+      abandon(
+          errand,
+          reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));
+    }
+  }
+
+  private void onNewLeader() {
+    searching = false;
+    reviewAttempts(loop.clock().nanos());
+  }
+
+  /**
+   * A replica that is deleted may leave calls unanswered, and a group that ends has no successor.
+   */
+  private void onNotLeading(Address member) {
+    for (Map.Entry<Long, Attempt> open : List.copyOf(inFlight.entrySet())) {
+      Attempt attempt = open.getValue();
+      if (attempt.to().equals(member) && !attempt.errand().isWrite() && end(open.getKey())) {
+        abandon(attempt.errand(), false);
+      }
+    }
+  }
+
+  /** Abandons what is stuck at a former leader, and reports writes that are overdue at this one. */
+  private void reviewAttempts(long now) {
+    for (Map.Entry<Long, Attempt> open : List.copyOf(inFlight.entrySet())) {
+      PendingRequest errand = open.getValue().errand();
+      long ageNanos = now - open.getValue().sentNanos();
+      boolean superseded = search.leader() != null && !open.getValue().to().equals(search.leader());
+      // A former leader that is alive answers a write by itself, and more definitely than we could.
+      if (superseded && (!errand.isWrite() || ageNanos > SLOW_NANOS) && end(open.getKey())) {
+        abandon(errand, false);
+      } else if (errand.isWrite() && ageNanos > CALL_TIMEOUT.toNanos()) {
+        abandon(errand, false);
+      }
+    }
+    flush();
+  }
+
+  /** C6: a write that may have been taken is never sent again from here. */
+  private void abandon(PendingRequest errand, boolean hadNoEffect) {
+    if (errand.isWrite() && !hadNoEffect) {
+      errand.reply.complete(new InDoubt());
+    } else if (!errand.reply.isDone()) {
+      listener.retry(errand);
+    }
+  }
+
+  /** Returns false if the attempt had been given up already. */
+  private boolean end(long id) {
+    Attempt attempt = inFlight.remove(id);
+    if (attempt != null && attempt.errand().isRead()) {
+      readsInFlight--;
+    } else if (attempt != null && attempt.errand().isWrite()) {
+      window.ended(attempt.errand().writeBytes(), attempt.sentNanos(), loop.clock().nanos());
+    }
+    return attempt != null;
+  }
+}

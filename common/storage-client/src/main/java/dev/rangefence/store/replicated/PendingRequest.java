@@ -1,0 +1,55 @@
+package dev.rangefence.store.replicated;
+
+import dev.rangefence.store.replicated.StorageMessage.Install;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Request;
+import dev.rangefence.store.replicated.StorageMessage.Write;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** One request on its way to an answer, through any number of redirects. */
+final class PendingRequest {
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
+
+  final long position;
+  final Request request;
+
+  /** Completes with a final answer, or with {@code Shed} or {@code InDoubt} for want of one. */
+  final CompletableFuture<Reply> reply = new CompletableFuture<>();
+
+  private final long deadlineNanos;
+  private long pauseNanos;
+
+  PendingRequest(long position, Request request, long nowNanos) {
+    this.position = position;
+    this.request = request;
+    this.deadlineNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  boolean isWrite() {
+    return request instanceof Write;
+  }
+
+  /** Nothing unless it is a write. */
+  int writeBytes() {
+    return request instanceof Write write ? write.cost() : 0;
+  }
+
+  boolean isRead() {
+    return !isWrite() && !(request instanceof Install);
+  }
+
+  /** Whether it is too late to send it, or to send it again. */
+  boolean isOverdue(long nowNanos) {
+    return nowNanos - deadlineNanos >= 0;
+  }
+
+  /** The pause before the next attempt: none the first time, and then longer each time. */
+  long nextPauseNanos() {
+    long pause = pauseNanos;
+    pauseNanos = Math.clamp(2 * pause, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
+    return pause;
+  }
+}

@@ -1,0 +1,109 @@
+package dev.rangefence.store.replicated;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.TabletRoute;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The data path between a store and a storage node. */
+public sealed interface StorageMessage {
+  Protocol<StorageMessage> PROTOCOL =
+      Protocol.of("storage", 1, StorageMessage.class, Role.CACHE, Role.CONTROLLER);
+
+  @Tag(0)
+  record ToGroup(int group, Request request) implements StorageMessage {}
+
+  /** What one group is asked. Only its leader acts on it. */
+  sealed interface Request {}
+
+  /** Answered by any replica, with its {@link Standing}. */
+  @Tag(0)
+  record WhoLeads() implements Request {}
+
+  @Tag(1)
+  record Read(Key key) implements Request {}
+
+  @Tag(2)
+  record ReadVersions(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys) implements Request {}
+
+  @Tag(3)
+  record Scan(Cursor cursor, boolean values) implements Request {}
+
+  /** Writes and installs enter the Raft log in this same form. */
+  @Tag(4)
+  record Write(Key key, Version version, @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes value)
+      implements Request {
+    private static final int OVERHEAD_BYTES = 256;
+
+    /** What the write counts for in a queue, so that tiny ones are bounded too. */
+    public int cost() {
+      return bytes() + OVERHEAD_BYTES;
+    }
+
+    public int bytes() {
+      return key.length() + (value == null ? 0 : value.length());
+    }
+  }
+
+  @Tag(5)
+  record Install(Interval interval, Token token) implements Request {}
+
+  /** What a group answers. */
+  sealed interface Reply extends StorageMessage {}
+
+  @Tag(1)
+  record Found(Stored stored) implements Reply {}
+
+  @Tag(2)
+  record Versions(List<Version> versions) implements Reply {}
+
+  @Tag(3)
+  record Scanned(Page page) implements Reply {}
+
+  @Tag(4)
+  record Written(WriteResult result) implements Reply {}
+
+  @Tag(5)
+  record Installed(InstallResult result) implements Reply {}
+
+  /**
+   * What a replica believes of itself. In answer to anything but {@link WhoLeads}, it means that
+   * the request had no effect, for want of a leader.
+   */
+  @Tag(6)
+  record Standing(boolean leading, long term, List<Address> members) implements Reply {}
+
+  /** It had no effect: the tablet at {@code position} is not in this group. */
+  @Tag(7)
+  record Elsewhere(long position, @Nullable Forward forward) implements Reply {}
+
+  /** Where a group sent a tablet. This lets routing follow a move while no controller answers. */
+  record Forward(TabletRoute tablet, List<Address> members) {}
+
+  /** It had no effect, but would in a moment: the tablet is changing hands, or awaits a floor. */
+  @Tag(8)
+  record Later() implements Reply {}
+
+  /** It had no effect, and should not be repeated at once. */
+  @Tag(9)
+  record Shed(WriteResult.Reason reason) implements Reply {}
+
+  /** It entered the log of a leader that was then deposed. */
+  @Tag(10)
+  record InDoubt() implements Reply {}
+}

@@ -1,0 +1,80 @@
+package dev.rangefence.store.replicated;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Request;
+import dev.rangefence.store.replicated.StorageMessage.Standing;
+import dev.rangefence.store.replicated.StorageMessage.ToGroup;
+import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
+import dev.rangefence.store.replicated.StorageMessage.Write;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+final class GroupChannelTest implements GroupChannel.Listener {
+  private static final Key KEY = Key.of("door");
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimProcess node = world.process("storage-1", Role.STORAGE);
+  private final SimProcess cache = world.process("cache-1", Role.CACHE);
+  private final List<PendingRequest> retried = new ArrayList<>();
+  private Standing standing = new Standing(true, 1, List.of());
+
+  @Test
+  void aReadLeftWithAGroupThatEndsIsRoutedAnewButAWriteIsNot() {
+    node.answer(StorageMessage.PROTOCOL, node.loop(), (_, message) -> answerOnlyProbes(message));
+    GroupChannel channel =
+        new GroupChannel(
+            1, cache.loop(), new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()), this);
+    PendingRequest read = errand(new Read(KEY));
+    PendingRequest write = errand(new Write(KEY, Version.of(new Token(1), 1), null));
+    cache.run(() -> {
+      channel.suggest(List.of(node.address()));
+      channel.submit(read);
+      channel.submit(write);
+      cache.loop().every(Duration.ofMillis(25), channel::tick);
+    });
+    world.runFor(Duration.ofMillis(500));
+    assertThat(retried).isEmpty();
+
+    standing = new Standing(false, 0, List.of());
+    world.runFor(Duration.ofMillis(200));
+    assertThat(retried).containsExactly(read);
+
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(retried).containsExactly(read);
+    assertThat(write.reply).isCompletedWithValue(new StorageMessage.InDoubt());
+  }
+
+  private CompletableFuture<StorageMessage> answerOnlyProbes(StorageMessage message) {
+    return message instanceof ToGroup(_, WhoLeads _)
+        ? completedFuture(standing)
+        : new CompletableFuture<>();
+  }
+
+  private PendingRequest errand(Request request) {
+    return new PendingRequest(KEY.position(), request, cache.loop().clock().nanos());
+  }
+
+  @Override
+  public void answered(PendingRequest errand, Reply reply) {
+    errand.reply.complete(reply);
+  }
+
+  @Override
+  public void retry(PendingRequest errand) {
+    retried.add(errand);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.rangefence.core.internal;
+
+/** The largest inputs that Rangefence takes. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 4 << 10;
+  public static final int MAX_VALUE_BYTES = 16 << 20;
+  public static final int MAX_KEYS_PER_READ = 1024;
+
+  /** Room for the largest value and whatever travels with it. */
+  public static final int MAX_FRAME_BYTES = MAX_VALUE_BYTES + (8 << 20);
+
+  private Limits() {}
+}

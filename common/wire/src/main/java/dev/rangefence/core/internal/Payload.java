@@ -1,0 +1,15 @@
+package dev.rangefence.core.internal;
+
+import dev.rangefence.core.Bytes;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Bytes that a message carries, wherever they live. A sender may pass memory off the heap that is
+ * valid only during the send; a receiver always gets {@link Bytes}.
+ */
+public interface Payload {
+  int length();
+
+  /** Appends exactly {@link #length} bytes to {@code out}. */
+  void writeTo(ByteBuf out);
+}

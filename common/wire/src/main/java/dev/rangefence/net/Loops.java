@@ -1,0 +1,67 @@
+package dev.rangefence.net;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.internal.NettyLoop;
+import dev.rangefence.net.internal.Sockets;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A fixed number of real loops, each a daemon thread that also does its links' I/O. */
+public final class Loops implements AutoCloseable {
+  private final EventLoopGroup group;
+  private final List<Loop> loops;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  public Loops(String name, int count) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            count, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
+    List<Loop> made = new ArrayList<>();
+    for (EventExecutor executor : group) {
+      made.add(new NettyLoop((EventLoop) executor));
+    }
+    loops = List.copyOf(made);
+  }
+
+  /** Returns Netty's own form of a real loop, for servers of other protocols to share. */
+  public static EventLoop eventLoop(Loop loop) {
+    return ((NettyLoop) loop).eventLoop();
+  }
+
+  public List<Loop> list() {
+    return loops;
+  }
+
+  /** Returns each loop in turn. */
+  public Loop next() {
+    return loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
+  }
+
+  /** Returns Netty's own form of these loops. */
+  public EventLoopGroup group() {
+    return group;
+  }
+
+  /** Runs the tasks that are queued, closes all links, and ends the threads. */
+  @Override
+  public void close() {
+    // By a task behind the others, since Netty closes the links before it runs what is queued.
+    loops.forEach(loop -> loop.execute(() -> shutDown(loop)));
+    if (loops.stream().noneMatch(Loop::inLoop)) {
+      group.terminationFuture().awaitUninterruptibly(5, SECONDS);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The group's own future covers every loop.
+  private static void shutDown(Loop loop) {
+    eventLoop(loop).shutdownGracefully(0, 2, SECONDS);
+  }
+}

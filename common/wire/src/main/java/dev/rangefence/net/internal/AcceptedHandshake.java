@@ -1,0 +1,100 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Closure;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The accepting end's handshake: preamble, TLS, hello. A stranger gets 4 KiB and 10 seconds. */
+final class AcceptedHandshake extends FramedHandler {
+  private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
+
+  private final AccessCheck admission;
+  private final Map<String, Offer<?>> offers;
+  private final Future<?> deadline;
+  private boolean admitted;
+
+  private AcceptedHandshake(Channel channel, AccessCheck admission, Map<String, Offer<?>> offers) {
+    super(channel);
+    this.admission = admission;
+    this.offers = offers;
+    this.deadline =
+        channel
+            .eventLoop()
+            .schedule(() -> channel.close(), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  static void receive(Channel channel, AccessCheck admission, Map<String, Offer<?>> offers) {
+    AcceptedHandshake reception = new AcceptedHandshake(channel, admission, offers);
+    channel.pipeline().addLast(reception.new PreambleReader(), reception);
+  }
+
+  @Override
+  public int maxFrameBytes() {
+    return Control.MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public void onFrame(long call, ByteBuf body) {
+    if (ended()) {
+      return;
+    }
+    if (admitted || !(Control.CODEC.decode(body) instanceof Control.Hello hello)) {
+      throw new MalformedException("a handshake out of turn");
+    }
+    Offer<?> offer = offers.get(hello.protocol());
+    boolean certified =
+        admission.security().enabled() && Certified.as(hello.caller().role(), channel);
+    AccessCheck.Verdict verdict =
+        admission.judge(hello, offer == null ? null : offer.protocol(), certified);
+    if (verdict instanceof AccessCheck.TurnedAway turnedAway) {
+      dismiss(turnedAway.why());
+    } else if (offer != null && verdict instanceof AccessCheck.Admitted admit) {
+      admitted = true;
+      deadline.cancel(false);
+      channel
+          .eventLoop()
+          .execute(() -> {
+            if (!ended()) {
+              offer.adopt(channel, admit, admission.node());
+            }
+          });
+    }
+  }
+
+  @Override
+  void onEnd(Closure why) {
+    deadline.cancel(false);
+  }
+
+  /** Reads the preamble, then makes way for TLS or for plain frames. */
+  private final class PreambleReader extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+      if (ended()) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
+      Preamble preamble = Preamble.read(in);
+      if (preamble == null) {
+        return;
+      }
+      SslContext tls = Tls.of(admission.security()).accepting();
+      if (preamble.tls() != (tls != null)) {
+        String needs = tls == null ? " does not use TLS" : " requires TLS and credentials";
+        dismiss(Closure.rejected(admission.node().name() + needs));
+      } else if (tls == null) {
+        context.pipeline().remove(this);
+      } else {
+        context.pipeline().replace(this, "tls", tls.newHandler(context.alloc()));
+      }
+    }
+  }
+}

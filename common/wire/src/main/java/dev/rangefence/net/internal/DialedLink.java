@@ -1,0 +1,94 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.Security;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The dialing end's handshake: connect, preamble, TLS, hello, welcome. */
+public final class DialedLink<M> extends NettyLink<M> {
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Protocol<M> protocol;
+  private final Security security;
+  private final AtomicReference<Identity> identity;
+  private @Nullable Timer deadline;
+
+  public DialedLink(
+      Protocol<M> protocol, Loop loop, Security security, AtomicReference<Identity> identity) {
+    super(Sockets.newChannel(), protocol, loop, false);
+    this.protocol = protocol;
+    this.security = security;
+    this.identity = identity;
+  }
+
+  public void dial(CompletableFuture<InetSocketAddress> target) {
+    deadline = loop().schedule(HANDSHAKE_TIMEOUT, () -> end(Closure.lost("no handshake in time")));
+    channel.pipeline().addLast(this);
+    Loops.eventLoop(loop()).register(channel);
+    target.thenAcceptAsync(this::connect, loop());
+  }
+
+  private void connect(InetSocketAddress target) {
+    if (target.isUnresolved()) {
+      end(Closure.lost("unknown host"));
+    } else if (!ended()) {
+      channel
+          .connect(target)
+          .addListener(connected -> {
+            if (connected.isSuccess()) {
+              greet();
+            } else {
+              end(Closure.lost(String.valueOf(connected.cause().getMessage())));
+            }
+          });
+    }
+  }
+
+  private void greet() {
+    Identity me = identity.get();
+    Preamble preamble = new Preamble(me.name(), me.role(), security.enabled());
+    channel.writeAndFlush(preamble.writeTo(channel.alloc().buffer()), channel.voidPromise());
+    SslContext tls = Tls.of(security).dialing();
+    if (tls != null) {
+      channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+    }
+    FrameWriter.sendControl(
+        channel,
+        new Control.Hello(me, protocol.name(), protocol.version(), Tls.of(security).login()));
+  }
+
+  @Override
+  void onControl(Control message) {
+    if (deadline == null || !(message instanceof Control.Welcome welcome)) {
+      throw new MalformedException("a handshake out of turn");
+    }
+    deadline.cancel();
+    deadline = null;
+    Identity node = welcome.node();
+    if (security.enabled() && !Certified.as(node.role(), channel)) {
+      end(Closure.rejected(node.name() + " has no certificate for role " + node.role().label()));
+      return;
+    }
+    Identity me =
+        identity.updateAndGet(was ->
+            was.cluster().isEmpty() ? new Identity(node.cluster(), was.name(), was.role()) : was);
+    if (!me.cluster().equals(node.cluster())) {
+      end(Closure.rejected(AccessCheck.otherCluster(me, node)));
+      return;
+    }
+    identify(Peer.trusted(node.cluster(), node.name(), node.role()));
+    announceOpen();
+  }
+}

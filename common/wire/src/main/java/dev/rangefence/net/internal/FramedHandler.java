@@ -1,0 +1,114 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Closure;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.nio.channels.NotYetConnectedException;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a pipeline: it reads frames, and turns whatever goes wrong into one closure. */
+abstract class FramedHandler extends ChannelInboundHandlerAdapter implements FrameReader.Sink {
+  private static final Logger LOG = System.getLogger(FramedHandler.class.getName());
+  private static final int MAX_REASON_CHARS = 500;
+
+  final Channel channel;
+
+  private final FrameReader reader = new FrameReader(this);
+  private @Nullable Closure closure;
+
+  FramedHandler(Channel channel) {
+    this.channel = channel;
+    // Netty's default allocator frees and zeroes large chunks again and again: a tenth of the CPU.
+    channel
+        .config()
+        .setAllocator(PooledByteBufAllocator.DEFAULT)
+        .setRecvByteBufAllocator(HotBuffer.forReading());
+  }
+
+  /** Called once, when the link is first known to be over. */
+  abstract void onEnd(Closure why);
+
+  final boolean ended() {
+    return closure != null;
+  }
+
+  final void end(Closure why) {
+    if (closure == null) {
+      closure = why;
+      onEnd(why);
+      channel.close();
+    }
+  }
+
+  /** Ends the link, and tells the peer why. */
+  final void dismiss(Closure why) {
+    if (closure == null) {
+      String reason = why.reason().replaceAll("\\p{Cntrl}", "?");
+      Closure said =
+          new Closure(
+              reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), why.rejected());
+      LOG.log(
+          why.rejected() ? Level.WARNING : Level.DEBUG,
+          () -> "closing the link with " + channel.remoteAddress() + ": " + said.reason());
+      FrameWriter.sendControl(channel, new Control.Goodbye(said));
+      end(said);
+    }
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      if (closure == null) {
+        reader.read(bytes);
+      }
+    } finally {
+      bytes.release();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    end(Closure.lost("closed by the other end"));
+  }
+
+  @Override
+  public final void handlerRemoved(ChannelHandlerContext context) {
+    reader.release();
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    if (cause instanceof MalformedException) {
+      dismiss(Closure.rejected("garbled input: " + cause.getMessage()));
+    } else if (cause instanceof FrameBudget.Exhausted) {
+      dismiss(Closure.lost(String.valueOf(cause.getMessage())));
+    } else if (cause instanceof NotSslRecordException) {
+      end(Closure.rejected("the other end does not use TLS"));
+    } else if (cause instanceof SSLHandshakeException) {
+      end(Closure.rejected("TLS failed: " + cause.getMessage()));
+    } else if (cause instanceof NotYetConnectedException) {
+      end(Closure.lost("the connection failed")); // Epoll reports some failed connects as a read.
+    } else if (cause instanceof IOException) {
+      end(Closure.lost((cause instanceof SSLException ? "TLS failed: " : "") + cause.getMessage()));
+    } else {
+      LOG.log(Level.ERROR, "handling a message from " + channel.remoteAddress() + " failed", cause);
+      dismiss(Closure.lost("internal error: " + cause.getClass().getSimpleName()));
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.Security;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** A node's one port. */
+public final class NettyServer implements Server, AutoCloseable {
+  private static final int MAX_CONNECTIONS = 16_384;
+
+  private final Map<String, Offer<?>> offers = new ConcurrentHashMap<>();
+  private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
+  private final AccessCheck admission;
+  private final Channel listener;
+  private final Address address;
+
+  private NettyServer(Address requested, Identity identity, Security security, Loops loops) {
+    admission = new AccessCheck(identity, security);
+    listener =
+        Sockets.listen(requested, Tls.of(security).accepting() != null, loops, this::receive);
+    address =
+        new Address(requested.host(), ((InetSocketAddress) listener.localAddress()).getPort());
+  }
+
+  /**
+   * Starts to listen, on any free port if the address gives 0. Handshakes run on {@code loops}.
+   *
+   * @throws IllegalArgumentException if the address is beyond loopback and there are no
+   *     certificates
+   * @throws java.io.UncheckedIOException if the port cannot be had
+   */
+  public static NettyServer bind(
+      Address address, Identity identity, Security security, Loops loops) {
+    return new NettyServer(address, identity, security, loops);
+  }
+
+  /** Where it listens. */
+  public Address address() {
+    return address;
+  }
+
+  /** How many connections are open. */
+  public int connections() {
+    return connections.size();
+  }
+
+  @Override
+  public <M> void serve(
+      Protocol<M> protocol, List<Loop> loops, Function<Link<M>, Receiver<M>> accept) {
+    if (offers.putIfAbsent(protocol.name(), new Offer<>(protocol, loops, accept)) != null) {
+      throw new IllegalStateException("'" + protocol.name() + "' is served already");
+    }
+  }
+
+  private void receive(Channel channel) {
+    if (connections.size() >= MAX_CONNECTIONS) {
+      channel.close();
+      return;
+    }
+    connections.add(channel);
+    channel.closeFuture().addListener(closed -> connections.remove(channel));
+    AcceptedHandshake.receive(channel, admission, offers);
+  }
+
+  /** Frees the port, and closes every link that came in through it. */
+  @Override
+  public void close() {
+    if (listener.eventLoop().isShuttingDown()) {
+      return;
+    }
+    ChannelFuture closed = listener.close();
+    if (!listener.eventLoop().inEventLoop()) {
+      closed.awaitUninterruptibly();
+    }
+    connections.forEach(Channel::close);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+
+/** A protocol that a server offers, and the loops that its links live on. */
+final class Offer<M> {
+  private final Protocol<M> protocol;
+  private final List<Loop> loops;
+  private final Function<Link<M>, Receiver<M>> accept;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  Offer(Protocol<M> protocol, List<Loop> loops, Function<Link<M>, Receiver<M>> accept) {
+    this.protocol = protocol;
+    this.loops = List.copyOf(loops);
+    this.accept = accept;
+  }
+
+  Protocol<M> protocol() {
+    return protocol;
+  }
+
+  /** Moves an admitted socket to its loop. The dialer is silent until it is welcomed from there. */
+  void adopt(Channel channel, AccessCheck.Admitted caller, Identity node) {
+    Loop loop = loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
+    channel.config().setAutoRead(false);
+    channel
+        .deregister()
+        .addListener(left ->
+            Loops.eventLoop(loop)
+                .register(channel)
+                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, node))));
+  }
+
+  private void open(Channel channel, Loop loop, AccessCheck.Admitted caller, Identity node) {
+    if (!channel.isActive()) {
+      return;
+    }
+    NettyLink<M> link = new NettyLink<>(channel, protocol, loop, true);
+    channel.pipeline().replace(AcceptedHandshake.class, "link", link);
+    FrameWriter.sendControl(channel, new Control.Welcome(node));
+    link.chargeTo(caller.budget());
+    link.identify(caller.peer());
+    link.deliverTo(accept.apply(link));
+    link.announceOpen();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.rangefence.net.internal;
+
+import dev.rangefence.net.Login;
+import dev.rangefence.net.Security;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** The inside of a {@link Security}: TLS contexts, and the accounts or the login. */
+public final class Tls extends Security {
+  private static final String TLS_VERSION = "TLSv1.3";
+  public static final Tls OFF = new Tls(null, null, null, Accounts.NONE);
+
+  private final @Nullable SslContext dialing;
+  private final @Nullable SslContext accepting;
+  private final @Nullable Login login;
+  private final Accounts accounts;
+
+  private Tls(
+      @Nullable SslContext dialing,
+      @Nullable SslContext accepting,
+      @Nullable Login login,
+      Accounts accounts) {
+    this.dialing = dialing;
+    this.accepting = accepting;
+    this.login = login;
+    this.accounts = accounts;
+  }
+
+  public static Tls of(Security security) {
+    return (Tls) security;
+  }
+
+  /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
+  public static Tls forNode(Path authority, Path certificate, Path key, Accounts accounts) {
+    return new Tls(
+        build(dialer(authority).keyManager(certificate.toFile(), key.toFile())),
+        build(
+            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+                .trustManager(authority.toFile())
+                .clientAuth(ClientAuth.OPTIONAL)),
+        null,
+        accounts);
+  }
+
+  /** A client, which checks nodes against {@code authority} and then logs in. */
+  public static Tls forClient(Path authority, Login login) {
+    return new Tls(build(dialer(authority)), null, login, Accounts.NONE);
+  }
+
+  @Override
+  public boolean enabled() {
+    return dialing != null;
+  }
+
+  /** What a node accepts TLS with, or null if it does not. */
+  public @Nullable SslContext accepting() {
+    return accepting;
+  }
+
+  public Accounts accounts() {
+    return accounts;
+  }
+
+  @Nullable SslContext dialing() {
+    return dialing;
+  }
+
+  @Nullable Login login() {
+    return login;
+  }
+
+  private static SslContextBuilder dialer(Path authority) {
+    return SslContextBuilder.forClient()
+        .trustManager(authority.toFile())
+        .endpointIdentificationAlgorithm(null);
+  }
+
+  private static SslContext build(SslContextBuilder builder) {
+    try {
+      return builder.protocols(TLS_VERSION).build();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot set up TLS: " + e.getMessage(), e);
+    }
+  }
+}

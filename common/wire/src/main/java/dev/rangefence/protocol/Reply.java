@@ -1,0 +1,100 @@
+package dev.rangefence.protocol;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.map.MapUpdate;
+import java.util.List;
+
+/**
+ * From a cache server to a client.
+ *
+ * <p>All read leases on one link share one deadline. A reply's {@code leaseNanos} moves it to that
+ * long after the client <em>sent</em> the request, if that is later; the drift margin is already
+ * taken off. A client whose deadline has passed drops every lease of the link before it takes an
+ * extension or a grant, and so does one whose link closes (R1).
+ *
+ * <p>A {@code mapEpoch} above the client's own means that this server has a newer map.
+ */
+public sealed interface Reply extends CacheMessage
+    permits Reply.Answers,
+        Reply.SharedValue,
+        Reply.Committed,
+        Reply.Conflict,
+        Reply.Refused,
+        Reply.Unknown,
+        Reply.Pong,
+        Reply.Recall,
+        Reply.Page,
+        Reply.NewMap,
+        CacheStats {
+  /** Some of a read's answers. Hits come first, so that a miss never delays them. */
+  @Tag(65)
+  record Answers(long mapEpoch, long leaseNanos, List<Answer> answers) implements Reply {}
+
+  /**
+   * Belongs to no one call. It stands for one {@link Answers} to each of several reads that waited
+   * for the same version of a key, and carries the value once. It grants no lease.
+   */
+  @Tag(75)
+  record SharedValue(
+      long mapEpoch,
+      long leaseNanos,
+      Version version,
+      @AtMost(Limits.MAX_VALUE_BYTES) Bytes value,
+      @AtMost(Limits.MAX_KEYS_PER_READ) List<Asker> askers)
+      implements Reply {
+    /** What {@code asker} would have been sent alone. */
+    public Answers to(Asker asker) {
+      return new Answers(
+          mapEpoch, leaseNanos, List.of(new Answer.Found(asker.index(), false, version, value)));
+    }
+  }
+
+  /** The key at {@code index} of the read with the number {@code call}. */
+  record Asker(long call, int index) {}
+
+  /** Storage has committed the write. A delete gets a version too, though reads never show it. */
+  @Tag(66)
+  record Committed(Version version) implements Reply {}
+
+  /** The condition did not hold, and nothing was written. */
+  @Tag(67)
+  record Conflict(Version current) implements Reply {}
+
+  /** The request was not carried out, and never will be. */
+  @Tag(68)
+  record Refused(Refusal why, long mapEpoch) implements Reply {}
+
+  /** The write may have been applied. */
+  @Tag(69)
+  record Unknown(String reason) implements Reply {}
+
+  @Tag(70)
+  record Pong(long mapEpoch, long leaseNanos) implements Reply {}
+
+  /**
+   * Belongs to no call. The client stops using its copies of these keys without asking, and then
+   * sends {@link Request.Recalled}, even if it held none of them. It must act on this before any
+   * later message of the link (R3).
+   *
+   * <p>A client never gives a lease back unasked, because that message could cross a new grant. It
+   * just forgets the key, and the server recalls the oldest leases when it has too many.
+   */
+  @Tag(71)
+  record Recall(long number, List<Key> keys) implements Reply {}
+
+  /**
+   * @param more whether the interval may hold keys after the last row; if so there is a row
+   */
+  @Tag(72)
+  record Page(List<Row> rows, boolean more) implements Reply {}
+
+  record Row(Key key, Version version, Bytes value) {}
+
+  @Tag(74)
+  record NewMap(MapUpdate update) implements Reply {}
+}

@@ -1,0 +1,85 @@
+package dev.rangefence.protocol;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** From a client to a cache server. Any of these that has a reply may get {@link Reply.Refused}. */
+public sealed interface Request extends CacheMessage {
+  /**
+   * Gets one or more {@link Reply.Answers}, which together answer each key once. The first comes at
+   * once, and is empty if every key must wait.
+   *
+   * @param mapEpoch the epoch of the map that the client routed by
+   * @param backup whether the owner is silent, so that this server should ask storage rather than
+   *     redirect (C2)
+   */
+  @Tag(1)
+  record Read(long mapEpoch, boolean backup, @AtMost(Limits.MAX_KEYS_PER_READ) List<Ask> keys)
+      implements Request {}
+
+  /**
+   * One key of a {@link Read}.
+   *
+   * @param held the version of the value that the client has, or {@link Version#ABSENT} for none
+   */
+  record Ask(Key key, Version held, boolean wantsLease) {
+    public static final Codec<Ask> CODEC = new ReadCodecs.Asks();
+  }
+
+  /**
+   * Gets {@link Reply.Committed}, {@link Reply.Conflict}, {@link Reply.Refused} or {@link
+   * Reply.Unknown}. Resend it only after a refusal (C8).
+   *
+   * @param mapEpoch the epoch of the map that the client routed by
+   * @param value null to delete
+   */
+  @Tag(2)
+  record Write(
+      long mapEpoch,
+      Key key,
+      @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes value,
+      Condition condition)
+      implements Request {}
+
+  /** Gets {@link Reply.Pong} at once. It probes a silent server, and keeps read leases alive. */
+  @Tag(3)
+  record Ping() implements Request {}
+
+  /**
+   * The client has dropped the leases of every {@link Reply.Recall} up to {@code number}. No reply.
+   */
+  @Tag(4)
+  record Recalled(long number) implements Request {}
+
+  /**
+   * Gets a {@link Reply.Page} of what storage holds in {@code interval}, in the order of {@link
+   * Key}. Any server answers, and caches none of it. Pages are not one snapshot.
+   *
+   * @param after the last key of the page before, or null to begin
+   */
+  @Tag(5)
+  record Scan(Interval interval, @Nullable Key after) implements Request {}
+
+  /** Gets {@link CacheStats}. */
+  @Tag(6)
+  record Stats() implements Request {}
+
+  /**
+   * Gets {@link Reply.NewMap} as soon as the server's map is newer than {@code epoch}, however long
+   * that takes. A link has one of these open at most: another replaces it, unanswered.
+   */
+  @Tag(7)
+  record AwaitMap(long epoch) implements Request {}
+
+  /** The client has dropped every lease of this link, and will take no further reply from it. */
+  @Tag(8)
+  record Farewell() implements Request {}
+}

@@ -1,0 +1,67 @@
+package dev.rangefence.net.internal;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.internal.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Size;
+
+class FrameReaderTest implements FrameReader.Sink {
+  private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
+  private final FrameReader reader = new FrameReader(this);
+  private final List<Bytes> frames = new ArrayList<>();
+
+  @Override
+  public int maxFrameBytes() {
+    return Limits.MAX_FRAME_BYTES;
+  }
+
+  @Override
+  public void onFrame(long call, ByteBuf body) {
+    assertThat(call).isEqualTo(frames.size());
+    frames.add(Bytes.wrap(ByteBufUtil.getBytes(body)));
+  }
+
+  @Property
+  void framesComeOutTheSameWhereverTheStreamIsCut(
+      @ForAll @Size(max = 12) List<byte[]> bodies, @ForAll Random random) {
+    frames.clear();
+    ByteBuf stream = memory.heapBuffer();
+    for (int i = 0; i < bodies.size(); i++) {
+      stream.writeInt(bodies.get(i).length).writeLong(i).writeBytes(bodies.get(i));
+    }
+    while (stream.isReadable()) {
+      int most = Math.min(stream.readableBytes(), 1 << random.nextInt(10));
+      reader.read(stream.readSlice(1 + random.nextInt(most)));
+    }
+    assertThat(frames).isEqualTo(bodies.stream().map(Bytes::wrap).toList());
+    assertThat(memory.metric().usedDirectMemory()).isZero();
+  }
+
+  @Example
+  void aHeaderAloneCannotClaimMuchMemory() {
+    reader.read(memory.heapBuffer().writeInt(Limits.MAX_FRAME_BYTES).writeLong(0));
+    assertThat(memory.metric().usedDirectMemory()).isBetween(1L, 300_000L);
+    reader.release();
+    assertThat(memory.metric().usedDirectMemory()).isZero();
+  }
+
+  @Example
+  void aFramePastTheLimitIsRefusedOnItsHeader() {
+    for (int length : new int[] {Limits.MAX_FRAME_BYTES + 1, -1}) {
+      assertThatThrownBy(() -> reader.read(memory.heapBuffer().writeInt(length).writeLong(0)))
+          .isInstanceOf(MalformedException.class);
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.rangefence.net.internal;
+
+import static dev.rangefence.net.internal.Echoes.CLIENT;
+import static dev.rangefence.net.internal.Echoes.NODE;
+import static dev.rangefence.net.internal.Echoes.ping;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Login;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.Echoes.Echo;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+  private static final Login READER = new Login("reader", "s3cret");
+  private static final Identity CACHE = new Identity("alpha", "cache-1", Role.CACHE);
+
+  @AutoClose private final Echoes echoes = new Echoes();
+  @TempDir Path folder;
+
+  private X509Bundle authority;
+  private Path trusted;
+  private Address server;
+
+  @BeforeEach
+  void startServer() throws Exception {
+    authority = newAuthority();
+    trusted = save(authority.getCertificatePEM());
+    server = echoes.start(NODE, node(authority, Role.STORAGE));
+  }
+
+  @Test
+  void aNodeGetsInByItsCertificate() throws Exception {
+    Bytes body = Bytes.wrap(new byte[3 << 20]);
+    Echo reply =
+        echoes
+            .caller(CACHE, node(authority, Role.CACHE))
+            .call(server, new Echo("", body), Echoes.PATIENCE)
+            .join();
+    assertThat(reply).isEqualTo(new Echo("[READ, WRITE, ADMIN]", body));
+  }
+
+  @Test
+  void aClientGetsTheRightsOfItsAccount() {
+    assertThat(call(CLIENT, Security.client(trusted, READER)).text()).isEqualTo("[READ]");
+  }
+
+  @Test
+  void aWrongSecretIsRejected() {
+    assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, new Login("reader", "guess"))))
+        .hasMessageContaining("wrong user or secret");
+  }
+
+  @Test
+  void claimingARoleTakesItsCertificate() {
+    assertThatThrownBy(() -> call(CACHE, Security.client(trusted, READER)))
+        .hasMessageContaining("no certificate for role cache");
+    assertThatThrownBy(() -> call(CACHE, node(authority, Role.GATEWAY)))
+        .hasMessageContaining("no certificate for role cache");
+  }
+
+  @Test
+  void anotherAuthoritysCertificateCountsForNothing() throws Exception {
+    Security stranger = node(newAuthority(), Role.CACHE);
+    assertThatThrownBy(() -> call(CACHE, stranger)).hasMessageContaining(server.toString());
+    server = echoes.start(NODE, node(newAuthority(), Role.STORAGE));
+    assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
+        .hasMessageContaining("TLS failed");
+  }
+
+  @Test
+  void aMismatchOverTlsIsExplainedBothWays() {
+    assertThatThrownBy(() -> call(CLIENT, Security.none())).hasMessageContaining("requires TLS");
+    server = echoes.start(NODE, Security.none());
+    assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
+        .hasMessageContaining("does not use TLS");
+  }
+
+  private Echo call(Identity identity, Security security) {
+    return ping(echoes.caller(identity, security), server).join();
+  }
+
+  private static X509Bundle newAuthority() throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=authority")
+        .setIsCertificateAuthority(true)
+        .buildSelfSigned();
+  }
+
+  private Security node(X509Bundle issuer, Role role) throws Exception {
+    X509Bundle own =
+        new CertificateBuilder().subject("CN=node,OU=" + role.label()).buildIssuedBy(issuer);
+    return Tls.forNode(
+        trusted,
+        save(own.getCertificatePEM()),
+        save(own.getPrivateKeyPEM()),
+        login -> login.equals(READER) ? Set.of(Right.READ) : Set.of());
+  }
+
+  private Path save(String pem) throws Exception {
+    return Files.writeString(Files.createTempFile(folder, "", ".pem"), pem);
+  }
+}

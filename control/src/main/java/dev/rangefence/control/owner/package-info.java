@@ -1,5 +1,0 @@
-/** A cache server's side of ownership: its lease, its tenures and its guards. */
-@NullMarked
-package dev.rangefence.control.owner;
-
-import org.jspecify.annotations.NullMarked;

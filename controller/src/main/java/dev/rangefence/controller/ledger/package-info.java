@@ -1,5 +1,0 @@
-/** The replicated state, as a function of the log alone: no clock, no network. */
-@NullMarked
-package dev.rangefence.controller.ledger;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,276 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.time.Clock;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's copies, within a memory limit. The loop changes it; any thread reads leased copies.
+ *
+ * <p>A copy with no lease is only a hint, which a server must confirm by its version. Dropping a
+ * copy or its lease is always safe, so nothing here but {@link #findLeased} and {@link #recall}
+ * bears on freshness. A key gets in only by being worth more than the copies that it pushes out.
+ */
+final class CopyTable {
+  /** Only a table of very small values gets near this share for its sketch. */
+  private static final int MAX_SKETCH_SHARE = 8;
+
+  private static final int SAMPLES_PER_VICTIM = 8;
+  private static final int LOSERS_PER_SAMPLE = 4;
+
+  /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
+  private static final float MARGIN = 1.25f;
+
+  private static final Copy[] NO_COPIES = {};
+
+  private final boolean revalidates;
+  private final boolean leases;
+  private final long limitBytes;
+  private final Popularity popularity;
+  private final RecallAccount account = new RecallAccount();
+  private final CopyIndex index = new CopyIndex();
+  private final List<Copy> slots = new ArrayList<>();
+
+  /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
+  private final SplittableRandom sampler = new SplittableRandom(0);
+
+  /** The least worth keeping of the copies sampled since the last eviction. */
+  private @Nullable Copy weakest;
+
+  private volatile int size;
+  private volatile long usedBytes;
+
+  CopyTable(Copies kinds, long memoryBytes) {
+    this.limitBytes = kinds == Copies.NONE ? 0 : memoryBytes;
+    this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
+    this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
+    this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
+  }
+
+  /**
+   * Finds the copy that may answer each key with no message, or null. Any thread may call this.
+   *
+   * <p>The clocks are read once, after the read began. A copy whose term covers that instant was
+   * current either then or when it was granted, if that was later, and both lie within the read.
+   */
+  @Nullable Copy[] findLeased(Key[] keys, long nowNanos, Clock clock) {
+    if (!leases) {
+      return NO_COPIES;
+    }
+    long nowMillis = clock.wallMillis();
+    float unit = popularity.unit();
+    @Nullable Copy[] found = index.findAll(keys);
+    for (int i = 0; i < found.length; i++) {
+      Copy copy = found[i];
+      if (copy != null) {
+        LeaseTerm term = copy.term;
+        if (term != null && term.covers(nowNanos, nowMillis)) {
+          term.markUsed();
+          copy.countRead(unit);
+        } else {
+          found[i] = null;
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Takes the leases off these keys' copies (R2), and returns how many had one. */
+  int recall(List<Key> keys) {
+    account.payForRecall();
+    int recalled = 0;
+    for (Key key : keys) {
+      Copy copy = index.find(key);
+      if (copy != null && copy.term != null) {
+        copy.term = null;
+        recalled++;
+      }
+    }
+    return recalled;
+  }
+
+  RecallAccount account() {
+    return account;
+  }
+
+  @Nullable Copy find(Key key) {
+    return index.find(key);
+  }
+
+  /** The copy, if the server should be asked to confirm it instead of sending the value. */
+  @Nullable Copy toRevalidate(@Nullable Copy copy, int connection) {
+    return revalidates && copy != null && !copy.hollow() && copy.comparableOn(connection)
+        ? copy
+        : null;
+  }
+
+  boolean wantsLease(@Nullable Copy copy) {
+    return leases && copy != null && copy.leasePays(account.inDebt());
+  }
+
+  /**
+   * Takes in a server's answer, with the term of its lease if it came with one.
+   *
+   * @return the same value, from the heap if the table holds it, so that nobody copies it again
+   */
+  Payload learn(
+      Key key, Version version, Payload value, Source source, @Nullable LeaseTerm granted) {
+    if (limitBytes <= 0) {
+      return value;
+    }
+    Copy held = index.find(key);
+    Copy copy =
+        held == null ? admit(key, version, value) : update(held, key, version, value, source);
+    if (copy == null) {
+      return value;
+    }
+    copy.confirmedAt = Math.max(copy.confirmedAt, source.opened());
+    if (copy.hollow()) {
+      return value;
+    }
+    if (granted != null) {
+      granted.markUsed();
+      copy.term = granted;
+    }
+    return copy.value();
+  }
+
+  /** A key is judged by its earlier reads, since every candidate has just been read once. */
+  private @Nullable Copy admit(Key key, Version version, Payload value) {
+    age();
+    float earlier = popularity.countMiss(key.hashCode());
+    int sizeBytes = Copy.sizeBytes(key, value.length());
+    float worth = Copy.worth(earlier, sizeBytes) / MARGIN;
+    if (!makeRoom(sizeBytes, worth) || !makePlace(key, worth)) {
+      return null;
+    }
+    float unit = popularity.unit();
+    return add(new Copy(key, version, Query.keep(value), earlier + unit, unit));
+  }
+
+  private @Nullable Copy update(Copy old, Key key, Version version, Payload value, Source source) {
+    if (old.version().equals(version)) {
+      old.countRead(popularity.unit());
+      if (old.comparableOn(source.connection()) && (!old.hollow() || !old.keepingPays())) {
+        return old;
+      }
+    } else {
+      age();
+      old.countChange();
+    }
+    remove(old);
+    float unit = popularity.unit();
+    float earlier = old.popularity(unit);
+    boolean keep = old.keepingPays();
+    int sizeBytes = Copy.sizeBytes(key, keep ? value.length() : 0);
+    if (!makeRoom(sizeBytes, Copy.worth(earlier, sizeBytes))) {
+      popularity.remember(old.hash, earlier);
+      return null;
+    }
+    Copy next = new Copy(key, version, keep ? Query.keep(value) : null, earlier, unit);
+    next.inheritCounts(old);
+    return add(next);
+  }
+
+  private void age() {
+    float scale = popularity.age(slots.size());
+    if (scale != 1) {
+      slots.forEach(copy -> copy.rescale(scale));
+    }
+  }
+
+  private boolean makeRoom(int sizeBytes, float worth) {
+    long roomBytes = limitBytes - popularity.sizeBytes();
+    float unit = popularity.unit();
+    while (usedBytes + sizeBytes > roomBytes) {
+      // The table is over its limit by itself only just after the sketch has grown.
+      boolean over = usedBytes > roomBytes;
+      if (slots.isEmpty() || (!over && sizeBytes > roomBytes)) {
+        return false;
+      }
+      Copy victim = sampleWeakest(unit);
+      if (!over && victim.worth(unit) >= worth) {
+        return false;
+      }
+      evict(victim, unit);
+    }
+    return true;
+  }
+
+  private boolean makePlace(Key key, float worth) {
+    List<Copy> rivals = index.rivals(key.hashCode());
+    if (rivals.isEmpty()) {
+      return true;
+    }
+    float unit = popularity.unit();
+    Copy victim = Collections.min(rivals, Comparator.comparingDouble(rival -> rival.worth(unit)));
+    if (victim.worth(unit) >= worth) {
+      return false;
+    }
+    evict(victim, unit);
+    return true;
+  }
+
+  private void evict(Copy victim, float unit) {
+    remove(victim);
+    popularity.remember(victim.hash, victim.popularity(unit));
+  }
+
+  /** Most candidates lose, and some of those draw a sample, so a victim is the weakest of many. */
+  private Copy sampleWeakest(float unit) {
+    Copy found = weakest == null ? sample() : weakest;
+    int further = sampler.nextInt(LOSERS_PER_SAMPLE) == 0 ? 1 : 0;
+    for (int left = weakest == null ? SAMPLES_PER_VICTIM : further; left > 0; left--) {
+      Copy other = sample();
+      found = other.worth(unit) < found.worth(unit) ? other : found;
+    }
+    weakest = found;
+    return found;
+  }
+
+  private Copy sample() {
+    return slots.get(sampler.nextInt(slots.size()));
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private Copy add(Copy copy) {
+    copy.slot = slots.size();
+    slots.add(copy);
+    index.add(copy);
+    size = slots.size();
+    usedBytes += copy.sizeBytes;
+    return copy;
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private void remove(Copy copy) {
+    // A reader may have found the copy already, and no later recall would reach it.
+    copy.term = null;
+    index.remove(copy);
+    Copy last = slots.remove(slots.size() - 1);
+    if (copy.slot < slots.size()) {
+      last.slot = copy.slot;
+      slots.set(copy.slot, last);
+    }
+    if (copy.equals(weakest)) {
+      weakest = null;
+    }
+    size = slots.size();
+    usedBytes -= copy.sizeBytes;
+  }
+
+  long size() {
+    return size;
+  }
+
+  long usedBytes() {
+    return usedBytes;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Loop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's front door. On the caller's thread it checks limits and answers from leased copies.
+ * All else becomes an {@link Operation} on the loop, which owns every other piece of state.
+ */
+final class RoutingClient implements RangefenceClient {
+  private static final long REPORT_PAUSE_NANOS = 250_000_000;
+
+  private final ClientSettings settings;
+  private final Loop loop;
+  private final Clock clock;
+  private final Runnable afterClose;
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private final Counters counters = new Counters();
+  private final CopyTable copies;
+  private final OpenOperations operations;
+  private final Retries retries;
+  private final Router router;
+  private final Reads reads;
+  private final PendingWrite.Context writes;
+  private long nextReportNanos;
+
+  /** Takes what to do on the closing thread once the loop has been told to close the links. */
+  RoutingClient(ClientSettings settings, Network network, Loop loop, Runnable afterClose) {
+    Ticker ticker = new Ticker(loop, this::tick);
+    this.settings = settings;
+    this.loop = loop;
+    this.clock = loop.clock();
+    this.afterClose = afterClose;
+    this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
+    this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
+    this.retries = new Retries(loop);
+    this.router = new Router(settings.seeds(), network, loop, ticker, retries, this::recall);
+    this.reads = new Reads(loop, router, retries, copies, counters);
+    this.writes = new PendingWrite.Context(router, retries, counters, this::reportOwnerOut);
+    this.nextReportNanos = clock.nanos();
+    loop.execute(() -> router.start(loop.random().nextInt()));
+  }
+
+  @Override
+  public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keyList, Duration timeout) {
+    Key[] keys = arrayOf(keyList);
+    long nowNanos = clock.nanos();
+    return read(new Query.Keeping(reads, keys, after(nowNanos, timeout)), keys, nowNanos);
+  }
+
+  @Override
+  public CompletableFuture<Integer> readInPlace(List<Key> keyList, ValueReader reader) {
+    Key[] keys = arrayOf(keyList);
+    long nowNanos = clock.nanos();
+    long deadlineNanos = after(nowNanos, readTimeout());
+    return read(new Query.Lending(reads, keys, reader, deadlineNanos), keys, nowNanos);
+  }
+
+  private static Key[] arrayOf(List<Key> keyList) {
+    Key[] keys = keyList.toArray(new Key[0]);
+    for (Key key : keys) {
+      Objects.requireNonNull(key, "a key is null");
+    }
+    return keys;
+  }
+
+  private <T> CompletableFuture<T> read(Query<T> query, Key[] keys, long nowNanos) {
+    if (keys.length > Limits.MAX_KEYS_PER_READ) {
+      String detail = keys.length + " keys in one read; the limit is " + Limits.MAX_KEYS_PER_READ;
+      query.fail(new Failure(Reason.TOO_LARGE, detail));
+    } else if (operations.closed()) {
+      query.fail(Failure.CLOSED);
+    } else {
+      answerLocally(query, copies.findLeased(keys, nowNanos, clock));
+    }
+    return query.done() ? query.future : submit(query);
+  }
+
+  private void answerLocally(Query<?> query, @Nullable Copy[] leased) {
+    int local = 0;
+    for (int index = 0; index < leased.length && !query.done(); index++) {
+      Copy copy = leased[index];
+      if (copy != null) {
+        query.answer(index, copy.version(), copy.value());
+        local++;
+      }
+    }
+    counters.local.add(local);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> write(
+      Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
+    Objects.requireNonNull(key, "the key is null");
+    Objects.requireNonNull(condition, "the condition is null");
+    if (value != null && value.length() > Limits.MAX_VALUE_BYTES) {
+      String detail =
+          "the value has " + value.length() + " bytes; the limit is " + Limits.MAX_VALUE_BYTES;
+      return CompletableFuture.completedFuture(new WriteOutcome.Refused(Reason.TOO_LARGE, detail));
+    }
+    return submit(new PendingWrite(writes, key, value, condition, after(clock.nanos(), timeout)));
+  }
+
+  @Override
+  public CompletableFuture<Page> scan(@Nullable Key after) {
+    return submit(new PendingScan(router, retries, after, after(clock.nanos(), readTimeout())));
+  }
+
+  @Override
+  public CompletableFuture<Void> ready() {
+    Operation<Boolean> mapKnown =
+        new Operation<>(after(clock.nanos(), readTimeout()), Operation.BASE_WEIGHT_BYTES) {
+          @Override
+          void start() {
+            if (router.knowsServers()) {
+              finish(true);
+            } else if (!done()) {
+              router.awaitRoute(this, null, this::start);
+            }
+          }
+        };
+    return submit(mapKnown).thenAccept(known -> {});
+  }
+
+  private <T> CompletableFuture<T> submit(Operation<T> operation) {
+    operations.submit(operation);
+    return operation.future;
+  }
+
+  /** Caps the wait at some decades, so that "for ever" does not overflow. */
+  private static long after(long nowNanos, Duration timeout) {
+    return nowNanos + Math.max(0, Math.min(TimeUnit.NANOSECONDS.convert(timeout), 1L << 60));
+  }
+
+  private boolean tick() {
+    copies.account().earn(counters.local.sum());
+    boolean waiting = operations.expire();
+    return !operations.closed() && (router.tick() || waiting);
+  }
+
+  private void recall(List<Key> keys) {
+    counters.recalls.add(copies.recall(keys));
+  }
+
+  /**
+   * Reads a key whose write is stuck. The read goes to the key's backup, and that is how the
+   * cluster learns of an owner that renews its lease but is cut off from its clients (L8).
+   */
+  private void reportOwnerOut(Key key) {
+    long nowNanos = clock.nanos();
+    if (nowNanos - nextReportNanos >= 0) {
+      nextReportNanos = nowNanos + REPORT_PAUSE_NANOS;
+      submit(new Query.Keeping(reads, new Key[] {key}, nextReportNanos));
+    }
+  }
+
+  @Override
+  public Duration readTimeout() {
+    return settings.readTimeout();
+  }
+
+  @Override
+  public Duration writeTimeout() {
+    return settings.writeTimeout();
+  }
+
+  @Override
+  public ClientStats stats() {
+    return counters.snapshot(copies);
+  }
+
+  @Override
+  public void requireMayBlock() {
+    if (loop.inLoop()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would wait for ever; use the async form");
+    }
+  }
+
+  @Override
+  public void close() {
+    if (closing.compareAndSet(false, true)) {
+      operations.close();
+      loop.execute(() -> {
+        operations.failAll(Failure.CLOSED);
+        router.close();
+      });
+      afterClose.run();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.rangefence.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.client.WriteOutcome.Committed;
+import dev.rangefence.client.WriteOutcome.Refused;
+import dev.rangefence.client.WriteOutcome.Unknown;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.testkit.SimWorld;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WritesTest {
+  private static final Key KEY = Key.of("key");
+  private static final Bytes VALUE = Bytes.utf8("value");
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final SimWorld world = cluster.world;
+  private final RangefenceClient client = cluster.client(builder -> builder);
+
+  private CompletableFuture<WriteOutcome> write() {
+    return client.write(KEY, VALUE, Condition.always());
+  }
+
+  @Test
+  void anOutcomeOtherThanACommitFailsTheFuture() {
+    Version first = world.await(client.putAsync(KEY, VALUE, Condition.ifAbsent()));
+
+    assertThatThrownBy(() -> world.await(client.putAsync(KEY, VALUE, Condition.ifAbsent())))
+        .cause()
+        .isInstanceOfSatisfying(
+            ConflictException.class, conflict -> assertThat(conflict.current()).isEqualTo(first));
+    world.await(client.deleteAsync(KEY, Condition.ifVersion(first)));
+    assertThat(cluster.get(KEY).found()).isFalse();
+  }
+
+  @Test
+  void aWriteRefusedByTheFormerOwnerGoesToTheNewOneWithTheNewEpoch() {
+    world.wires().hold("app", "a");
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofMillis(5));
+    cluster.moveAllTo("b");
+    world.wires().heal();
+
+    assertThat(world.await(outcome)).isInstanceOf(Committed.class);
+    assertThat(cluster.heard(Request.Write.class).map(Request.Write::mapEpoch))
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aCommittedWriteWhoseReplyIsLostIsUnknownAndIsNotSentAgain() {
+    world.wires().hold("a", "app");
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofMillis(10));
+    world.wires().reset("a", "app");
+    world.wires().heal();
+    world.runFor(ofSeconds(20));
+
+    assertThat(outcome.join()).isInstanceOf(Unknown.class);
+    assertThat(cluster.heard(Request.Write.class)).hasSize(1);
+  }
+
+  @Test
+  void aWriteStuckAtASilentOwnerIsNotSentToTheNextOne() {
+    cluster.process("a").pause();
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofSeconds(1));
+    cluster.moveAllTo("b");
+    world.await(client.getAsync(KEY));
+
+    assertThat(world.await(outcome)).isInstanceOf(Unknown.class);
+    assertThat(cluster.heard(Request.Write.class)).isEmpty();
+  }
+
+  @Test
+  void aWriteWaitsOutAnOwnerKnownToBeSilentThoughItWasTheSourceOfTheMap() {
+    cluster.process("a").pause();
+    world.await(client.getAsync(KEY));
+    cluster.heard.clear();
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofSeconds(6));
+
+    assertThat(cluster.heard(Request.Read.class)).isNotEmpty().allMatch(Request.Read::backup);
+    cluster.moveAllTo("c");
+    world.runUntil(outcome::isDone, ofMillis(300));
+    assertThat(outcome.join()).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void aWriteThatNeverLeftIsRefusedAndNeverLeavesLater() {
+    cluster.process("a").crash();
+    world.runFor(ofMillis(10));
+
+    assertThat(world.await(write())).isInstanceOf(Refused.class);
+    cluster.start("a");
+    world.await(client.getAsync(KEY));
+    world.runFor(ofSeconds(5));
+    assertThat(cluster.heard(Request.Write.class)).isEmpty();
+  }
+
+  @Test
+  void aWriteIsRetriedWhileShedButNotWhenForbidden() {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofMillis(100));
+    assertThat(outcome).isNotDone();
+    cluster.refusing.put("a", Refusal.FORBIDDEN);
+
+    assertThat(world.await(outcome))
+        .isInstanceOfSatisfying(
+            Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Reason.DENIED));
+  }
+
+  @Test
+  void anOversizedValueIsRefusedAtOnce() {
+    Bytes huge = Bytes.wrap(new byte[Limits.MAX_VALUE_BYTES + 1]);
+
+    assertThat(client.write(KEY, huge, Condition.always()))
+        .isCompletedWithValueMatching(
+            outcome -> outcome instanceof Refused refused && refused.reason() == Reason.TOO_LARGE);
+  }
+
+  @Test
+  void closingTellsSentWritesFromUnsentOnes() {
+    world.wires().hold("a", "app");
+    CompletableFuture<WriteOutcome> sent = write();
+    world.runFor(ofMillis(10));
+    CompletableFuture<WriteOutcome> unsent = write();
+    client.close();
+
+    assertThat(world.await(sent)).isInstanceOf(Unknown.class);
+    assertThat(world.await(unsent)).isInstanceOf(Refused.class);
+    assertThat(world.await(write())).isInstanceOf(Refused.class);
+    assertThat(cluster.heard(Request.Write.class)).hasSize(1);
+  }
+}

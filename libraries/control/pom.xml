@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.rangefence</groupId>
+    <artifactId>rangefence</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>rangefence-control</artifactId>
+  <description>The client of the controllers, for operators, sharders and cache servers.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-storage-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-wire</artifactId>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,153 @@
+package dev.rangefence.linked;
+
+import dev.rangefence.cache.CacheNode;
+import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.client.ClientBuilder;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
+import dev.rangefence.node.About;
+import dev.rangefence.node.HostSettings;
+import dev.rangefence.node.NodeHost;
+import dev.rangefence.node.StartupException;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.replicated.ReplicatedStore;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Sets up a {@link LinkedCache}. */
+public final class LinkedBuilder {
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
+
+  private Identity newcomer;
+  private final Address listen;
+  private Address advertise;
+  private long memoryBytes = CacheSettings.defaults().memoryBytes();
+  private int threads = Math.min(2, CacheSettings.defaults().loops());
+  private Security security = Security.none();
+  private MeterRegistry meters = new CompositeMeterRegistry();
+  private Consumer<ClientBuilder> clientOptions = _ -> {};
+  private Store.@Nullable Opener store;
+
+  LinkedBuilder(String name, Address listen) {
+    this.newcomer = Identity.client(name);
+    this.listen = listen;
+    this.advertise = listen;
+  }
+
+  /** Refuses to join any other cluster. It is required with TLS, and learned without. */
+  public LinkedBuilder cluster(String cluster) {
+    newcomer = new Identity(cluster, newcomer.name(), Role.CACHE);
+    return this;
+  }
+
+  /** The {@code HOST:PORT} at which peers reach this server, if not the one that it listens on. */
+  public LinkedBuilder advertise(String address) {
+    advertise = Address.parse(address);
+    return this;
+  }
+
+  /** The limit on cached data, most of which is off the heap. The default is 1 GiB. */
+  public LinkedBuilder memoryBytes(long bytes) {
+    memoryBytes = bytes;
+    return this;
+  }
+
+  /** Threads for misses, writes and peers. Hits in this process use none. The default is 2. */
+  public LinkedBuilder threads(int count) {
+    threads = count;
+    return this;
+  }
+
+  /** A cache server's certificate, from {@link Security#node}. Without it, only loopback works. */
+  public LinkedBuilder security(Security security) {
+    this.security = security;
+    return this;
+  }
+
+  /** Where to register the server's metrics. */
+  public LinkedBuilder meters(MeterRegistry meters) {
+    this.meters = meters;
+    return this;
+  }
+
+  /** Sets timeouts and copies for what goes over the network. */
+  public LinkedBuilder client(Consumer<ClientBuilder> options) {
+    clientOptions = options;
+    return this;
+  }
+
+  /** The cluster's store, if that is not its own storage nodes. The cache closes it. */
+  public LinkedBuilder store(Store.Opener store) {
+    this.store = store;
+    return this;
+  }
+
+  /**
+   * Starts the server. It returns once it has found the cluster, and ranges arrive afterwards.
+   *
+   * @param nodes any controllers or cache servers, as {@code HOST:PORT[,HOST:PORT...]}
+   * @throws StartupException if none of them answers
+   */
+  public LinkedCache join(String nodes) {
+    if (security.enabled() && newcomer.cluster().isEmpty()) {
+      throw new IllegalArgumentException("with TLS, name the cluster to join: cluster(name)");
+    }
+    CacheSettings settings =
+        new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes());
+    About.Answer cluster = askAny(Address.parseList(nodes));
+    Identity identity = new Identity(cluster.cluster(), newcomer.name(), Role.CACHE);
+    List<Address> seeds = new ArrayList<>(cluster.cacheServers());
+    seeds.addFirst(advertise);
+    ClientBuilder client =
+        RangefenceClient.builder(seeds)
+            .network(new NettyNetwork(identity, security))
+            .name(identity.name());
+    clientOptions.accept(client);
+
+    NodeHost host =
+        new NodeHost(
+            new HostSettings(identity, security, listen, advertise, cluster.controllers()), meters);
+    try {
+      host.server();
+      CacheNode node =
+          CacheNode.start(
+              host,
+              settings,
+              store != null ? store : ReplicatedStore.opener(host.network(), host.controllers()));
+      host.markStarted();
+      return new LinkedCache(host, node, client.build());
+    } catch (RuntimeException e) {
+      host.close();
+      throw e;
+    }
+  }
+
+  private About.Answer askAny(List<Address> nodes) {
+    List<String> failures = new ArrayList<>();
+    try (Loops loops = new Loops("rangefence-join", 1);
+        Caller<About> caller =
+            new Caller<>(new NettyNetwork(newcomer, security), About.PROTOCOL, loops.next())) {
+      for (Address node : nodes) {
+        try {
+          return (About.Answer) caller.call(node, new About.Ask(), ASK_TIMEOUT).join();
+        } catch (CompletionException e) {
+          failures.add(String.valueOf(Causes.unwrap(e).getMessage()));
+        }
+      }
+    }
+    throw new StartupException("no node of the cluster answered: " + String.join("; ", failures));
+  }
+}

@@ -1,0 +1,173 @@
+package dev.rangefence.linked;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.rangefence.cache.CacheNode;
+import dev.rangefence.client.ClientStats;
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.Page;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.node.NodeHost;
+import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.protocol.map.CacheServer;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache server inside your process, and a client of the whole cluster. It is thread-safe.
+ *
+ * <pre>{@code
+ * try (LinkedCache cache = LinkedCache.builder("app-1", "127.0.0.1:7501").join("127.0.0.1:7400")) {
+ *   boolean allowed = cache.read(Key.of("acl:{alice}:report"), values -> values.found(0));
+ * }
+ * }</pre>
+ *
+ * <p>The process owns ranges as any cache server does, and a hit on one of them is a method call.
+ * Every other key is read over the network, so routing a query to the {@linkplain #ownerOf owner}
+ * of its keys makes it faster, and is never needed for a right answer. All the promises of {@link
+ * RangefenceClient} hold.
+ */
+public final class LinkedCache implements RangefenceClient {
+  private static final Logger LOG = System.getLogger(LinkedCache.class.getName());
+  private static final int DRAIN_SECONDS = 20;
+
+  private final NodeHost host;
+  private final CacheNode node;
+  private final RangefenceClient remote;
+  private final LocalReads reads;
+  private final AtomicBoolean serverStopped = new AtomicBoolean();
+
+  LinkedCache(NodeHost host, CacheNode node, RangefenceClient remote) {
+    this.host = host;
+    this.node = node;
+    this.remote = remote;
+    this.reads = new LocalReads(node.cache().shared(), remote);
+    host.failure()
+        .thenAccept(cause -> {
+          LOG.log(Level.ERROR, "the cache server stops; this process goes on as a client", cause);
+          Thread.ofPlatform().daemon().start(this::stopServer);
+        });
+  }
+
+  /**
+   * Begins to set up a server.
+   *
+   * @param name unique in the cluster, and the same after a restart
+   * @param listen the {@code HOST:PORT} on which it serves its peers
+   */
+  public static LinkedBuilder builder(String name, String listen) {
+    return new LinkedBuilder(name, Address.parse(listen));
+  }
+
+  /** The key's owner as far as this process knows, or nothing while the key has none. */
+  public Optional<Owner> ownerOf(Key key) {
+    CacheServer owner = node.cache().shared().ownership().map().ownerAt(key.position());
+    return Optional.ofNullable(owner)
+        .map(server ->
+            new Owner(server.name(), server.address(), server.name().equals(host.name())));
+  }
+
+  /** As {@link #read(List, Function)}, for one key, whose index is 0. */
+  public <R extends @Nullable Object> R read(Key key, Function<Values, R> reader) {
+    return read(List.of(key), reader);
+  }
+
+  /**
+   * Reads up to 1,024 keys, and lends their values to {@code reader} without copying them. It runs
+   * once, on this thread. If every key is a hit in this process, nothing waits and no lock is
+   * taken.
+   *
+   * <p>Keep {@code reader} short: until it returns, evicted memory cannot be used again, and a full
+   * cache takes in no new entries.
+   *
+   * @throws ReadException if no fresh answer could be had for some key
+   */
+  public <R extends @Nullable Object> R read(List<Key> keys, Function<Values, R> reader) {
+    if (keys.size() > Limits.MAX_KEYS_PER_READ) {
+      remote.getAll(keys); // Refuses in the client's own words.
+    }
+    return reads.lend(keys, reader);
+  }
+
+  /** Hits in this process are copied, and answered at once on the calling thread. */
+  @Override
+  public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
+    return keys.size() > Limits.MAX_KEYS_PER_READ
+        ? remote.getAllAsync(keys, timeout)
+        : reads.copy(keys, timeout);
+  }
+
+  @Override
+  public CompletableFuture<WriteOutcome> write(
+      Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
+    return remote.write(key, value, condition, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Page> scan(@Nullable Key after) {
+    return remote.scan(after);
+  }
+
+  @Override
+  public CompletableFuture<Void> ready() {
+    return remote.ready();
+  }
+
+  @Override
+  public Duration readTimeout() {
+    return remote.readTimeout();
+  }
+
+  @Override
+  public Duration writeTimeout() {
+    return remote.writeTimeout();
+  }
+
+  /** Counts only what was not a hit in this process; see {@link #serverStats} for those. */
+  @Override
+  public ClientStats stats() {
+    return remote.stats();
+  }
+
+  /** What the server in this process has done, for this process and for its peers. */
+  public CacheStats serverStats() {
+    return node.cache().stats();
+  }
+
+  @Override
+  public void requireMayBlock() {
+    remote.requireMayBlock();
+  }
+
+  /** Hands this process's ranges to its peers, for 20 seconds at most, and stops. */
+  @Override
+  public void close() {
+    if (!serverStopped.get()) {
+      host.markDraining();
+      node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
+    }
+    remote.close();
+    stopServer();
+  }
+
+  private void stopServer() {
+    if (serverStopped.compareAndSet(false, true)) {
+      node.close();
+      host.close();
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package dev.rangefence.cache;
+
+import dev.rangefence.cache.handover.Donor;
+import dev.rangefence.cache.handover.HandoverMessage;
+import dev.rangefence.cache.handover.Prefetcher;
+import dev.rangefence.cache.keys.Futures;
+import dev.rangefence.cache.keys.KeySets;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.owner.DataPath;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.session.ClientSession;
+import dev.rangefence.cache.session.MapWatchers;
+import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.stats.Latencies;
+import dev.rangefence.cache.stats.ReadSamples;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.Store;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A cache server, made of plain interfaces: it owns no thread, socket or clock. This class connects
+ * its parts to the clients' links on one side, and to changes of ownership on the other.
+ */
+public final class Cache {
+  /** How long a range's entries stay after it has left, for its next owner to copy. */
+  private static final Duration KEEP_AFTER_TENURE = Duration.ofSeconds(10);
+
+  /** A server that leaves stays until nobody has copied from it for this long. */
+  private static final Duration HANDOVER_QUIET = Duration.ofMillis(250);
+
+  private final CacheSettings settings;
+  private final Loop firstLoop;
+  private final Shared shared;
+  private final Shards shards;
+  private final Donor donor;
+  private final Prefetcher prefetcher;
+  private final MapWatchers watchers = new MapWatchers();
+
+  private Cache(
+      CacheSettings settings,
+      Ownership ownership,
+      Store.Opener stores,
+      List<Loop> loops,
+      Network network,
+      MeterRegistry meters) {
+    this.settings = settings;
+    this.firstLoop = loops.getFirst();
+    this.shared =
+        new Shared(
+            ownership,
+            new Entries(settings.memoryBytes(), loops.size()),
+            new KeySets(),
+            new ReadLeases(settings.leaseTableBytes()),
+            new Counters(),
+            new ReadSamples(ownership, firstLoop.clock()),
+            new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),
+            new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
+    this.shards = new Shards(shared, loops, stores, settings.keySetBytes());
+    this.donor = new Donor(shared.entries());
+    long handoverBytes = Math.min(settings.handoverBytes(), settings.memoryBytes() / 4);
+    this.prefetcher =
+        new Prefetcher(network, loops.getLast(), shards, shared.counters(), handoverBytes);
+  }
+
+  /**
+   * Starts to serve, and starts {@code ownership}, which from now on belongs to the cache.
+   *
+   * @param loops as many as the settings say. Several caches may share them.
+   */
+  public static Cache start(
+      CacheSettings settings,
+      Ownership ownership,
+      Store.Opener stores,
+      List<Loop> loops,
+      Network network,
+      Server server,
+      MeterRegistry meters) {
+    Invariant.check(
+        loops.size() == settings.loops(), "a cache has the loops that its settings name");
+    Cache cache = new Cache(settings, ownership, stores, loops, network, meters);
+    CacheMeters.register(cache, settings, meters);
+    server.serve(
+        CacheMessage.PROTOCOL,
+        loops,
+        link -> new ClientSession(link, cache.shared, cache.shards, cache.watchers, cache::stats));
+    server.serve(HandoverMessage.PROTOCOL, loops, cache.donor::accept);
+    ownership.start(cache.new Changes());
+    return cache;
+  }
+
+  /** For readers in the same process. */
+  public Shared shared() {
+    return shared;
+  }
+
+  Shards shards() {
+    return shards;
+  }
+
+  public long count(Count count) {
+    return count == Count.EVICTIONS ? shared.entries().evictions() : shared.counters().sum(count);
+  }
+
+  public CacheStats stats() {
+    return new CacheStats(
+        Arrays.stream(Count.values()).mapToLong(this::count).toArray(),
+        shared.entries().count(),
+        shared.entries().bytes(),
+        settings.memoryBytes(),
+        shared.leases().count(),
+        shared.samples().hottest(),
+        shared.readLatencies().recent(),
+        shared.writeLatencies().recent());
+  }
+
+  /** Hands over every range, and completes when the new owners have copied what they want. */
+  public CompletableFuture<Void> leave() {
+    CompletableFuture<Void> left = new CompletableFuture<>();
+    Futures.whenDone(
+        shared.ownership().leave(),
+        firstLoop,
+        (_, failure) -> {
+          if (failure == null) {
+            linger(left);
+          } else {
+            left.completeExceptionally(failure);
+          }
+        });
+    return left;
+  }
+
+  /** Clients that still route here meanwhile are told of the new map. */
+  private void linger(CompletableFuture<Void> left) {
+    long pagesBefore = donor.pagesSent();
+    firstLoop.schedule(
+        HANDOVER_QUIET,
+        () -> {
+          if (donor.pagesSent() == pagesBefore) {
+            left.complete(null);
+          } else {
+            linger(left);
+          }
+        });
+  }
+
+  /** Stops serving at once, and completes when the memory is freed. It needs the loops to run. */
+  public CompletableFuture<Void> close() {
+    shared.ownership().close();
+    prefetcher.close();
+    return shards.close().thenRun(shared.entries()::close);
+  }
+
+  private boolean handsOver() {
+    return settings.handoverBytes() > 0;
+  }
+
+  /** The cache's part in each step of a move (L6). */
+  private final class Changes implements DataPath {
+    @Override
+    public void prefetch(Interval interval, CacheServer from, Runnable done) {
+      if (handsOver()) {
+        prefetcher.prefetch(interval, from.address()).thenRun(done);
+      } else {
+        done.run();
+      }
+    }
+
+    @Override
+    public void recall(Interval interval, Runnable done) {
+      shared.leases().recall(interval).thenRun(done);
+    }
+
+    @Override
+    public void drain(Interval interval, Runnable done) {
+      shards.drain(interval).thenRun(done);
+    }
+
+    @Override
+    public void ended(Interval interval) {
+      shards.tenureEnded(interval);
+      firstLoop.execute(() -> firstLoop.schedule(KEEP_AFTER_TENURE, () -> shards.purge(interval)));
+    }
+
+    @Override
+    public void writable(Interval interval) {
+      shards.ownershipChanged();
+      shards.listKeys(interval);
+      if (handsOver()) {
+        shards.checkHints(interval);
+      }
+    }
+
+    @Override
+    public void leaseChanged(boolean valid) {
+      shards.ownershipChanged();
+    }
+
+    @Override
+    public void mapChanged() {
+      shards.ownershipChanged();
+      watchers.mapChanged();
+    }
+  }
+}

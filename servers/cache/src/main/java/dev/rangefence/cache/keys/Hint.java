@@ -1,0 +1,12 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Payload;
+
+/**
+ * What another server had cached, which may be out of date (L9).
+ *
+ * @param value empty if the version is {@link Version#ABSENT}
+ */
+public record Hint(Key key, Version version, Payload value, byte uses) {}

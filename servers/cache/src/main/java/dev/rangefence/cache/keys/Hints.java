@@ -1,0 +1,194 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.protocol.CacheStats.Count;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Looks after one shard's entries that belong to no current tenure: those that were handed over or
+ * read as a backup, and those that an earlier tenure left. None is a hit. One becomes a real entry
+ * only through a {@link Fill}, when storage names its version under the new guard (L9). On the
+ * shard's loop.
+ */
+final class Hints {
+  /** No tenure has this id. */
+  private static final long HANDED_OVER = 0;
+
+  private static final int KEYS_PER_CHECK = 128;
+  private static final int CONCURRENT_LATE_CHECKS = 2;
+  private static final int MAX_LATE = 32_768;
+  private static final int SCANS_PER_TURN = 4;
+
+  /** A walk over some positions, a little at a time. */
+  private static final class Sweep {
+    final Queue<Interval> parts = new ArrayDeque<>();
+    long cursor = Entries.SCAN_START;
+    boolean running;
+  }
+
+  private final Shard shard;
+  private final Sweep checks = new Sweep();
+  private final Sweep purges = new Sweep();
+
+  /** Hints that arrived after their guard, which no sweep will come for. */
+  private final Queue<Key> late = new ArrayDeque<>();
+
+  private int lateChecks;
+
+  Hints(Shard shard) {
+    this.shard = shard;
+  }
+
+  /** Stores hints, and has storage check those whose guard is already in. */
+  void add(List<Hint> hints) {
+    for (Hint hint : hints) {
+      if (!shard.isClosed() && isWanted(hint)) {
+        Bytes value = hint.version().isAbsent() ? null : (Bytes) hint.value();
+        int uses = Math.clamp(hint.uses(), 0, Entry.MAX_USES);
+        shard.partition().put(hint.key(), hint.version(), value, HANDED_OVER, uses);
+        if (shard.unbrokenTenureAt(hint.key().position()) != null && late.size() < MAX_LATE) {
+          late.add(hint.key());
+        }
+      }
+    }
+    checkLate();
+  }
+
+  /** Keys gather while checks are out, so a copy never waits for storage, nor floods it. */
+  private void checkLate() {
+    if (lateChecks < CONCURRENT_LATE_CHECKS && !late.isEmpty()) {
+      List<Key> keys = new ArrayList<>();
+      while (keys.size() < KEYS_PER_CHECK && !late.isEmpty()) {
+        keys.add(late.remove());
+      }
+      lateChecks++;
+      check(
+          keys,
+          () ->
+              shard
+                  .loop()
+                  .execute(() -> {
+                    lateChecks--;
+                    checkLate();
+                  }));
+    }
+  }
+
+  private boolean isWanted(Hint hint) {
+    Entry entry = shard.entries().find(hint.key());
+    return !shard.isBusy(hint.key()) && (entry == null || !isCurrent(entry));
+  }
+
+  /** Has storage check the hints in {@code part}, whose guard is now in. */
+  void check(Interval part) {
+    start(checks, part, this::checkSome);
+  }
+
+  /** Frees what an ended tenure left in {@code part}. */
+  void purge(Interval part) {
+    start(purges, part, this::purgeSome);
+  }
+
+  private void start(Sweep sweep, Interval part, Runnable step) {
+    sweep.parts.add(part);
+    if (!sweep.running) {
+      sweep.running = true;
+      shard.loop().execute(step);
+    }
+  }
+
+  private void checkSome() {
+    List<Key> keys = new ArrayList<>();
+    collect(checks, entry -> !isCurrent(entry), entry -> keys.add(entry.copyKey()));
+    check(keys, () -> goOn(checks, this::checkSome));
+  }
+
+  private void purgeSome() {
+    // By key, because parts that overlap show an entry twice.
+    List<Key> leftOver = new ArrayList<>();
+    collect(
+        purges,
+        entry ->
+            entry.tenureId() != HANDED_OVER && shard.ownership().tenureAt(entry.position()) == null,
+        entry -> leftOver.add(entry.copyKey()));
+    leftOver.forEach(shard.partition()::remove);
+    goOn(purges, this::purgeSome);
+  }
+
+  private void collect(Sweep sweep, Predicate<Entry> wanted, Consumer<Entry> sink) {
+    if (shard.isClosed()) {
+      sweep.parts.clear();
+    }
+    int[] found = {0};
+    for (int scans = 0;
+        scans < SCANS_PER_TURN && found[0] < KEYS_PER_CHECK && !sweep.parts.isEmpty();
+        scans++) {
+      sweep.cursor =
+          shard
+              .entries()
+              .scan(
+                  sweep.parts.element(),
+                  sweep.cursor,
+                  entry -> {
+                    if (wanted.test(entry)) {
+                      sink.accept(entry);
+                      found[0]++;
+                    }
+                    return found[0] < KEYS_PER_CHECK;
+                  });
+      if (sweep.cursor == Entries.SCAN_OVER) {
+        sweep.parts.remove();
+        sweep.cursor = Entries.SCAN_START;
+      }
+    }
+  }
+
+  /** By a timer, so that the loop sees to its links in between. */
+  private void goOn(Sweep sweep, Runnable step) {
+    sweep.running = !sweep.parts.isEmpty();
+    if (sweep.running) {
+      shard.loop().schedule(1, step);
+    }
+  }
+
+  private void check(List<Key> candidates, Runnable done) {
+    List<Key> keys = new ArrayList<>();
+    List<Fill> fills = new ArrayList<>();
+    for (Key key : candidates) {
+      Tenure tenure = shard.unbrokenTenureAt(key.position());
+      Entry entry = tenure == null ? null : shard.entries().find(key);
+      if (tenure != null && entry != null && !isCurrent(entry) && !shard.isBusy(key)) {
+        keys.add(key);
+        fills.add(shard.stateOf(key, tenure).startFill());
+      }
+    }
+    if (keys.isEmpty()) {
+      done.run();
+      return;
+    }
+    shard.counters().add(Count.HANDOVER_CHECKS, keys.size());
+    Futures.whenDone(
+        shard.store().versions(keys),
+        shard.loop(),
+        (versions, _) -> {
+          for (int i = 0; i < fills.size(); i++) {
+            fills.get(i).checked(versions == null ? null : versions.get(i));
+          }
+          done.run();
+        });
+  }
+
+  private boolean isCurrent(Entry entry) {
+    return Hits.belongsTo(entry, shard.ownership().tenureAt(entry.position()));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Lease;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookups of one query, on any thread, with no lock. They are the first half of C1, "same
+ * tenure". Nothing that they find may be used before {@link #leaseNanosLeft} has then been found
+ * positive, which is the second half, nor after {@link #close}.
+ */
+public final class Hits implements AutoCloseable {
+  private final Shared shared;
+  private final Entries entries;
+  private final Lease lease;
+  private final int pin;
+
+  Hits(Shared shared) {
+    this.shared = shared;
+    this.entries = shared.entries();
+    this.lease = shared.ownership().lease();
+    this.pin = entries.pin();
+  }
+
+  /**
+   * Call it first with all the keys of the query. It changes nothing but the time that they take.
+   */
+  public <T> void prefetch(List<T> items, Function<T, Key> keyOf) {
+    if (items.size() > 1) {
+      entries.prefetch(items, keyOf);
+    }
+  }
+
+  /** Returns what is known of the key in the tenure that still holds it, if anything. */
+  public @Nullable Entry find(Key key) {
+    return shared.entryAt(locate(key));
+  }
+
+  /** As {@link #find}, but gives a place for {@link Entries#at}, or {@link Entries#NOWHERE}. */
+  public long locate(Key key) {
+    long place = shared.locate(key);
+    if (place != Entries.NOWHERE) {
+      entries.at(place).countUse();
+    }
+    return place;
+  }
+
+  /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */
+  public boolean mayLease(Key key, Version version) {
+    Tenure tenure = shared.ownership().tenureAt(key.position());
+    Entry entry = shared.find(key);
+    return entry != null
+        && tenure != null
+        && entry.version().equals(version)
+        && tenure.phaseAt(key.position()) == Tenure.Phase.SERVING;
+  }
+
+  /** Ask after the lookups: the process may pause between the two. */
+  public long leaseNanosLeft() {
+    return lease.nanosLeft();
+  }
+
+  @Override
+  public void close() {
+    entries.unpin(pin);
+  }
+
+  static boolean belongsTo(Entry entry, @Nullable Tenure tenure) {
+    return tenure != null && tenure.id() == entry.tenureId();
+  }
+}

@@ -1,0 +1,187 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Learns which keys one shard's ranges have, so that the first read of any other key is answered
+ * "not found" without storage (C9). On the shard's loop.
+ *
+ * <p>A {@link KeySet} is made when its guard is in, and starts with the keys that are marked. From
+ * then on each write adds its key before it is sent. Then storage lists its keys, and the set is
+ * complete. Nobody else can write during the tenure, so a key that has a value either had it before
+ * the set was made, and is listed, or was added. The list need not be a snapshot.
+ *
+ * <p>No listing starts until a read has found nothing, and a set that does not fit is dropped. Both
+ * cost only misses.
+ */
+final class KeyLister {
+  private static final int CONCURRENT_LISTINGS = 4;
+  private static final int KEYS_PER_BATCH = 256;
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+  private final Shard shard;
+  private final KeySets sets;
+  private final long budgetBytes;
+  private final SequencedSet<KeySet> unlisted = new LinkedHashSet<>();
+  private long usedBytes;
+  private double batchWidth;
+  private int listings;
+  private boolean wanted;
+
+  KeyLister(Shard shard, KeySets sets, long budgetBytes) {
+    this.shard = shard;
+    this.sets = sets;
+    this.budgetBytes = budgetBytes;
+  }
+
+  /** Takes empty sets, in the order of their positions, whose tenures' guards are in. */
+  void open(List<KeySet> fresh) {
+    for (KeySet set : fresh) {
+      if (isOfUse(set)
+          && Arrays.stream(sets.at(set.part().first())).noneMatch(old -> old.covers(set))) {
+        sets.add(set);
+        unlisted.add(set);
+      }
+    }
+    shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
+    startListings();
+  }
+
+  /** Call it before a write to {@code key} is sent. */
+  void willWrite(Key key) {
+    mayExist(key);
+  }
+
+  private void mayExist(Key key) {
+    for (KeySet set : sets.at(key.position())) {
+      if (set.part().contains(key.position())) {
+        add(set, key);
+        dropIfOverBudget(set);
+      }
+    }
+  }
+
+  /** Storage was asked for a key that has no value. */
+  void missedInVain() {
+    wanted = true;
+    startListings();
+  }
+
+  void tenureEnded(Interval part) {
+    for (KeySet set : sets.at(part.first())) {
+      if (!isOfUse(set)) {
+        drop(set);
+      }
+    }
+  }
+
+  private boolean isOfUse(KeySet set) {
+    Tenure tenure = set.tenure();
+    return !shard.isClosed()
+        && (tenure.isUnbroken(set.part().first()) || tenure.isUnbroken(set.part().last()));
+  }
+
+  private void startListings() {
+    // The last quarter of the budget is left for the sets to grow in.
+    while (wanted
+        && listings < CONCURRENT_LISTINGS
+        && !unlisted.isEmpty()
+        && usedBytes < budgetBytes * 3 / 4) {
+      listings++;
+      List<KeySet> batch = takeBatch();
+      list(batch, Cursor.over(spanOf(batch.getFirst(), batch.getLast())));
+    }
+  }
+
+  /** Where keys are sparse, one scan serves many sets, and whatever lies between them. */
+  private List<KeySet> takeBatch() {
+    List<KeySet> batch = new ArrayList<>(List.of(unlisted.removeFirst()));
+    while (!unlisted.isEmpty()
+        && unlisted.getFirst().part().first() > batch.getLast().part().last()
+        && widthOf(spanOf(batch.getFirst(), unlisted.getFirst())) <= batchWidth) {
+      batch.add(unlisted.removeFirst());
+    }
+    return batch;
+  }
+
+  private void list(List<KeySet> batch, Cursor cursor) {
+    if (shard.isClosed() || batch.stream().noneMatch(sets::contains)) {
+      endListing();
+    } else {
+      Futures.whenDone(
+          shard.store().scanKeys(cursor), shard.loop(), (page, _) -> listed(batch, cursor, page));
+    }
+  }
+
+  private void listed(List<KeySet> batch, Cursor cursor, @Nullable Page page) {
+    if (page == null) {
+      shard.loop().schedule(PAUSE_AFTER_FAILURE, () -> list(batch, cursor));
+      return;
+    }
+    shard.counters().add(Count.KEYS_LISTED, page.entries().size());
+    page.entries().stream().map(Page.Entry::key).filter(shard::isHomeOf).forEach(this::mayExist);
+    Cursor next = page.next();
+    long reached = next == null ? cursor.interval().last() : next.interval().first();
+    double width = widthOf(new Interval(cursor.interval().first(), reached));
+    batchWidth = width * KEYS_PER_BATCH / (page.entries().size() + 1);
+    if (next == null) {
+      // One that was dropped on the way lacks keys, and a reader may still have it in hand.
+      batch.stream().filter(sets::contains).forEach(KeySet::complete);
+      endListing();
+    } else {
+      list(batch, next);
+    }
+  }
+
+  private static Interval spanOf(KeySet first, KeySet last) {
+    return new Interval(first.part().first(), last.part().last());
+  }
+
+  private static double widthOf(Interval interval) {
+    return (double) interval.last() - interval.first();
+  }
+
+  private void endListing() {
+    listings--;
+    shard.loop().execute(this::startListings);
+  }
+
+  private void add(KeySet set, Key key) {
+    long bytesBefore = set.bytes();
+    set.add(key);
+    charge(set.bytes() - bytesBefore);
+  }
+
+  private void charge(long bytes) {
+    usedBytes += bytes;
+    shard.partition().chargeHeap(bytes);
+  }
+
+  /** A complete set may have grown only by keys that are gone again, so it gets a fresh start. */
+  private void dropIfOverBudget(KeySet set) {
+    if (usedBytes > budgetBytes) {
+      drop(set);
+      if (set.isComplete()) {
+        shard.loop().execute(() -> open(List.of(new KeySet(set.part(), set.tenure()))));
+      }
+    }
+  }
+
+  private void drop(KeySet set) {
+    sets.remove(set);
+    unlisted.remove(set);
+    charge(-set.bytes());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.memory.Slices;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Key;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A server's key sets, by slice. A slice's own loop changes them, and any thread asks. */
+public final class KeySets {
+  private static final KeySet[] NONE = {};
+
+  private final AtomicReferenceArray<KeySet @Nullable []> bySlice =
+      new AtomicReferenceArray<>(Slices.COUNT);
+
+  /** Whether {@code key} certainly has no value, given that {@code tenure} holds it (C9). */
+  boolean ruleOut(Key key, Tenure tenure) {
+    for (KeySet set : at(key.position())) {
+      if (set.rulesOut(key, tenure)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The sets of the slice that {@code position} is in. The caller must not change the array. */
+  KeySet[] at(long position) {
+    KeySet[] sets = bySlice.get(Slices.of(position));
+    return sets == null ? NONE : sets;
+  }
+
+  void add(KeySet set) {
+    long position = set.part().first();
+    bySlice.set(
+        Slices.of(position),
+        Stream.concat(Arrays.stream(at(position)), Stream.of(set)).toArray(KeySet[]::new));
+  }
+
+  void remove(KeySet set) {
+    long position = set.part().first();
+    bySlice.set(
+        Slices.of(position),
+        Arrays.stream(at(position)).filter(other -> !other.equals(set)).toArray(KeySet[]::new));
+  }
+
+  boolean contains(KeySet set) {
+    return Arrays.asList(at(set.part().first())).contains(set);
+  }
+}

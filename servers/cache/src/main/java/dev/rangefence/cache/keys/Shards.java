@@ -1,0 +1,237 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.memory.Slices;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * The way in to the shards, from any thread. It takes each request to its key's loop, and sheds
+ * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
+ */
+public final class Shards {
+  private static final int MAX_WAITING_READS = 65_536;
+  private static final long MAX_WAITING_WRITE_BYTES = 64 << 20;
+  private static final int OVERHEAD_BYTES_PER_WRITE = 1024;
+
+  /** How much more a write costs a server than a hit does, for the sharder. */
+  private static final int WRITE_LOAD = 16;
+
+  private static final Duration DRAIN_PAUSE = Duration.ofMillis(1);
+  private static final int MAX_DRAIN_PAUSES = 5;
+
+  private final Shared shared;
+  private final List<Shard> shards = new ArrayList<>();
+  private final AtomicInteger waitingReads = new AtomicInteger();
+  private final AtomicLong waitingWriteBytes = new AtomicLong();
+
+  public Shards(Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes) {
+    this.shared = shared;
+    for (Loop loop : loops) {
+      shards.add(
+          new Shard(
+              shared,
+              loop,
+              stores.open(loop),
+              shared.entries().partition(shards.size()),
+              keySetBytes / loops.size()));
+    }
+  }
+
+  /** Answers with a state of the key that is current at some moment after this call. */
+  public void read(Key key, Reader reader) {
+    Reader counted =
+        new Reader() {
+          @Override
+          public Version held() {
+            return reader.held();
+          }
+
+          @Override
+          public void found(Stored stored) {
+            waitingReads.decrementAndGet();
+            reader.found(stored);
+          }
+
+          @Override
+          public void declined(Refusal why) {
+            waitingReads.decrementAndGet();
+            if (why == Refusal.OVERLOADED) {
+              shared.counters().add(Count.SHED);
+            }
+            reader.declined(why);
+          }
+        };
+    if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
+      counted.declined(Refusal.OVERLOADED);
+    } else {
+      Shard shard = shards.get(numberOf(key.position()));
+      shard.loop().execute(() -> shard.read(key, counted));
+    }
+  }
+
+  public void write(Request.Write write, Consumer<Reply> onReply) {
+    shared.counters().add(Count.WRITES);
+    shared.ownership().recordLoad(write.key().position(), WRITE_LOAD);
+    int bytes =
+        OVERHEAD_BYTES_PER_WRITE
+            + write.key().length()
+            + (write.value() == null ? 0 : write.value().length());
+    long startNanos = shared.writeLatencies().start();
+    Consumer<Reply> counted =
+        reply -> {
+          shared.writeLatencies().stop(startNanos);
+          waitingWriteBytes.addAndGet(-bytes);
+          onReply.accept(reply);
+        };
+    if (waitingWriteBytes.addAndGet(bytes) > MAX_WAITING_WRITE_BYTES) {
+      shared.counters().add(Count.SHED);
+      counted.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
+    } else {
+      Shard shard = shards.get(numberOf(write.key().position()));
+      shard.loop().execute(() -> shard.write(write, counted));
+    }
+  }
+
+  /** The store that belongs to {@code loop}, which must be one of the server's. */
+  public Store storeOf(Loop loop) {
+    return shards.stream()
+        .filter(shard -> shard.loop().equals(loop))
+        .findFirst()
+        .orElseThrow()
+        .store();
+  }
+
+  /** Has the held writes look again whether they can be sent, or should be refused. */
+  public void ownershipChanged() {
+    shards.forEach(Shard::retryHeldSoon);
+  }
+
+  public void tenureEnded(Interval interval) {
+    shards.forEach(shard -> shard.loop().execute(() -> shard.tenureEnded(interval)));
+    sweep(interval, (number, part) -> shards.get(number).lister().tenureEnded(part));
+  }
+
+  /**
+   * Waits a few milliseconds at most for the writes in {@code interval} that are at storage (L6).
+   */
+  public CompletableFuture<Void> drain(Interval interval) {
+    return onEach(
+        _ -> true, (number, done) -> drain(shards.get(number), interval, MAX_DRAIN_PAUSES, done));
+  }
+
+  private static void drain(Shard shard, Interval interval, int pausesLeft, Runnable done) {
+    if (pausesLeft > 0 && !shard.markedKeysIn(interval).isEmpty()) {
+      shard.loop().schedule(DRAIN_PAUSE, () -> drain(shard, interval, pausesLeft - 1, done));
+    } else {
+      done.run();
+    }
+  }
+
+  /** Completes once the hints are stored. */
+  public CompletableFuture<Void> addHints(List<Hint> page) {
+    return deal(
+        page,
+        hint -> hint.key().position(),
+        (number, own, done) -> {
+          shards.get(number).hints().add(own);
+          done.run();
+        });
+  }
+
+  /**
+   * Call it when the guard of {@code interval} has gone in, before its tenures can change again.
+   */
+  public void listKeys(Interval interval) {
+    List<KeySet> fresh = new ArrayList<>();
+    for (Interval part : Slices.cut(interval)) {
+      Tenure tenure = shared.ownership().tenureAt(part.first());
+      if (tenure != null) {
+        fresh.add(new KeySet(part, tenure));
+      }
+    }
+    deal(
+        fresh,
+        set -> set.part().first(),
+        (number, own, _) -> shards.get(number).lister().open(own));
+  }
+
+  /** Has storage check the hints in {@code interval}, whose guard is now in. */
+  public void checkHints(Interval interval) {
+    sweep(interval, (number, part) -> shards.get(number).hints().check(part));
+  }
+
+  /** Frees what an ended tenure left in {@code interval}. */
+  public void purge(Interval interval) {
+    sweep(interval, (number, part) -> shards.get(number).hints().purge(part));
+  }
+
+  /** Runs {@code action} for each slice's part of {@code interval}, on that slice's loop. */
+  private void sweep(Interval interval, BiConsumer<Integer, Interval> action) {
+    deal(
+        Slices.cut(interval),
+        Interval::first,
+        (number, parts, _) -> parts.forEach(part -> action.accept(number, part)));
+  }
+
+  /** What a shard does with its share of some items. */
+  private interface Task<T> {
+    void run(int number, List<T> items, Runnable done);
+  }
+
+  private <T> CompletableFuture<Void> deal(
+      List<T> items, ToLongFunction<T> positionOf, Task<T> task) {
+    List<List<T>> byShard = new ArrayList<>();
+    shards.forEach(_ -> byShard.add(new ArrayList<>()));
+    items.forEach(item -> byShard.get(numberOf(positionOf.applyAsLong(item))).add(item));
+    return onEach(
+        number -> !byShard.get(number).isEmpty(),
+        (number, done) -> task.run(number, byShard.get(number), done));
+  }
+
+  /** Completes once no shard will touch the entries again. */
+  public CompletableFuture<Void> close() {
+    return onEach(
+        _ -> true,
+        (number, done) -> {
+          shards.get(number).close();
+          done.run();
+        });
+  }
+
+  private CompletableFuture<Void> onEach(
+      IntPredicate concerned, BiConsumer<Integer, Runnable> task) {
+    List<CompletableFuture<Void>> all = new ArrayList<>();
+    for (int i = 0; i < shards.size(); i++) {
+      int number = i;
+      if (concerned.test(number)) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        shards.get(number).loop().execute(() -> task.accept(number, () -> done.complete(null)));
+        all.add(done);
+      }
+    }
+    return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
+  }
+
+  private int numberOf(long position) {
+    return shared.entries().partitionOf(position);
+  }
+}

@@ -1,0 +1,67 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.stats.Latencies;
+import dev.rangefence.cache.stats.ReadSamples;
+import dev.rangefence.core.Key;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.RangeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The parts of a cache server that all its threads use. */
+public record Shared(
+    Ownership ownership,
+    Entries entries,
+    KeySets keySets,
+    ReadLeases leases,
+    Counters counters,
+    ReadSamples samples,
+    Latencies readLatencies,
+    Latencies writeLatencies) {
+
+  /** Begins the lookups of one query. */
+  public Hits hits() {
+    return new Hits(this);
+  }
+
+  /**
+   * What the cache knows of {@code key} in the tenure that holds it now: its entry's place, {@link
+   * Entries#ABSENT} (C9), or {@link Entries#NOWHERE}. This is the "same tenure" of C1, so the
+   * tenure is looked at last.
+   */
+  long locate(Key key) {
+    long place = entries.locate(key);
+    Tenure tenure = ownership.tenureAt(key.position());
+    if (tenure == null) {
+      return Entries.NOWHERE;
+    } else if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), tenure)) {
+      return place;
+    }
+    return keySets.ruleOut(key, tenure) && tenure.isUnbroken(key.position())
+        ? Entries.ABSENT
+        : Entries.NOWHERE;
+  }
+
+  @Nullable Entry find(Key key) {
+    return entryAt(locate(key));
+  }
+
+  @Nullable Entry entryAt(long place) {
+    return place == Entries.NOWHERE ? null : entries.at(place);
+  }
+
+  /** Whether this server knows better than a map at {@code routedEpoch} who owns {@code key}. */
+  public boolean isElsewhere(Key key, long routedEpoch) {
+    RangeMap map = ownership.map();
+    CacheServer owner = map.ownerAt(key.position());
+    CacheServer self = ownership.self();
+    return map.epoch() > routedEpoch
+        && owner != null
+        && (self == null || !self.name().equals(owner.name()));
+  }
+}

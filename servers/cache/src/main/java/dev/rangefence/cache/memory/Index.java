@@ -1,0 +1,204 @@
+package dev.rangefence.cache.memory;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Invariant;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds entries by key: a table with linear probing for each slice, which one thread writes and any
+ * thread reads. A slot is a {@code long} of hash, segment and offset, so the collector has nothing
+ * to trace.
+ *
+ * <p>Writing a slot publishes its entry. A reader gets an entry that was in the index at some
+ * moment during its call: a table that is replaced stays as it was. It may miss an entry that a
+ * removal is shifting along, which costs it only a trip to the writer's loop.
+ */
+final class Index {
+  private static final int OFFSET_BITS = 17;
+  private static final int SEGMENT_BITS = 20;
+  private static final int HASH_SHIFT = OFFSET_BITS + SEGMENT_BITS;
+  private static final int MIN_SLOTS = 8;
+  private static final long[] NO_TABLE = new long[1];
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+
+  static final int MAX_SEGMENT_BYTES = Entry.ALIGNMENT << OFFSET_BITS;
+  static final int MAX_SEGMENTS = 1 << SEGMENT_BITS;
+
+  /** The start of segment 0, under a hash that only keeps it from being an empty slot. */
+  static final long ABSENT = 1L << HASH_SHIFT;
+
+  private static final MemorySegment ABSENT_MEMORY = Entry.absent();
+
+  private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Slices.COUNT);
+  private final int[] counts = new int[Slices.COUNT];
+  private final MemorySegment[] memoryById;
+
+  /** No segment has the id 0, so that an empty slot is 0. */
+  Index(MemorySegment[] memoryById) {
+    this.memoryById = memoryById;
+    memoryById[0] = ABSENT_MEMORY;
+    clear();
+  }
+
+  void clear() {
+    for (int slice = 0; slice < Slices.COUNT; slice++) {
+      tables.set(slice, NO_TABLE);
+    }
+  }
+
+  /** Returns what the key's slot holds, or 0. */
+  long locate(Key key) {
+    long[] table = tables.get(Slices.of(key.position()));
+    int mask = table.length - 1;
+    int hash = hashBits(key.hashCode());
+    for (int at = hash & mask; ; at = (at + 1) & mask) {
+      long slot = (long) SLOT.getVolatile(table, at);
+      if (slot == 0
+          || (hashOf(slot) == hash
+              && Entry.hasKey(memoryById[segmentOf(slot)], offsetOf(slot), key))) {
+        return slot;
+      }
+    }
+  }
+
+  /** Loads the key's first slot into the processor's cache. */
+  long touchSlot(Key key) {
+    long[] table = tables.get(Slices.of(key.position()));
+    return (long) SLOT.getAcquire(table, hashBits(key.hashCode()) & (table.length - 1));
+  }
+
+  /** Loads the start of what is most likely the key's entry. Returns nothing of meaning. */
+  long touchEntry(Key key) {
+    long[] table = tables.get(Slices.of(key.position()));
+    int mask = table.length - 1;
+    int hash = hashBits(key.hashCode());
+    for (int at = hash & mask; ; at = (at + 1) & mask) {
+      long slot = (long) SLOT.getAcquire(table, at);
+      if (slot == 0 || hashOf(slot) == hash) {
+        return slot == 0 ? 0 : entryOf(slot).touch();
+      }
+    }
+  }
+
+  /** See {@link Entries#scan}. A cursor is a slice in its high half and a slot in its low half. */
+  long scan(Interval interval, long cursor, Predicate<Entry> visitor) {
+    int slice = Math.max((int) (cursor >>> Integer.SIZE), Slices.of(interval.first()));
+    int from = (int) cursor & Integer.MAX_VALUE;
+    int budget = Entries.ENTRIES_PER_SCAN;
+    for (; slice <= Slices.of(interval.last()); slice++, from = 0) {
+      long[] table = tables.get(slice);
+      for (int at = from; at < table.length; at++) {
+        long slot = (long) SLOT.getVolatile(table, at);
+        if (slot != 0) {
+          Entry entry = entryOf(slot);
+          if ((interval.contains(entry.position()) && !visitor.test(entry)) || --budget == 0) {
+            return ((long) slice << Integer.SIZE) | (at + 1);
+          }
+        }
+      }
+    }
+    return Entries.SCAN_OVER;
+  }
+
+  /** Adds an entry whose key is not here. Returns by how many bytes the tables grew. */
+  long add(Entry entry) {
+    int slice = Slices.of(entry.position());
+    int slots = tables.get(slice).length;
+    long growth =
+        ++counts[slice] * 4L > slots * 3L ? resize(slice, Math.max(MIN_SLOTS, slots * 2)) : 0;
+    place(tables.get(slice), slotOf(entry));
+    return growth;
+  }
+
+  void relocate(Entry entry, Entry copy) {
+    long[] table = tables.get(Slices.of(entry.position()));
+    SLOT.setVolatile(table, placeOf(table, entry), slotOf(copy));
+  }
+
+  /** Returns by how many bytes the tables grew, which is zero or less. */
+  long remove(Entry entry) {
+    int slice = Slices.of(entry.position());
+    long[] table = tables.get(slice);
+    int mask = table.length - 1;
+    int hole = placeOf(table, entry);
+    for (int at = (hole + 1) & mask; table[at] != 0; at = (at + 1) & mask) {
+      int distanceFromHome = (at - hashOf(table[at])) & mask;
+      if (distanceFromHome >= ((at - hole) & mask)) {
+        SLOT.setVolatile(table, hole, table[at]);
+        hole = at;
+      }
+    }
+    SLOT.setVolatile(table, hole, 0L);
+    boolean roomy = --counts[slice] < table.length / 4 && table.length > MIN_SLOTS;
+    return roomy ? resize(slice, table.length / 2) : 0;
+  }
+
+  private long resize(int slice, int slots) {
+    long[] old = tables.get(slice);
+    long[] table = new long[slots];
+    for (long slot : old) {
+      if (slot != 0) {
+        place(table, slot);
+      }
+    }
+    tables.set(slice, table);
+    return (long) Long.BYTES * (slots - old.length);
+  }
+
+  private static void place(long[] table, long slot) {
+    int mask = table.length - 1;
+    int at = hashOf(slot) & mask;
+    while (table[at] != 0) {
+      at = (at + 1) & mask;
+    }
+    SLOT.setRelease(table, at, slot);
+  }
+
+  private static int placeOf(long[] table, Entry entry) {
+    long slot = slotOf(entry);
+    int mask = table.length - 1;
+    int at = hashOf(slot) & mask;
+    while (table[at] != slot) {
+      Invariant.check(table[at] != 0, "a live entry is in the index");
+      at = (at + 1) & mask;
+    }
+    return at;
+  }
+
+  Entry entryOf(long slot) {
+    return new Entry(memoryById[segmentOf(slot)], segmentOf(slot), offsetOf(slot));
+  }
+
+  private static int segmentOf(long slot) {
+    return (int) (slot >>> OFFSET_BITS) & (MAX_SEGMENTS - 1);
+  }
+
+  private static int offsetOf(long slot) {
+    return ((int) slot & ((1 << OFFSET_BITS) - 1)) * Entry.ALIGNMENT;
+  }
+
+  @Nullable Entry find(Key key) {
+    long slot = locate(key);
+    return slot == 0 ? null : entryOf(slot);
+  }
+
+  private static long slotOf(Entry entry) {
+    return ((long) hashBits(entry.hash()) << HASH_SHIFT)
+        | ((long) entry.segmentId() << OFFSET_BITS)
+        | (entry.offset() / Entry.ALIGNMENT);
+  }
+
+  private static int hashBits(int hash) {
+    return hash & ((1 << (Long.SIZE - HASH_SHIFT)) - 1);
+  }
+
+  private static int hashOf(long slot) {
+    return (int) (slot >>> HASH_SHIFT);
+  }
+}

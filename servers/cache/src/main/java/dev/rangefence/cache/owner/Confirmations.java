@@ -1,0 +1,39 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.control.lease.Batch;
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.Installed;
+import dev.rangefence.control.lease.LeaseMessage.Released;
+import dev.rangefence.control.lease.LeaseMessage.WantTokens;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.time.Loop;
+import java.util.function.Consumer;
+
+/** What a server tells the controller about its ranges, in batches. One loop only. */
+final class Confirmations {
+  private final Batch<Claim> released;
+  private final Batch<Claim> installed;
+  private final Batch<Claim> wantTokens;
+  private Token highestInStorage = Token.NONE;
+
+  Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
+    released = new Batch<>(loop, claims -> controller.accept(new Released(claims)));
+    installed = new Batch<>(loop, claims -> controller.accept(new Installed(claims)));
+    wantTokens =
+        new Batch<>(loop, claims -> controller.accept(new WantTokens(claims, highestInStorage)));
+  }
+
+  void released(Claim claim) {
+    released.add(claim);
+  }
+
+  void installed(Claim claim) {
+    installed.add(claim);
+  }
+
+  void wantToken(Claim claim, Token above) {
+    highestInStorage = highestInStorage.max(above);
+    wantTokens.add(claim);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.protocol.map.CacheServer;
+
+/**
+ * What the owner's agent asks of the cache and tells it. Calls come on the agent's loop, after the
+ * change can be seen through {@link Ownership}, and must not block: that loop renews the lease.
+ * Each {@code done} may be run on any thread, also inside the call.
+ */
+public interface DataPath {
+  /**
+   * {@code interval} is about to move here: copy its hot entries as hints (L9). The move waits for
+   * {@code done} for a short while only, and may still be called off.
+   */
+  void prefetch(Interval interval, CacheServer from, Runnable done);
+
+  /** {@code interval} is now releasing. Recall its read leases, and wait for them (L6). */
+  void recall(Interval interval, Runnable done);
+
+  /**
+   * The tenure at {@code interval} has just ended, after a recall. Give its writes in flight a few
+   * milliseconds to finish; after {@code done} they may be fenced (L6).
+   */
+  void drain(Interval interval, Runnable done);
+
+  /** The tenure at {@code interval} has ended, for whatever reason. Comes before any drain. */
+  void ended(Interval interval);
+
+  /**
+   * A guard is in for {@code interval}, so {@link Ownership#nextVersion} gives versions. Either a
+   * tenure has begun to serve, or one has a fresh token.
+   */
+  void writable(Interval interval);
+
+  /** The lease has lapsed, or has become valid. Word of a lapse may come late: ask the lease. */
+  void leaseChanged(boolean valid);
+
+  /** There is a newer {@link Ownership#map}. */
+  void mapChanged();
+}

@@ -1,0 +1,89 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.IntervalMap.Span;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tenure whose phases the agent's loop changes. Other threads see them through one volatile
+ * reference to an immutable search tree, which has a single node unless the range was split.
+ */
+final class HeldTenure implements Tenure {
+  private record Node(long first, long last, Phase phase, @Nullable Node low, @Nullable Node high) {
+    static @Nullable Node of(List<Span<Phase>> spans) {
+      if (spans.isEmpty()) {
+        return null;
+      }
+      int middle = spans.size() / 2;
+      Span<Phase> span = spans.get(middle);
+      return new Node(
+          span.interval().first(),
+          span.interval().last(),
+          span.value(),
+          of(spans.subList(0, middle)),
+          of(spans.subList(middle + 1, spans.size())));
+    }
+  }
+
+  private final long id;
+  private final long firstEpoch;
+  private final Lease lease;
+  private final IntervalMap<Phase> phases = new IntervalMap<>();
+  private volatile @Nullable Node root;
+
+  HeldTenure(long id, long firstEpoch, Lease lease, Interval interval) {
+    this.id = id;
+    this.firstEpoch = firstEpoch;
+    this.lease = lease;
+    phases.put(interval, Phase.FENCING);
+    root = Node.of(phases.spans());
+  }
+
+  @Override
+  public long id() {
+    return id;
+  }
+
+  @Override
+  public long firstEpoch() {
+    return firstEpoch;
+  }
+
+  @Override
+  public Lease lease() {
+    return lease;
+  }
+
+  @Override
+  public Phase phaseAt(long position) {
+    Node node = root;
+    while (node != null) {
+      if (position < node.first()) {
+        node = node.low();
+      } else if (position > node.last()) {
+        node = node.high();
+      } else {
+        return node.phase();
+      }
+    }
+    return Phase.ENDED;
+  }
+
+  /** Moves the positions of {@code window} that are in phase {@code from} on to the next phase. */
+  void advance(Interval window, Phase from, Phase to) {
+    phases.update(window, phase -> phase == from ? to : phase);
+    root = Node.of(phases.spans());
+  }
+
+  void end(Interval window) {
+    phases.remove(window);
+    root = Node.of(phases.spans());
+  }
+
+  @Override
+  public String toString() {
+    return "tenure " + id;
+  }
+}

@@ -1,0 +1,260 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.HeldRange.Stage;
+import dev.rangefence.cache.owner.Tenure.Phase;
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.PositionTable;
+import dev.rangefence.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ranges that this server has been granted, from grant to release.
+ *
+ * <pre>
+ * grant --install--> serving --Release--> recalling --> tenure ends --> draining --> released
+ * </pre>
+ *
+ * <p>While a lease lasts, the controller takes a range from it only after the server has confirmed
+ * its release. So a position that was never released here is unbroken, however its range was split,
+ * merged or given fresh tokens, and whatever changes were missed between sessions. A released
+ * position comes back only under a new token, which voids the confirmation if it is still on its
+ * way (L5). It then begins a new tenure, which serves only once that token is in (L6).
+ *
+ * <p>One loop changes this. The methods that say so may be called from any thread.
+ */
+final class Holdings implements GuardInstaller.Listener {
+  /** Leaves a million writes' time for a fresh token to arrive. */
+  private static final long SEQUENCE_TO_RENEW_AT = Version.MAX_SEQUENCE - (1 << 20);
+
+  private final Loop loop;
+  private final Supplier<DataPath> dataPath;
+  private final Confirmations confirmations;
+  private final StorageWatch storageWatch;
+  private final GuardInstaller installer;
+  private final Tenures tenures = new Tenures();
+  private volatile PositionTable<HeldRange> ranges = PositionTable.empty();
+
+  Holdings(
+      Loop loop,
+      Store store,
+      Supplier<DataPath> dataPath,
+      Confirmations confirmations,
+      StorageWatch storageWatch) {
+    this.loop = loop;
+    this.dataPath = dataPath;
+    this.confirmations = confirmations;
+    this.storageWatch = storageWatch;
+    this.installer = new GuardInstaller(loop, store, this);
+  }
+
+  /** For any thread. */
+  @Nullable Tenure tenureAt(long position) {
+    return tenures.at(position);
+  }
+
+  /** For any thread. */
+  @Nullable Interval rangeAt(long position) {
+    HeldRange range = ranges.get(position);
+    return range == null ? null : range.claim.interval();
+  }
+
+  /** For any thread. */
+  @Nullable Version nextVersion(Tenure tenure, long position) {
+    // The range is read first. Otherwise a pause here could hand a later tenure's token to a write
+    // that only the earlier tenure knows of.
+    HeldRange range = ranges.get(position);
+    if (range == null
+        || !range.guardIn
+        || tenure.phaseAt(position) != Phase.SERVING
+        || !tenure.lease().isValid()) {
+      return null;
+    }
+    long sequence = range.sequence.incrementAndGet();
+    if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken) {
+      loop.execute(() -> wantToken(range, Token.NONE));
+    }
+    return sequence > Version.MAX_SEQUENCE ? null : Version.of(range.claim.token(), (int) sequence);
+  }
+
+  /** For any thread. Storage refuses every token up to {@code highest} in {@code interval}. */
+  void guardsRefused(Interval interval, Token highest) {
+    for (HeldRange range : ranges.values(interval)) {
+      if (range.guardIn && !range.claim.token().isAbove(highest)) {
+        range.guardIn = false;
+        loop.execute(() -> wantToken(range, highest));
+      }
+    }
+  }
+
+  /** Replaces the old, used tokens of the ranges that start in {@code slice}. */
+  void retireOldTokens(Interval slice, Duration age) {
+    for (HeldRange range : ranges.values(slice)) {
+      if (slice.contains(range.claim.interval().first())
+          && range.sequence.get() > 0
+          && loop.clock().nanos() - range.issuedNanos >= age.toNanos()) {
+        wantToken(range, Token.NONE);
+      }
+    }
+  }
+
+  /** Starts a session: takes {@code grants} as all there is, and repeats what is unconfirmed. */
+  void reset(List<Grant> grants, Lease lease) {
+    IntervalMap<Boolean> granted = new IntervalMap<>();
+    grants.forEach(grant -> granted.put(grant.claim().interval(), true));
+    change(granted.gaps(Interval.ALL), grants, lease);
+    ranges.values(Interval.ALL).forEach(this::confirm);
+  }
+
+  void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
+    PositionTable<HeldRange> before = ranges;
+    revoked.forEach(this::revoke);
+    for (Grant grant : grants) {
+      accept(grant, before.values(grant.claim().interval()), lease);
+    }
+  }
+
+  /** Drops {@code interval} with no recall: it was released before, or the lease is over. */
+  void revoke(Interval interval) {
+    endTenures(interval);
+    ranges.values(interval).forEach(HeldRange::cancelInstall);
+    ranges = ranges.with(interval, null);
+  }
+
+  private void accept(Grant grant, List<HeldRange> replaced, Lease lease) {
+    Claim claim = grant.claim();
+    HeldRange same =
+        replaced.stream()
+            .filter(old -> old.claim.token().equals(claim.token()))
+            .findFirst()
+            .orElse(null);
+    if (same != null && same.claim.equals(claim)) {
+      same.controllerKnowsFenced = grant.fenced();
+      return;
+    }
+    replaced.forEach(HeldRange::cancelInstall);
+    HeldRange range =
+        same == null
+            ? new HeldRange(claim, new AtomicLong(), loop.clock().nanos())
+            : new HeldRange(claim, same.sequence, same.issuedNanos);
+    range.controllerKnowsFenced = grant.fenced();
+    range.guardIn = same != null && same.guardIn;
+    ranges = ranges.with(claim.interval(), range);
+
+    if (same != null && same.stage != Stage.HELD) {
+      recall(range);
+      return;
+    }
+    tenures.begin(claim.interval(), grant.firstEpoch(), lease);
+    if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
+      recall(range);
+    } else if (!range.guardIn) {
+      range.install = installer.install(claim);
+    }
+  }
+
+  @Override
+  public void installed(Claim claim) {
+    HeldRange range = find(claim);
+    if (range != null) {
+      range.install = null;
+      range.guardIn = true;
+      tenures.advance(claim.interval(), Phase.FENCING, Phase.SERVING);
+      confirm(range);
+      dataPath.get().writable(claim.interval());
+    }
+  }
+
+  @Override
+  public void outranked(Claim claim, Token above) {
+    HeldRange range = find(claim);
+    if (range != null) {
+      wantToken(range, above);
+    }
+  }
+
+  @Override
+  public void unanswered(long position) {
+    storageWatch.failed(position);
+  }
+
+  private void wantToken(HeldRange range, Token above) {
+    // If the range was split meanwhile, the claim still stands for both halves.
+    if (!range.wantsToken && range.stage == Stage.HELD) {
+      range.wantsToken = true;
+      confirmations.wantToken(range.claim, above);
+    }
+  }
+
+  /** Tells the controller what it has yet to act on. Saying it twice does no harm. */
+  private void confirm(HeldRange range) {
+    if (range.stage == Stage.RELEASED) {
+      confirmations.released(range.claim);
+    } else if (range.stage == Stage.HELD && range.wantsToken) {
+      confirmations.wantToken(range.claim, Token.NONE);
+    } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {
+      confirmations.installed(range.claim);
+    }
+  }
+
+  /** Starts to give up a range, unless the request is for an earlier token. */
+  void release(Claim claim) {
+    HeldRange range = find(claim);
+    if (range != null && range.stage == Stage.HELD) {
+      recall(range);
+    }
+  }
+
+  private void recall(HeldRange range) {
+    range.stage = Stage.RECALLING;
+    range.cancelInstall();
+    tenures.advance(range.claim.interval(), Phase.SERVING, Phase.RELEASING);
+    dataPath.get().recall(range.claim.interval(), whileCurrent(range, () -> drain(range)));
+  }
+
+  private void drain(HeldRange range) {
+    range.stage = Stage.DRAINING;
+    endTenures(range.claim.interval());
+    dataPath
+        .get()
+        .drain(
+            range.claim.interval(),
+            whileCurrent(
+                range,
+                () -> {
+                  range.stage = Stage.RELEASED;
+                  confirm(range);
+                }));
+  }
+
+  /** A range that replaces one in mid-release starts the release again, for its own interval. */
+  private Runnable whileCurrent(HeldRange range, Runnable step) {
+    return () ->
+        loop.execute(() -> {
+          if (find(range.claim) != null) {
+            step.run();
+          }
+        });
+  }
+
+  private void endTenures(Interval interval) {
+    if (tenures.end(interval)) {
+      dataPath.get().ended(interval);
+    }
+  }
+
+  private @Nullable HeldRange find(Claim claim) {
+    HeldRange range = ranges.get(claim.interval().first());
+    return range != null && range.claim.equals(claim) ? range : null;
+  }
+}

@@ -1,0 +1,307 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.HeldLease.Moment;
+import dev.rangefence.control.ControllerFinder;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.Hello;
+import dev.rangefence.control.lease.LeaseMessage.LeaseEnded;
+import dev.rangefence.control.lease.LeaseMessage.NameTaken;
+import dev.rangefence.control.lease.LeaseMessage.NotLeader;
+import dev.rangefence.control.lease.LeaseMessage.Renew;
+import dev.rangefence.control.lease.LeaseMessage.Renewed;
+import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.map.CacheServer;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a lease, and keeps it through controller failovers (L1, L2, L4).
+ *
+ * <pre>
+ * no lease --Welcome--> lease, renewed twice a second --LeaseEnded--> no lease
+ * </pre>
+ *
+ * <p>There is one session at a time, with one renewal outstanding. A reply counts only on the
+ * session that asked, for the renewal that it answers, and from when that was sent: however long it
+ * was held up, it proves no more than it did then. A lapse changes nothing here. Only the
+ * controller ends a lease.
+ *
+ * <p>A leader that is slow to answer may be stuck, or only busy, and hanging up would make a busy
+ * one busier. So the session waits on, while a scout greets the other controllers. Only a scout
+ * that is welcomed, which takes a confirmed leader, becomes the session.
+ */
+final class LeaseKeeper {
+  private static final Logger LOG = System.getLogger(LeaseKeeper.class.getName());
+
+  /** Waits are counted in ticks, so that this process's own pause is not blamed on a controller. */
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  private static final int TICKS_PER_RENEWAL = 5;
+  private static final int TICKS_BEFORE_SCOUTING = 10;
+  private static final int TICKS_BETWEEN_SCOUTS = 4;
+  private static final int MAX_SCOUT_TICKS = 10;
+  private static final int MAX_SESSION_TICKS = 30;
+
+  /** The pause doubles up to this, so that a thousand servers do not swamp an election. */
+  private static final long MAX_PAUSE_MILLIS = 320;
+
+  private static final long FIRST_PAUSE_MILLIS = 10;
+
+  /** The rest of the agent. */
+  interface Listener {
+    Renew renewal();
+
+    /** A {@link Welcome}, or whatever else the controller says that is not about the lease. */
+    void onMessage(LeaseMessage message);
+
+    void onValidityChanged(boolean valid);
+
+    void onLeaseEnded();
+  }
+
+  private final Network network;
+  private final Loop loop;
+  private final ControllerFinder finder;
+  private final Listener listener;
+  private volatile CacheServer self;
+  private volatile HeldLease lease;
+  private long nonce;
+  private @Nullable Session session;
+  private @Nullable Session scout;
+  private Timer ticker = Timer.NONE;
+  private long pauseMillis = FIRST_PAUSE_MILLIS;
+  private boolean wasValid;
+  private boolean closed;
+  private String lastWarning = "";
+
+  LeaseKeeper(
+      CacheServer self, List<Address> controllers, Network network, Loop loop, Listener listener) {
+    this.self = self;
+    this.finder = new ControllerFinder(controllers);
+    this.network = network;
+    this.loop = loop;
+    this.listener = listener;
+    this.lease = new HeldLease(loop.clock());
+  }
+
+  void start() {
+    nonce = loop.random().nextLong();
+    ticker = loop.every(TICK, this::tick);
+    connect();
+  }
+
+  /** For any thread. */
+  Lease lease() {
+    return lease;
+  }
+
+  /** For any thread. */
+  @Nullable CacheServer self() {
+    CacheServer current = self;
+    return current.id() == CacheServer.NOBODY ? null : current;
+  }
+
+  /** Drops the message if there is no session, since the next one starts from whole state. */
+  void send(LeaseMessage message) {
+    if (session != null && session.welcomed) {
+      session.link.send(message);
+    }
+  }
+
+  /** Renews ahead of time, to carry news. */
+  void renewNow() {
+    if (session != null && session.asked == null) {
+      session.ask(listener.renewal());
+    }
+  }
+
+  void close() {
+    closed = true;
+    ticker.cancel();
+    lease.end();
+    dropScout();
+    hangUp();
+  }
+
+  private void connect() {
+    if (!closed) {
+      session = greet(finder.current());
+    }
+  }
+
+  private Session greet(Address controller) {
+    Session greeting = new Session(controller);
+    greeting.ask(new Hello(self, nonce));
+    return greeting;
+  }
+
+  private void hangUp() {
+    if (session != null) {
+      session.link.close();
+      session = null;
+      dropScout();
+      long jittered = pauseMillis / 2 + loop.random().nextLong(pauseMillis);
+      loop.schedule(Duration.ofMillis(jittered), this::connect);
+      pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS);
+    }
+  }
+
+  private void dropScout() {
+    if (scout != null) {
+      scout.link.close();
+      scout = null;
+    }
+  }
+
+  private void tick() {
+    noteValidity();
+    if (scout != null && ++scout.ticks >= MAX_SCOUT_TICKS) {
+      scout.miss(null);
+    }
+    Session current = session;
+    if (current == null) {
+      return;
+    }
+    int ticks = ++current.ticks;
+    if (current.asked == null) {
+      if (ticks >= TICKS_PER_RENEWAL) {
+        renewNow();
+      }
+    } else if (ticks >= MAX_SESSION_TICKS) {
+      current.miss(null);
+    } else if (ticks >= TICKS_BEFORE_SCOUTING
+        && (ticks - TICKS_BEFORE_SCOUTING) % TICKS_BETWEEN_SCOUTS == 0) {
+      sendScout(current.address);
+    }
+  }
+
+  private void sendScout(Address silent) {
+    finder.missed(silent, null);
+    if (scout == null && !finder.current().equals(silent)) {
+      scout = greet(finder.current());
+    }
+  }
+
+  private void noteValidity() {
+    if (lease.isValid() != wasValid) {
+      wasValid = !wasValid;
+      LOG.log(Level.INFO, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
+      listener.onValidityChanged(wasValid);
+    }
+  }
+
+  private void forgetLease() {
+    lease.end();
+    noteValidity();
+    self = new CacheServer(CacheServer.NOBODY, self.name(), self.address());
+    nonce = loop.random().nextLong();
+    listener.onLeaseEnded();
+    lease = new HeldLease(loop.clock());
+  }
+
+  private void warnOnce(String warning) {
+    if (!warning.equals(lastWarning)) {
+      lastWarning = warning;
+      LOG.log(Level.WARNING, warning);
+    }
+  }
+
+  /** One link to one controller. */
+  private final class Session implements Receiver<LeaseMessage> {
+    final Address address;
+    final Link<LeaseMessage> link;
+    @Nullable Moment asked;
+    long call;
+    int ticks;
+    boolean welcomed;
+
+    Session(Address address) {
+      this.address = address;
+      this.link = network.connect(address, LeaseMessage.PROTOCOL, loop, this);
+    }
+
+    void ask(LeaseMessage renewal) {
+      asked = Moment.now(loop.clock());
+      ticks = 0;
+      link.send(++call, renewal);
+    }
+
+    @Override
+    public void onMessage(long answered, LeaseMessage message) {
+      switch (message) {
+        case Welcome welcome -> {
+          if (session != null && equals(scout)) {
+            session.link.close();
+            session = this;
+            scout = null;
+          }
+          welcomed = true;
+          self = new CacheServer(welcome.lease(), self.name(), self.address());
+          listener.onMessage(welcome);
+          extend(answered, welcome.term(), welcome.controllers());
+          renewNow();
+        }
+        case Renewed renewed -> extend(answered, renewed.term(), renewed.controllers());
+        case NotLeader notLeader -> {
+          finder.learn(notLeader.controllers());
+          miss(notLeader.leader());
+        }
+        case LeaseEnded _ -> {
+          LOG.log(Level.INFO, "lease " + self.id() + " has ended");
+          hangUp();
+          forgetLease();
+        }
+        case NameTaken taken -> {
+          warnOnce("waiting for the name " + self.name() + ", held at " + taken.holder());
+          hangUp();
+        }
+        default -> listener.onMessage(message);
+      }
+    }
+
+    private void extend(long answered, Duration term, List<Address> controllers) {
+      if (asked != null && answered == call) {
+        noteValidity();
+        lease.extend(asked, term);
+        asked = null;
+        pauseMillis = FIRST_PAUSE_MILLIS;
+        dropScout();
+        finder.learn(controllers);
+        noteValidity();
+      }
+    }
+
+    @Override
+    public void onClosed(Closure why) {
+      if (why.rejected()) {
+        warnOnce("the controller at " + address + " refuses this server: " + why.reason());
+      }
+      if (equals(session) || equals(scout)) {
+        miss(null);
+      }
+    }
+
+    /** This controller is down or does not lead. It may have named the one that does. */
+    void miss(@Nullable Address leader) {
+      finder.missed(address, leader);
+      if (equals(session)) {
+        hangUp();
+        return;
+      }
+      dropScout();
+      if (session != null && leader != null && !leader.equals(session.address)) {
+        sendScout(session.address);
+      }
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.Sampler.Samples;
+import dev.rangefence.control.lease.LoadReport;
+import dev.rangefence.control.lease.LoadReport.Complaint;
+import dev.rangefence.control.lease.LoadReport.PositionLoad;
+import dev.rangefence.control.lease.LoadReport.RangeLoad;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.RangeMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns sampled positions into load reports. Once the samples are sorted, a range is a slice of
+ * them, its best split is that slice's middle, and a hot key is a run of equal ones.
+ */
+final class LoadMeter {
+  private static final long PERIOD_NANOS = Duration.ofMillis(1900).toNanos();
+
+  /** Fewer sightings than this may be chance. */
+  private static final int MIN_HOT_SAMPLES = 8;
+
+  private final Clock clock;
+  private final Sampler work = new Sampler(4096);
+  private final Sampler complaints = new Sampler(256);
+  private long periodStartNanos;
+
+  LoadMeter(Clock clock) {
+    this.clock = clock;
+    this.periodStartNanos = clock.nanos();
+  }
+
+  /** For any thread. */
+  void recordLoad(long position, int weight) {
+    work.add(position, weight);
+  }
+
+  /** For any thread. */
+  void recordComplaint(long position) {
+    complaints.add(position, 1);
+  }
+
+  /** Returns the report of the period that has just ended, or null if it has not. */
+  @Nullable LoadReport poll(LongFunction<@Nullable Interval> rangeAt, RangeMap map) {
+    long elapsedNanos = clock.nanos() - periodStartNanos;
+    if (elapsedNanos < PERIOD_NANOS) {
+      return null;
+    }
+    periodStartNanos += elapsedNanos;
+    float seconds = elapsedNanos / 1e9f;
+    Samples samples = work.take();
+    float total = samples.operations() / seconds;
+    long[] positions = samples.positions();
+    return new LoadReport(
+        total,
+        largest(byRange(positions, total, rangeAt), RangeLoad::load, LoadReport.MAX_RANGES),
+        largest(byPosition(positions, total), PositionLoad::load, LoadReport.MAX_HOT),
+        largest(byOwner(complaints.take(), seconds, map), Complaint::load, LoadReport.MAX_HOT));
+  }
+
+  private static List<RangeLoad> byRange(
+      long[] positions, float total, LongFunction<@Nullable Interval> rangeAt) {
+    List<RangeLoad> loads = new ArrayList<>();
+    int from = 0;
+    while (from < positions.length) {
+      Interval range = rangeAt.apply(positions[from]);
+      int to = endOfRun(positions, from, range == null ? positions[from] : range.last());
+      if (range != null) {
+        loads.add(
+            new RangeLoad(positions[(from + to) / 2], total * (to - from) / positions.length));
+      }
+      from = to;
+    }
+    return loads;
+  }
+
+  private static List<PositionLoad> byPosition(long[] positions, float total) {
+    List<PositionLoad> loads = new ArrayList<>();
+    int from = 0;
+    while (from < positions.length) {
+      int to = endOfRun(positions, from, positions[from]);
+      if (to - from >= MIN_HOT_SAMPLES) {
+        loads.add(new PositionLoad(positions[from], total * (to - from) / positions.length));
+      }
+      from = to;
+    }
+    return loads;
+  }
+
+  private static Collection<Complaint> byOwner(Samples samples, float seconds, RangeMap map) {
+    Map<Long, Complaint> byOwner = new TreeMap<>();
+    for (long position : samples.positions()) {
+      CacheServer owner = map.ownerAt(position);
+      if (owner != null) {
+        byOwner.merge(
+            owner.id(),
+            new Complaint(owner.id(), samples.operations() / seconds / samples.positions().length),
+            (a, b) -> new Complaint(a.server(), a.load() + b.load()));
+      }
+    }
+    return byOwner.values();
+  }
+
+  private static int endOfRun(long[] positions, int from, long last) {
+    int to = from;
+    while (to < positions.length && positions[to] <= last) {
+      to++;
+    }
+    return to;
+  }
+
+  private static <T> List<T> largest(Collection<T> all, ToDoubleFunction<T> load, int limit) {
+    return all.stream().sorted(Comparator.comparingDouble(load).reversed()).limit(limit).toList();
+  }
+}

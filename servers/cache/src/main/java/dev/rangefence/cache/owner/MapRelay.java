@@ -1,0 +1,70 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.control.lease.MapHistory;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.MapUpdate;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Passes large map updates from server to server, so that the controller does not send a whole map
+ * to each of a thousand. Updates are committed facts, so any source is as good as any other.
+ */
+final class MapRelay {
+  private static final Protocol<Message> PROTOCOL =
+      Protocol.of("map-relay", 1, Message.class, Role.CACHE);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  sealed interface Message {}
+
+  @Tag(1)
+  record Since(long epoch) implements Message {}
+
+  @Tag(2)
+  record Update(MapUpdate update) implements Message {}
+
+  private final MapHistory history;
+  private final Caller<Message> caller;
+  private boolean fetching;
+
+  MapRelay(MapHistory history, Network network, Server server, Loop loop) {
+    this.history = history;
+    this.caller = new Caller<>(network, PROTOCOL, loop);
+    server.answer(
+        PROTOCOL,
+        loop,
+        (peer, request) ->
+            request instanceof Since(long epoch)
+                ? CompletableFuture.completedFuture(new Update(history.since(epoch)))
+                : CompletableFuture.failedFuture(new IllegalArgumentException("not a request")));
+  }
+
+  /** If this fails, the controller names another peer with its next renewal. */
+  void fetch(Address peer, Consumer<MapUpdate> onUpdate) {
+    if (fetching) {
+      return;
+    }
+    fetching = true;
+    caller
+        .call(peer, new Since(history.map().epoch()), TIMEOUT)
+        .whenComplete((reply, failure) -> {
+          fetching = false;
+          caller.disconnect(peer);
+          if (reply instanceof Update(MapUpdate update)) {
+            onUpdate.accept(update);
+          }
+        });
+  }
+
+  void close() {
+    caller.close();
+  }
+}

@@ -1,0 +1,251 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.Assigned;
+import dev.rangefence.control.lease.LeaseMessage.MapAt;
+import dev.rangefence.control.lease.LeaseMessage.MapChanged;
+import dev.rangefence.control.lease.LeaseMessage.Prefetch;
+import dev.rangefence.control.lease.LeaseMessage.Prefetched;
+import dev.rangefence.control.lease.LeaseMessage.Release;
+import dev.rangefence.control.lease.LeaseMessage.Renew;
+import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import dev.rangefence.control.lease.MapHistory;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.protocol.map.RangeMap;
+import dev.rangefence.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache server's agent with the controller. It joins the parts that do the work: {@link
+ * LeaseKeeper} for the lease, {@link Holdings} for ranges and tenures, and the map and the reports.
+ */
+public final class OwnerAgent implements Ownership {
+  /** Storage may drop a tombstone only once the guard has risen above it (G5), so tokens age. */
+  private static final Duration TOKEN_AGE = Duration.ofMinutes(5);
+
+  /** One slice is looked at each second, so that ranges do not all hold their writes at once. */
+  private static final List<Interval> TOKEN_SWEEP = Interval.ALL.divide(300);
+
+  private final Loop loop;
+  private final MapHistory maps = new MapHistory();
+  private final MapRelay relay;
+  private final LoadMeter load;
+  private final StorageWatch storageWatch;
+  private final LeaseKeeper keeper;
+  private final Holdings holdings;
+  private final CompletableFuture<Void> left = new CompletableFuture<>();
+  private volatile @Nullable DataPath dataPath;
+  private Timer sweeper = Timer.NONE;
+  private int nextSlice;
+  private long lastChange;
+  private boolean leaving;
+
+  /**
+   * Makes an agent that does nothing until it is started.
+   *
+   * @param address where clients and peers reach {@code server}
+   * @param loop renews the lease, so it should not be busy with bulk work
+   * @param store belongs to {@code loop}, and stays the caller's to close
+   */
+  public OwnerAgent(
+      String name,
+      Address address,
+      List<Address> controllers,
+      Network network,
+      Server server,
+      Loop loop,
+      Store store) {
+    this.loop = loop;
+    this.relay = new MapRelay(maps, network, server, loop);
+    this.load = new LoadMeter(loop.clock());
+    this.storageWatch = new StorageWatch(loop, store);
+    CacheServer self = new CacheServer(CacheServer.NOBODY, name, address);
+    this.keeper = new LeaseKeeper(self, controllers, network, loop, new Dispatcher());
+    Confirmations confirmations = new Confirmations(loop, keeper::send);
+    this.holdings = new Holdings(loop, store, this::dataPath, confirmations, storageWatch);
+  }
+
+  @Override
+  public void start(DataPath path) {
+    dataPath = path;
+    loop.execute(() -> {
+      keeper.start();
+      sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
+    });
+  }
+
+  private void sweep() {
+    holdings.retireOldTokens(TOKEN_SWEEP.get(nextSlice), TOKEN_AGE);
+    nextSlice = (nextSlice + 1) % TOKEN_SWEEP.size();
+  }
+
+  @Override
+  public Lease lease() {
+    return keeper.lease();
+  }
+
+  @Override
+  public @Nullable Tenure tenureAt(long position) {
+    return holdings.tenureAt(position);
+  }
+
+  @Override
+  public @Nullable Version nextVersion(Tenure tenure, long position) {
+    return holdings.nextVersion(tenure, position);
+  }
+
+  @Override
+  public RangeMap map() {
+    return maps.map();
+  }
+
+  @Override
+  public MapUpdate mapSince(long epoch) {
+    return maps.since(epoch);
+  }
+
+  @Override
+  public @Nullable CacheServer self() {
+    return keeper.self();
+  }
+
+  @Override
+  public void guardRefused(long position, Token token) {
+    holdings.guardsRefused(Interval.at(position), token);
+  }
+
+  @Override
+  public void guardsLost(Interval interval, Token floor) {
+    holdings.guardsRefused(interval, floor);
+  }
+
+  @Override
+  public void storageFailed(long position) {
+    storageWatch.failed(position);
+  }
+
+  @Override
+  public void recordLoad(long position, int weight) {
+    load.recordLoad(position, weight);
+  }
+
+  @Override
+  public void ownerSilent(long position) {
+    load.recordComplaint(position);
+  }
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    loop.execute(() -> {
+      leaving = true;
+      if (keeper.self() == null) {
+        stop();
+      } else {
+        keeper.renewNow();
+      }
+    });
+    return left;
+  }
+
+  @Override
+  public void close() {
+    loop.run(this::stop);
+  }
+
+  private void stop() {
+    keeper.close();
+    sweeper.cancel();
+    holdings.revoke(Interval.ALL);
+    storageWatch.close();
+    relay.close();
+    left.complete(null);
+  }
+
+  private DataPath dataPath() {
+    DataPath path = dataPath;
+    if (path == null) {
+      throw new IllegalStateException("the agent has not been started");
+    }
+    return path;
+  }
+
+  /** Hands what the controller says to the part that it concerns. */
+  private final class Dispatcher implements LeaseKeeper.Listener {
+    @Override
+    public Renew renewal() {
+      RangeMap map = maps.map();
+      return new Renew(
+          map.epoch(), leaving, storageWatch.troubleAt(), load.poll(holdings::rangeAt, map));
+    }
+
+    @Override
+    public void onMessage(LeaseMessage message) {
+      switch (message) {
+        case Welcome welcome -> {
+          Invariant.check(welcome.number() >= lastChange, "a confirmed leader is up to date (L3)");
+          lastChange = welcome.number();
+          holdings.reset(welcome.grants(), keeper.lease());
+        }
+        case Assigned assigned -> {
+          Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
+          holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
+        }
+        case Release release -> holdings.release(release.claim());
+        case Prefetch prefetch -> prefetch(prefetch);
+        case MapChanged changed -> applyMap(changed.update());
+        case MapAt at ->
+            relay.fetch(
+                at.peer(),
+                update -> {
+                  applyMap(update);
+                  keeper.renewNow();
+                });
+        default -> Invariant.check(false, "a controller sends no " + message.getClass());
+      }
+    }
+
+    private void prefetch(Prefetch request) {
+      CompletableFuture<Boolean> ready = new CompletableFuture<>();
+      Timer patience = loop.schedule(request.patience(), () -> ready.complete(false));
+      ready.thenRun(() -> {
+        patience.cancel();
+        keeper.send(new Prefetched(request.interval()));
+      });
+      dataPath()
+          .prefetch(request.interval(), request.from(), () -> loop.run(() -> ready.complete(true)));
+    }
+
+    private void applyMap(MapUpdate update) {
+      if (maps.apply(update)) {
+        dataPath().mapChanged();
+      }
+    }
+
+    @Override
+    public void onValidityChanged(boolean valid) {
+      dataPath().leaseChanged(valid);
+    }
+
+    @Override
+    public void onLeaseEnded() {
+      lastChange = 0;
+      holdings.revoke(Interval.ALL);
+      if (leaving) {
+        stop();
+      }
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.protocol.map.RangeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a cache server owns, as its data path sees it. For any thread; no method takes a lock. */
+public interface Ownership extends AutoCloseable {
+  /** Joins the cluster. Until then, nothing is owned. */
+  void start(DataPath dataPath);
+
+  /**
+   * The current lease, which is not valid before the server has joined. To check one lease for many
+   * keys, take it before the lookups and ask it after them: by then there may be a newer lease,
+   * which says nothing of the older one's entries.
+   */
+  Lease lease();
+
+  /** The tenure at {@code position}, or null if it has ended or there never was one. */
+  @Nullable Tenure tenureAt(long position);
+
+  /**
+   * Returns a version above every one given to {@code position} before (G5). Returns null if no
+   * write may be sent now: the tenure is not serving, the lease has lapsed (L4), or a fresh token
+   * is on its way. {@link DataPath#writable} says when to ask again.
+   */
+  @Nullable Version nextVersion(Tenure tenure, long position);
+
+  /** The latest map that this server knows. */
+  RangeMap map();
+
+  /** What brings a map at {@code epoch} up to date: changes if they are kept, else a whole map. */
+  MapUpdate mapSince(long epoch);
+
+  /** This server as the map names it, or null while it has no lease. */
+  @Nullable CacheServer self();
+
+  /**
+   * Storage refused a write under {@code token}: its guard is another, or is lost (G6). Until a
+   * fresh token is in, {@link #nextVersion} gives nothing for that range. Hits go on.
+   */
+  void guardRefused(long position, Token token);
+
+  /** Storage lost the guards of {@code interval} (G6). As above, for every range there at once. */
+  void guardsLost(Interval interval, Token floor);
+
+  /** Storage did not answer for {@code position}. The agent then keeps checking it (L8). */
+  void storageFailed(long position);
+
+  /** Counts work at {@code position}. Report one key in every {@code weight}, picked at random. */
+  void recordLoad(long position, int weight);
+
+  /** A client came here because it could not reach the owner of {@code position} (L8). */
+  void ownerSilent(long position);
+
+  /**
+   * Hands over every range and gives up the lease. It needs the controllers, so the caller should
+   * not wait for ever.
+   */
+  CompletableFuture<Void> leave();
+
+  /** Stops at once. Ranges that are still held pass on when the lease has run out. */
+  @Override
+  void close();
+}

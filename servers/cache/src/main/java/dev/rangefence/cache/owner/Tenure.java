@@ -1,0 +1,42 @@
+package dev.rangefence.cache.owner;
+
+/**
+ * One server's unbroken ownership of some positions. Any thread may ask.
+ *
+ * <p>A tenure begins with a grant, and from then on only loses positions. Splits, merges and fresh
+ * tokens leave it as it is, and a position that comes back belongs to a new tenure. So an entry
+ * that remembers its tenure can never be revived.
+ */
+public interface Tenure {
+  /** A position only ever moves down this list. */
+  enum Phase {
+    /** Granted, but the former owner may still write. */
+    FENCING,
+    /** The guard is in. */
+    SERVING,
+    /** About to move. Hits go on, but there are no new read leases and no new writes. */
+    RELEASING,
+    /** Given up, or never part of this tenure. */
+    ENDED
+  }
+
+  /** Positive, and unique within one {@link Ownership}. */
+  long id();
+
+  /** A write that was routed by a map with a lower epoch must be refused (C8). */
+  long firstEpoch();
+
+  /** The one lease that this tenure lives under. */
+  Lease lease();
+
+  Phase phaseAt(long position);
+
+  /**
+   * Whether the guard went in and the position has not been given up since. Together with a valid
+   * {@link #lease}, asked in either order, this is the check of C1.
+   */
+  default boolean isUnbroken(long position) {
+    Phase phase = phaseAt(position);
+    return phase == Phase.SERVING || phase == Phase.RELEASING;
+  }
+}

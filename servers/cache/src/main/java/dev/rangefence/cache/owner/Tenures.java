@@ -1,0 +1,44 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.Tenure.Phase;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.protocol.map.PositionTable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tenure at each position. Tenures are tracked apart from ranges: a merged range holds several,
+ * and a split one shares its tenure with its sibling. The agent's loop changes it; any thread
+ * reads.
+ */
+final class Tenures {
+  private volatile PositionTable<HeldTenure> table = PositionTable.empty();
+  private long lastId;
+
+  @Nullable Tenure at(long position) {
+    return table.get(position);
+  }
+
+  /** Begins a tenure wherever {@code interval} has none. */
+  void begin(Interval interval, long firstEpoch, Lease lease) {
+    IntervalMap<HeldTenure> present = new IntervalMap<>();
+    table.forEach(interval, present::put);
+    for (Interval gap : present.gaps(interval)) {
+      table = table.with(gap, new HeldTenure(++lastId, firstEpoch, lease, gap));
+    }
+  }
+
+  void advance(Interval interval, Phase from, Phase to) {
+    table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
+  }
+
+  /** Returns whether there was any tenure to end. */
+  boolean end(Interval interval) {
+    if (table.values(interval).isEmpty()) {
+      return false;
+    }
+    table.forEach(interval, (part, tenure) -> tenure.end(part));
+    table = table.with(interval, null);
+    return true;
+  }
+}

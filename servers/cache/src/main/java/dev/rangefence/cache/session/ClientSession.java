@@ -1,0 +1,219 @@
+package dev.rangefence.cache.session;
+
+import dev.rangefence.cache.keys.Futures;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.store.Cursor;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one client's link, on that link's loop. */
+public final class ClientSession implements Receiver<CacheMessage> {
+  private static final int MAX_OPEN_SCANS = 4;
+  private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
+
+  private final Link<CacheMessage> link;
+  private final Shared shared;
+  private final Shards shards;
+  private final MapWatchers watchers;
+  private final Supplier<CacheStats> stats;
+  private final ReadLeaseHolder holder;
+  private final LateAnswers lateAnswers = new LateAnswers(this);
+
+  /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
+  private final Queue<ReadCall> paused = new ArrayDeque<>();
+
+  private Request.@Nullable AwaitMap awaitedMap;
+  private long awaitedMapCall;
+  private long overdraftBytes;
+  private int openScans;
+  private boolean closed;
+
+  public ClientSession(
+      Link<CacheMessage> link,
+      Shared shared,
+      Shards shards,
+      MapWatchers watchers,
+      Supplier<CacheStats> stats) {
+    this.link = link;
+    this.shared = shared;
+    this.shards = shards;
+    this.watchers = watchers;
+    this.stats = stats;
+    this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
+  }
+
+  @Override
+  public void onMessage(long call, CacheMessage message) {
+    if (!(message instanceof Request request)) {
+      link.close();
+    } else if (isAllowed(request)) {
+      serve(call, request);
+    } else {
+      refuse(call, Refusal.FORBIDDEN);
+    }
+  }
+
+  private boolean isAllowed(Request request) {
+    return switch (request) {
+      case Request.Read _, Request.Scan _ -> link.peer().may(Right.READ);
+      case Request.Write _ -> link.peer().may(Right.WRITE);
+      case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
+      case Request.Ping _, Request.Recalled _, Request.AwaitMap _, Request.Farewell _ -> true;
+    };
+  }
+
+  private void serve(long call, Request request) {
+    switch (request) {
+      case Request.Read read -> new ReadCall(this, call, read).start();
+      case Request.Write write ->
+          shards.write(write, reply -> link.loop().run(() -> link.send(call, reply)));
+      case Request.Ping _ ->
+          link.send(
+              call,
+              new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
+      case Request.Recalled(long number) -> holder.completeRecalls(number);
+      case Request.Farewell _ -> {
+        holder.endLeases();
+        link.close();
+      }
+      case Request.AwaitMap await -> awaitMap(call, await);
+      case Request.Scan scan -> scan(call, scan);
+      case Request.Stats _ -> link.send(call, stats.get());
+    }
+  }
+
+  private void awaitMap(long call, Request.AwaitMap await) {
+    awaitedMap = await;
+    awaitedMapCall = call;
+    watchers.add(this);
+    offerMap();
+  }
+
+  void offerMap() {
+    Request.AwaitMap await = awaitedMap;
+    if (await != null && mapEpoch() > await.epoch()) {
+      awaitedMap = null;
+      watchers.remove(this);
+      link.send(awaitedMapCall, new Reply.NewMap(shared.ownership().mapSince(await.epoch())));
+    }
+  }
+
+  private void scan(long call, Request.Scan scan) {
+    Interval interval = scan.interval();
+    Key after = scan.after();
+    if (openScans == MAX_OPEN_SCANS) {
+      refuse(call, Refusal.OVERLOADED);
+    } else if (after != null && after.position() > interval.last()) {
+      link.send(call, new Reply.Page(List.of(), false));
+    } else {
+      Cursor whole = Cursor.over(interval);
+      scanFrom(
+          call, after != null && interval.contains(after.position()) ? whole.past(after) : whole);
+    }
+  }
+
+  private void scanFrom(long call, Cursor cursor) {
+    openScans++;
+    Futures.whenDone(
+        shards.storeOf(link.loop()).scan(cursor),
+        link.loop(),
+        (page, _) -> {
+          openScans--;
+          Cursor next = page == null ? null : page.next();
+          if (page == null || closed) {
+            refuse(call, Refusal.UNAVAILABLE);
+          } else if (page.entries().isEmpty() && next != null) {
+            scanFrom(call, next);
+          } else {
+            List<Reply.Row> rows =
+                page.entries().stream()
+                    .map(row -> new Reply.Row(row.key(), row.version(), row.value()))
+                    .toList();
+            link.send(call, new Reply.Page(rows, next != null));
+          }
+        });
+  }
+
+  private void refuse(long call, Refusal why) {
+    link.send(call, new Reply.Refused(why, mapEpoch()));
+  }
+
+  @Override
+  public void onWritable() {
+    overdraftBytes = 0;
+    while (link.writable() && !paused.isEmpty()) {
+      paused.remove().resume();
+    }
+    link.pauseReads(!paused.isEmpty());
+  }
+
+  @Override
+  public void onClosed(Closure why) {
+    closed = true;
+    paused.clear();
+    watchers.remove(this);
+  }
+
+  /** Rights can be taken away while a link is open, and its leases must then run out. */
+  long extendLeases(long ownerNanosLeft) {
+    return link.peer().may(Right.READ) ? holder.extend(ownerNanosLeft) : 0;
+  }
+
+  /**
+   * Whether a miss's value should be sent now. A full link gets some slack, because the readers of
+   * a much-written key are all answered at once, and looking again would find it marked again.
+   */
+  boolean mayQueue(int bytes) {
+    overdraftBytes = link.writable() ? 0 : overdraftBytes + bytes;
+    return overdraftBytes <= MAX_OVERDRAFT_BYTES;
+  }
+
+  void pause(ReadCall read) {
+    paused.add(read);
+    link.pauseReads(true);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  long mapEpoch() {
+    return shared.ownership().map().epoch();
+  }
+
+  Link<CacheMessage> link() {
+    return link;
+  }
+
+  Shared shared() {
+    return shared;
+  }
+
+  Shards shards() {
+    return shards;
+  }
+
+  LateAnswers lateAnswers() {
+    return lateAnswers;
+  }
+
+  ReadLeaseHolder holder() {
+    return holder;
+  }
+}

@@ -1,0 +1,177 @@
+package dev.rangefence.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class ReadLeasesTest extends Story {
+  private static final Duration TERM = Duration.ofNanos(ReadLeaseHolder.TERM_NANOS);
+
+  private final RawClient holder = clientOf(a);
+
+  @Test
+  void aWriteRecallsTheLeaseAndGoesAheadOnTheAcknowledgement() {
+    assertThat(await(holder.lease("k"))).as("not-found is leased too, after a miss").isTrue();
+    assertThat(holder.lastLeaseNanos).isBetween(1L, ReadLeaseHolder.TERM_NANOS - 1);
+
+    CompletableFuture<CacheMessage> write = client.put("k", "v");
+    settle();
+
+    assertThat(write).isDone();
+    assertThat(holder.recalls)
+        .singleElement()
+        .satisfies(recall -> assertThat(recall.keys()).containsExactly(Key.of("k")));
+    assertThat(a.cache().stats().readLeases()).isZero();
+    assertThat(await(holder.lease("k"))).isTrue();
+  }
+
+  @Test
+  void aHolderThatPingsButNeverAcknowledgesDelaysAWriteByOneTermAndThenGetsNoLeases() {
+    committed(client.put("k", "old"));
+    await(holder.lease("k"));
+    holder.acknowledges = false;
+    CompletableFuture<CacheMessage> write = client.put("k", "new");
+
+    for (int i = 0; i < 4; i++) {
+      world.runFor(TERM.dividedBy(5));
+      await(holder.call(new Request.Ping()));
+    }
+    assertThat(stored("k")).isEqualTo("old");
+    assertThat(await(client.get("k"))).as("hits go on").isEqualTo("old");
+    assertThat(await(clientOf(a).lease("k"))).as("but no new leases").isFalse();
+
+    world.runFor(TERM.dividedBy(4));
+    assertThat(write).isDone();
+    assertThat(await(holder.lease("other"))).isFalse();
+    world.runFor(Duration.ofSeconds(11));
+    assertThat(await(holder.lease("other"))).isTrue();
+  }
+
+  @Test
+  void aHolderThatSaysFarewellHoldsUpNoWrite() {
+    await(holder.lease("k"));
+    await(holder.lease("other"));
+    holder.acknowledges = false;
+    CompletableFuture<CacheMessage> waiting = client.put("k", "v");
+    settle();
+    assertThat(waiting).isNotDone();
+
+    holder.call(new Request.Farewell());
+    settle();
+    CompletableFuture<CacheMessage> later = client.put("other", "v");
+    settle();
+
+    assertThat(waiting).isDone();
+    assertThat(later).isDone();
+  }
+
+  @Test
+  void aClosedLinkIsWaitedOutBecauseItsClientMayNotKnow() {
+    await(holder.lease("k"));
+    holder.close();
+    settle();
+
+    CompletableFuture<CacheMessage> write = client.put("k", "v");
+    world.runFor(TERM.multipliedBy(9).dividedBy(10));
+
+    assertThat(stored("k")).isEqualTo("absent");
+    committed(write);
+  }
+
+  @Test
+  void aLeaseOutlivesItsEvictedEntry() {
+    await(holder.lease("k"));
+    a.cache()
+        .shared()
+        .entries()
+        .partition(a.cache().shared().entries().partitionOf(Key.of("k").position()))
+        .remove(Key.of("k"));
+
+    committed(client.put("k", "v"));
+
+    assertThat(holder.recalls).hasSize(1);
+  }
+
+  @Test
+  void aMissThatAWriteOvertookIsAnsweredWithoutALease() {
+    seed("k", "old");
+    Runnable letReadReturn = a.stores().reads.shut();
+    CompletableFuture<Boolean> leased = holder.lease("k");
+    settle();
+    committed(client.put("k", "new"));
+
+    letReadReturn.run();
+
+    assertThat(await(leased)).isFalse();
+  }
+
+  @Test
+  void aReleaseStopsGrantsAndWaitsForItsRecalls() {
+    await(holder.lease("k"));
+    await(holder.get("other"));
+    world.wires().hold("a", holder.process.name());
+
+    CompletableFuture<Void> recalled = a.owner().beginRelease();
+    assertThat(await(client.lease("other"))).isFalse();
+    assertThat(recalled).isNotDone();
+
+    world.wires().heal();
+    settle();
+    assertThat(recalled).isDone();
+  }
+
+  @Test
+  void aClientThatHasLostItsRightToReadCannotKeepItsLeasesAliveByPinging() {
+    await(holder.lease("k"));
+    assertThat(((Reply.Pong) await(holder.call(new Request.Ping()))).leaseNanos()).isPositive();
+
+    holder.process.appearAs(new Peer("simulated", "removed", Role.CLIENT, Set.of()));
+
+    assertThat(((Reply.Pong) await(holder.call(new Request.Ping()))).leaseNanos()).isZero();
+  }
+
+  @Test
+  void noLeaseReachesBeyondTheOwnersOwn() {
+    a.owner().setLeaseLeft(Duration.ofMillis(100));
+    await(holder.lease("k"));
+    assertThat(Duration.ofNanos(holder.lastLeaseNanos))
+        .isPositive()
+        .isLessThan(Duration.ofMillis(100));
+
+    a.owner().setLeaseLeft(Duration.ZERO);
+    await(holder.get("k"));
+    assertThat(holder.lastLeaseNanos).isZero();
+  }
+
+  @Test
+  void theOldestLeasesAreRecalledWhenTheTableIsFullAndAllOnceTheyLapse() {
+    String padding = "x".repeat(4000);
+    for (int query = 0; query < 60; query++) {
+      String prefix = query + padding;
+      List<Request.Ask> asks =
+          IntStream.range(0, 100)
+              .mapToObj(i -> new Request.Ask(Key.of(prefix + i), Version.ABSENT, true))
+              .toList();
+      holder.read(false, asks).forEach(this::await);
+    }
+    settle();
+    assertThat(a.cache().stats().readLeases()).isBetween(4000L, 5000L);
+    assertThat(holder.recalls.getFirst().keys().getFirst().toUtf8()).startsWith("0x");
+
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(a.cache().stats().readLeases()).isZero();
+  }
+}

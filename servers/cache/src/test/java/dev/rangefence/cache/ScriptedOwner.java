@@ -1,0 +1,168 @@
+package dev.rangefence.cache;
+
+import dev.rangefence.cache.owner.DataPath;
+import dev.rangefence.cache.owner.Lease;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.protocol.map.RangeMap;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Owns all positions or none, as the test says, one step of a move at a time. */
+final class ScriptedOwner implements Ownership {
+  private final CacheServer self;
+  private final AtomicInteger sequence = new AtomicInteger();
+  private volatile long leaseNanosLeft = Duration.ofSeconds(5).toNanos();
+  private volatile Held tenure;
+  private volatile Token token;
+  private volatile RangeMap map = RangeMap.EMPTY;
+  private DataPath dataPath;
+
+  ScriptedOwner(CacheServer self) {
+    this.self = self;
+  }
+
+  DataPath dataPath() {
+    return dataPath;
+  }
+
+  void beginTenure(long firstEpoch) {
+    tenure = new Held(firstEpoch);
+  }
+
+  void serveUnder(Token installed) {
+    token = installed;
+    tenure.phase = Tenure.Phase.SERVING;
+    dataPath.writable(Interval.ALL);
+  }
+
+  CompletableFuture<Void> beginRelease() {
+    tenure.phase = Tenure.Phase.RELEASING;
+    CompletableFuture<Void> recalled = new CompletableFuture<>();
+    dataPath.recall(Interval.ALL, () -> recalled.complete(null));
+    return recalled;
+  }
+
+  void endTenure() {
+    if (tenure != null) {
+      tenure.phase = Tenure.Phase.ENDED;
+      tenure = null;
+      dataPath.ended(Interval.ALL);
+    }
+  }
+
+  void setLeaseLeft(Duration left) {
+    leaseNanosLeft = left.toNanos();
+    dataPath.leaseChanged(left.isPositive());
+  }
+
+  void showOwner(CacheServer owner, long epoch) {
+    List<MapUpdate.Span> spans = List.of(new MapUpdate.Span(Interval.ALL, owner.id()));
+    map = map.apply(new MapUpdate(0, epoch, List.of(owner), spans, List.of()));
+    dataPath.mapChanged();
+  }
+
+  @Override
+  public void start(DataPath path) {
+    dataPath = path;
+  }
+
+  @Override
+  public Lease lease() {
+    return () -> leaseNanosLeft;
+  }
+
+  @Override
+  public Tenure tenureAt(long position) {
+    return tenure;
+  }
+
+  @Override
+  public Version nextVersion(Tenure asked, long position) {
+    Token current = token;
+    boolean writable = asked.phaseAt(position) == Tenure.Phase.SERVING && leaseNanosLeft > 0;
+    return writable && current != null ? Version.of(current, sequence.incrementAndGet()) : null;
+  }
+
+  @Override
+  public RangeMap map() {
+    return map;
+  }
+
+  @Override
+  public MapUpdate mapSince(long epoch) {
+    return map.whole();
+  }
+
+  @Override
+  public CacheServer self() {
+    return self;
+  }
+
+  @Override
+  public void guardRefused(long position, Token refused) {
+    if (refused.equals(token)) {
+      token = null;
+    }
+  }
+
+  @Override
+  public void guardsLost(Interval interval, Token floor) {
+    token = null;
+  }
+
+  @Override
+  public void storageFailed(long position) {}
+
+  @Override
+  public void recordLoad(long position, int weight) {}
+
+  @Override
+  public void ownerSilent(long position) {}
+
+  @Override
+  public CompletableFuture<Void> leave() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public void close() {
+    endTenure();
+  }
+
+  private final class Held implements Tenure {
+    private final long firstEpoch;
+    private volatile Phase phase = Phase.FENCING;
+
+    Held(long firstEpoch) {
+      this.firstEpoch = firstEpoch;
+    }
+
+    @Override
+    public long id() {
+      return firstEpoch;
+    }
+
+    @Override
+    public long firstEpoch() {
+      return firstEpoch;
+    }
+
+    @Override
+    public Lease lease() {
+      return ScriptedOwner.this.lease();
+    }
+
+    @Override
+    public Phase phaseAt(long position) {
+      return phase;
+    }
+  }
+}

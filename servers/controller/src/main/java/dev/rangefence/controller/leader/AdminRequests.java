@@ -1,0 +1,211 @@
+package dev.rangefence.controller.leader;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.control.admin.AdminMessage;
+import dev.rangefence.control.admin.AdminMessage.Done;
+import dev.rangefence.control.admin.AdminMessage.NotYet;
+import dev.rangefence.control.admin.AdminMessage.Ranges;
+import dev.rangefence.control.admin.AdminMessage.Refused;
+import dev.rangefence.control.admin.ClusterStatus.State;
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.Mover.Move;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.controller.state.RangeTable;
+import dev.rangefence.core.Token;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+
+/**
+ * Carries out admin requests. Each is compared with the ledger: if that is as asked, the request is
+ * done, and otherwise one step is taken towards it. So a client may ask again, also of a new
+ * leader.
+ */
+final class AdminRequests {
+  /** Somebody is waiting for such a move. The prefetch goes on beside it. */
+  private static final Duration PATIENCE = Duration.ZERO;
+
+  /** Listing this many ranges holds up the leader for about half a millisecond. */
+  private static final int PAGE = 512;
+
+  private final Leader leader;
+  private final RangeTable ranges;
+  private final LongConsumer movedInNanos;
+  private boolean committingDrain;
+
+  AdminRequests(Leader leader, LongConsumer movedInNanos) {
+    this.movedInNanos = movedInNanos;
+    this.leader = leader;
+    this.ranges = leader.ledger.ranges();
+  }
+
+  CompletableFuture<AdminMessage> handle(AdminMessage request) {
+    return switch (request) {
+      case AdminMessage.GetStatus _ -> reply(new AdminMessage.Status(leader.reports.status()));
+      case AdminMessage.Locate locate -> reply(located(locate.position()));
+      case AdminMessage.ListRanges list ->
+          reply(
+              new Ranges(
+                  ranges.from(list.from(), PAGE).stream().map(leader.reports::describe).toList()));
+      case AdminMessage.Move move -> move(move.position(), move.to());
+      case AdminMessage.Split split -> split(split.position());
+      case AdminMessage.Merge merge -> merge(merge.position());
+      case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
+      case AdminMessage.SetSharder sharder ->
+          leader.reign.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+      case AdminMessage.TakeFloor _ ->
+          leader
+              .reign
+              .commit(new Command.TakeFloor())
+              .thenApply(token -> new AdminMessage.Floor(new Token(token)));
+      default -> reply(new Refused("that is not a request"));
+    };
+  }
+
+  /** Whether {@code request} would start a move, and so be answered only after its commits. */
+  boolean startsMove(AdminMessage request) {
+    if (!(request instanceof AdminMessage.Move(long position, String name))) {
+      return false;
+    }
+    ServerRecord target = leader.leases.newestNamed(name);
+    Range range = ranges.at(position);
+    return target != null
+        && leader.leases.stateOf(target) == State.UP
+        && leader.mover.isAtRest(range)
+        && range.owner() != target.id();
+  }
+
+  private Ranges located(long position) {
+    return new Ranges(List.of(leader.reports.describe(ranges.at(position))));
+  }
+
+  private CompletableFuture<AdminMessage> move(long position, String name) {
+    ServerRecord target = leader.leases.newestNamed(name);
+    if (target == null) {
+      return unknown(name);
+    }
+    Range range = ranges.at(position);
+    Move move = leader.mover.of(range);
+    if (move == null && range.isFenced() && range.owner() == target.id()) {
+      leader.pins.pin(range);
+      return reply(located(position));
+    }
+    if (move == null || move.to != target.id()) {
+      State state = leader.leases.stateOf(target);
+      if (state == State.DRAINING || state == State.UNFIT) {
+        return reply(new Refused(name + " " + whyItTakesNothing(target)));
+      }
+      if (state == State.SILENT || !leader.mover.isAtRest(range)) {
+        String why = state == State.SILENT ? name + " is silent" : "the range is already moving";
+        return reply(new NotYet(why, false));
+      }
+      leader.pins.pin(range);
+      move = startTimed(range, target);
+    }
+    return move.done.thenApply(arrived ->
+        arrived ? located(position) : new NotYet(name + " did not take the range", true));
+  }
+
+  /** A slow move outlasts the request that started it, so it is timed here. */
+  private Move startTimed(Range range, ServerRecord target) {
+    long startNanos = leader.reign.nanos();
+    Move move = leader.mover.start(range, target, PATIENCE);
+    move.done.thenAccept(arrived -> {
+      if (arrived) {
+        movedInNanos.accept(leader.reign.nanos() - startNanos);
+      }
+    });
+    return move;
+  }
+
+  private String whyItTakesNothing(ServerRecord tenant) {
+    if (tenant.leaving) {
+      return "is stopping";
+    }
+    return leader.leases.isDrained(tenant)
+        ? "is drained; restart it or undo its drain first"
+        : "is unfit: storage or its clients have lately been out of its reach. It takes ranges"
+            + " again by itself once that has passed";
+  }
+
+  private CompletableFuture<AdminMessage> split(long position) {
+    Range range = ranges.at(position);
+    leader.pins.pin(range);
+    if (range.first() == position) {
+      return reply(new Done());
+    }
+    if (ranges.size() >= ControllerSettings.MAX_RANGES) {
+      return reply(new Refused("there can be at most " + ranges.size() + " ranges"));
+    }
+    if (!leader.mover.isAtRest(range)) {
+      return reply(new NotYet("the range is moving", false));
+    }
+    return leader.reign.commit(new Command.Split(position)).thenCompose(_ -> split(position));
+  }
+
+  private CompletableFuture<AdminMessage> merge(long position) {
+    Range high = ranges.at(position);
+    if (high.first() != position) {
+      return reply(new Done());
+    }
+    if (position == Long.MIN_VALUE) {
+      return reply(new Refused("no range comes before the first"));
+    }
+    Range low = ranges.at(position - 1);
+    if (!leader.mover.isAtRest(low) || !leader.mover.isAtRest(high)) {
+      return reply(new NotYet("one of the ranges is moving", false));
+    }
+    if (low.owner() != high.owner()) {
+      return reply(new Refused("the two ranges have different owners; move one of them first"));
+    }
+    return leader.reign.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
+  }
+
+  private CompletableFuture<AdminMessage> drain(String name, boolean drained) {
+    ServerRecord tenant = leader.leases.newestNamed(name);
+    if (tenant == null) {
+      return unknown(name);
+    }
+    if (!drained && tenant.leaving) {
+      return reply(new Refused(name + " is stopping"));
+    }
+    if (!drained) {
+      leader.fitness.pardon(tenant);
+      return leader.reign.commit(new Command.Drain(tenant.id(), false)).thenApply(_ -> new Done());
+    }
+    if (leader.leases.isDrained(tenant)) {
+      int left = ranges.ownedBy(tenant.id()).size();
+      return reply(
+          ranges.names(tenant.id())
+              ? new NotYet(name + " still has " + left + " ranges", true)
+              : new Done());
+    }
+    if (committingDrain) {
+      // Two drains at once would each count on the other's server, and leave none.
+      return reply(new NotYet("another drain is being recorded", false));
+    }
+    if (leader.leases.inState(State.UP).stream().allMatch(tenant::equals)) {
+      String why = "no other cache server is up to take the ranges of " + name;
+      boolean hope = leader.leases.inState(State.SILENT).stream().anyMatch(t -> !t.equals(tenant));
+      return reply(hope ? new NotYet(why, false) : new Refused(why));
+    }
+    committingDrain = true;
+    return leader
+        .reign
+        .commit(new Command.Drain(tenant.id(), true))
+        .whenComplete((_, _) -> committingDrain = false)
+        .thenRun(leader.spreader::planSoon)
+        .thenApply(_ -> new NotYet(name + " is being drained", true));
+  }
+
+  private static CompletableFuture<AdminMessage> unknown(String name) {
+    return reply(new Refused("no cache server is named '" + name + "'"));
+  }
+
+  private static CompletableFuture<AdminMessage> reply(AdminMessage reply) {
+    return completedFuture(reply);
+  }
+}

@@ -1,0 +1,39 @@
+package dev.rangefence.controller.leader;
+
+import java.time.Duration;
+
+/**
+ * The time in which the leader has been keeping up with its work. It stands still while the loop is
+ * paused or behind, with renewals perhaps unread. Otherwise an overload would look like the death
+ * of every server, and the takeovers would prolong it. It never runs faster than the monotonic
+ * clock, so a lease that it times ends late, if anything.
+ */
+final class AttentiveClock {
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
+
+  private final LeaderTerm reign;
+  private long atTickNanos;
+  private long tickedNanos;
+
+  AttentiveClock(LeaderTerm reign) {
+    this.reign = reign;
+    this.tickedNanos = reign.nanos();
+    reign.every(TICK, this::tick);
+  }
+
+  /** Starts at zero. */
+  long nanos() {
+    return atTickNanos + Math.min(reign.nanos() - tickedNanos, MAX_STEP_NANOS);
+  }
+
+  boolean passed(Duration period, long sinceNanos) {
+    return nanos() - sinceNanos >= period.toNanos();
+  }
+
+  private void tick() {
+    long now = reign.nanos();
+    atTickNanos += Math.min(now - tickedNanos, MAX_STEP_NANOS);
+    tickedNanos = now;
+  }
+}

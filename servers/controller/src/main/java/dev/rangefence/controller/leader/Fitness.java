@@ -1,0 +1,125 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.control.lease.LoadReport.Complaint;
+import dev.rangefence.store.Store;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Finds servers that renew but do not work (L8), and marks them unfit. Their ranges are then moved
+ * like a drained server's, which is quicker than an expiry; one that does not release is doomed.
+ *
+ * <p>A server is cut off from storage if it says so while the leader's own probes of the same
+ * position succeed. It is cut off from its clients if more of their reads go to its backups than to
+ * it. If either seems true of most servers, the fault is elsewhere, and nothing is done.
+ */
+final class Fitness {
+  private static final Logger LOG = System.getLogger(Fitness.class.getName());
+  private static final Duration CHECK_PAUSE = Duration.ofMillis(500);
+  private static final int PROBES_TO_CONVICT = 4;
+
+  /** Three load reports. */
+  private static final int COMPLAINTS_TO_CONVICT = 10;
+
+  private static final Duration STORAGE_BAN = Duration.ofSeconds(5);
+
+  /** Only owning ranges again shows whether clients are back, so each failed trial doubles this. */
+  private static final Duration FIRST_CLIENT_BAN = Duration.ofSeconds(30);
+
+  private static final int MAX_BAN_DOUBLINGS = 4;
+
+  /** The case against one server. */
+  static final class Evidence {
+    int probesPassed;
+    boolean probing;
+    int complaintChecks;
+    int clientBans;
+    long banEndNanos;
+  }
+
+  private final LeaderTerm reign;
+  private final Leases leases;
+  private final Store store;
+
+  Fitness(LeaderTerm reign, Leases leases, Store store) {
+    this.reign = reign;
+    this.leases = leases;
+    this.store = store;
+    reign.every(CHECK_PAUSE, this::check);
+  }
+
+  /** Forgets the case against a server, on an operator's word. */
+  void pardon(ServerRecord tenant) {
+    tenant.evidence = new Evidence();
+    tenant.unfit = false;
+  }
+
+  private void check() {
+    List<ServerRecord> present = leases.all().stream().filter(leases::isPresent).toList();
+    Map<Long, Float> complaints = new TreeMap<>();
+    for (ServerRecord tenant : present) {
+      for (Complaint complaint : tenant.report.complaints()) {
+        complaints.merge(complaint.server(), complaint.load(), Float::sum);
+      }
+    }
+    long suspects = present.stream().filter(t -> t.unfit || t.storageTroubleAt != null).count();
+    long shunned = present.stream().filter(t -> t.unfit || isShunned(t, complaints)).count();
+    for (ServerRecord tenant : leases.all()) {
+      Evidence against = tenant.evidence;
+      boolean here = leases.isPresent(tenant);
+      checkStorage(tenant, against, here && 3 * suspects <= 2L * present.size());
+      boolean complained = here && isShunned(tenant, complaints);
+      checkClients(tenant, against, complained && 3 * shunned <= 2L * present.size());
+      if (tenant.unfit && reign.nanos() - against.banEndNanos >= 0) {
+        tenant.unfit = false;
+      }
+    }
+  }
+
+  private static boolean isShunned(ServerRecord tenant, Map<Long, Float> complaints) {
+    return complaints.getOrDefault(tenant.id(), 0f) > tenant.report.total();
+  }
+
+  private void checkStorage(ServerRecord tenant, Evidence against, boolean credible) {
+    Long position = tenant.storageTroubleAt;
+    if (position == null || !credible) {
+      against.probesPassed = 0;
+      return;
+    }
+    if (against.probesPassed >= PROBES_TO_CONVICT) {
+      ban(tenant, against, STORAGE_BAN, "it cannot reach storage");
+    }
+    if (!against.probing) {
+      against.probing = true;
+      GuardInstaller.probe(store, position)
+          .thenAccept(passed -> {
+            against.probing = false;
+            against.probesPassed = passed ? against.probesPassed + 1 : 0;
+          });
+    }
+  }
+
+  private void checkClients(ServerRecord tenant, Evidence against, boolean shunned) {
+    against.complaintChecks = shunned && !tenant.unfit ? against.complaintChecks + 1 : 0;
+    if (against.complaintChecks >= COMPLAINTS_TO_CONVICT) {
+      long factor = 1L << Math.min(against.clientBans++, MAX_BAN_DOUBLINGS);
+      ban(tenant, against, FIRST_CLIENT_BAN.multipliedBy(factor), "its clients cannot reach it");
+    }
+  }
+
+  private void ban(ServerRecord tenant, Evidence against, Duration period, String why) {
+    long endNanos = reign.nanos() + period.toNanos();
+    if (!tenant.unfit) {
+      LOG.log(Level.WARNING, "moving the ranges of " + tenant.server.name() + ": " + why);
+    }
+    if (!tenant.unfit || endNanos - against.banEndNanos > 0) {
+      against.banEndNanos = endNanos;
+    }
+    tenant.unfit = true;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LeaseMessage.Hello;
+import dev.rangefence.control.lease.LeaseMessage.Installed;
+import dev.rangefence.control.lease.LeaseMessage.LeaseEnded;
+import dev.rangefence.control.lease.LeaseMessage.NameTaken;
+import dev.rangefence.control.lease.LeaseMessage.Prefetched;
+import dev.rangefence.control.lease.LeaseMessage.Released;
+import dev.rangefence.control.lease.LeaseMessage.Renew;
+import dev.rangefence.control.lease.LeaseMessage.Renewed;
+import dev.rangefence.control.lease.LeaseMessage.WantTokens;
+import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.LeaseHolder;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.protocol.map.CacheServer;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's end of one link from a cache server.
+ *
+ * <p>A term is counted from the moment that its request is read, and promised only after a majority
+ * has confirmed, since that moment, that this controller leads (L2). The welcome is read off the
+ * ledger in the same step that subscribes the link to later changes, so none is missed (L5).
+ */
+final class LeaseSession implements Receiver<LeaseMessage> {
+  private final Leader leader;
+  private final Link<LeaseMessage> link;
+  private @Nullable ServerRecord tenant;
+  private boolean closed;
+
+  LeaseSession(Leader leader, Link<LeaseMessage> link) {
+    this.leader = leader;
+    this.link = link;
+  }
+
+  @Override
+  public void onMessage(long call, LeaseMessage message) {
+    ServerRecord from = tenant;
+    if (from == null) {
+      if (message instanceof Hello hello) {
+        onHello(call, hello);
+      } else {
+        link.close();
+      }
+      return;
+    }
+    switch (message) {
+      case Renew renew -> onRenew(call, from, renew);
+      case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
+      case Released released -> released.claims().forEach(leader.mover::onReleased);
+      case Installed installed -> installed.claims().forEach(leader.fencer::installed);
+      case WantTokens want -> leader.reign.commit(new Command.Refresh(want.claims(), want.above()));
+      default -> link.close();
+    }
+  }
+
+  private void onHello(long call, Hello hello) {
+    CacheServer self = hello.self();
+    if (self.id() != CacheServer.NOBODY) {
+      resume(call, self.id(), hello.nonce());
+      return;
+    }
+    ServerRecord namesake = leader.leases.newestNamed(self.name());
+    if (namesake != null
+        && leader.leases.isPresent(namesake)
+        && holder(namesake.id(), hello.nonce()) == null) {
+      link.send(call, new NameTaken(namesake.server.address()));
+      return;
+    }
+    Duration term = leader.settings.leaseTerm();
+    leader
+        .reign
+        .commit(new Command.Join(self.name(), self.address(), hello.nonce(), term))
+        .thenAccept(lease -> resume(call, lease, hello.nonce()));
+  }
+
+  private void resume(long call, long lease, long nonce) {
+    ServerRecord known = leader.leases.get(lease);
+    if (known == null || holder(lease, nonce) == null) {
+      leader.reign.confirm(() -> link.send(call, new LeaseEnded()), link::close);
+    } else if (leader.leases.renew(known)) {
+      leader.reign.confirm(() -> welcome(call, known, nonce), link::close);
+    } else {
+      link.close();
+    }
+  }
+
+  private void welcome(long call, ServerRecord known, long nonce) {
+    LeaseHolder holder = holder(known.id(), nonce);
+    if (closed || known.doomed || holder == null) {
+      link.close();
+      return;
+    }
+    if (known.link != null) {
+      known.link.close();
+    }
+    tenant = known;
+    known.link = link;
+    known.renewing = false;
+    known.mapEpoch = 0;
+    List<Grant> grants =
+        leader.ledger.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
+    link.send(
+        call,
+        new Welcome(
+            known.id(), holder.term(), holder.changes(), grants, leader.reign.controllers()));
+  }
+
+  private void onRenew(long call, ServerRecord from, Renew renew) {
+    if (!leader.leases.renew(from)) {
+      return;
+    }
+    leader.onRenewal(from, renew);
+    leader.reign.confirmWithOthers(
+        () -> {
+          if (!from.doomed) {
+            Duration term = Duration.ofNanos(from.termNanos);
+            link.send(call, new Renewed(term, leader.reign.controllers()));
+            leader.mapFeed.catchUp(from);
+          }
+        },
+        link::close);
+  }
+
+  private @Nullable LeaseHolder holder(long lease, long nonce) {
+    LeaseHolder holder = leader.ledger.holder(lease);
+    return holder != null && holder.nonce() == nonce ? holder : null;
+  }
+
+  @Override
+  public void onClosed(Closure why) {
+    closed = true;
+    leader.forget(link);
+    if (tenant != null && link.equals(tenant.link)) {
+      tenant.link = null;
+    }
+  }
+}

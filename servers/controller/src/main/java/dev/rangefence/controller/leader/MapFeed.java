@@ -1,0 +1,82 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.lease.LeaseMessage.MapAt;
+import dev.rangefence.control.lease.LeaseMessage.MapChanged;
+import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.protocol.map.MapUpdate;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Keeps the cache servers' maps current, at a bounded cost to the leader.
+ *
+ * <p>The two servers of a move hear of it at once, and the rest with their next renewal. When many
+ * ranges change together, that would cost servers times ranges. So the leader has a budget, beyond
+ * which it sends each server to a peer that has caught up, and the update spreads as a tree.
+ */
+final class MapFeed {
+  private static final Duration BUDGET_PERIOD = Duration.ofMillis(100);
+
+  /** About 12 MB a second. */
+  private static final int CHANGES_PER_PERIOD = 50_000;
+
+  /** An update this small costs less than a referral would. */
+  private static final int FEW_CHANGES = 256;
+
+  private static final int REFERRALS_PER_RENEWAL = 4;
+  private static final int MAX_SOURCES = 1024;
+
+  private final ControllerState ledger;
+  private final Leases leases;
+  private final Deque<ServerRecord> sources = new ArrayDeque<>();
+  private int budget = CHANGES_PER_PERIOD;
+
+  MapFeed(LeaderTerm reign, ControllerState ledger, Leases leases) {
+    this.ledger = ledger;
+    this.leases = leases;
+    reign.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
+  }
+
+  /** For a server that has just gained or lost a range. */
+  void push(ServerRecord tenant) {
+    if (budget > 0 && tenant.renewing && tenant.mapEpoch < ledger.epoch()) {
+      send(tenant, ledger.maps().since(tenant.mapEpoch));
+    }
+  }
+
+  /** For a server that has just renewed. */
+  void catchUp(ServerRecord tenant) {
+    push(tenant);
+    if (tenant.mapEpoch < ledger.epoch()) {
+      MapUpdate changes = ledger.maps().changesSince(tenant.mapEpoch, FEW_CHANGES);
+      if (changes == null) {
+        refer(tenant);
+        return;
+      }
+      send(tenant, changes);
+    }
+    for (int i = 0; i < REFERRALS_PER_RENEWAL; i++) {
+      sources.addFirst(tenant);
+      if (sources.size() > MAX_SOURCES) {
+        sources.removeLast();
+      }
+    }
+  }
+
+  private void send(ServerRecord tenant, MapUpdate update) {
+    budget -= update.size();
+    tenant.mapEpoch = update.toEpoch();
+    tenant.send(new MapChanged(update));
+  }
+
+  private void refer(ServerRecord tenant) {
+    ServerRecord source = sources.peekFirst();
+    if (source != null && source.mapEpoch > tenant.mapEpoch) {
+      sources.removeFirst();
+      if (leases.isPresent(source)) {
+        tenant.send(new MapAt(source.server.address()));
+      }
+    }
+  }
+}

@@ -1,0 +1,199 @@
+package dev.rangefence.controller.leader;
+
+import static dev.rangefence.protocol.map.CacheServer.NOBODY;
+
+import dev.rangefence.control.lease.Batch;
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.LeaseMessage.Prefetch;
+import dev.rangefence.control.lease.LeaseMessage.Release;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.Command.Handover;
+import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.Effects;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes ranges from one server to another (L6).
+ *
+ * <pre>
+ * prefetching --B answers--> releasing --A confirms, or expires--> granting --fence--> done
+ * </pre>
+ *
+ * <p>A move is only the leader's intention, and is not replicated. Its steps are safe without it: a
+ * range that is released with no move under way, as after a failover, goes to nobody and is placed
+ * like any other; and the {@link Fencer} finishes whatever was granted.
+ */
+final class Mover {
+  private static final Duration CHECK_PAUSE = Duration.ofMillis(100);
+
+  /** Beyond its patience, a target that has not answered is taken for stuck. */
+  private static final Duration PREFETCH_GRACE = Duration.ofSeconds(1);
+
+  /** Five seconds, in which a recall fits many times. */
+  private static final int MAX_CHECKS_UNRELEASED = 50;
+
+  private enum Stage {
+    PREFETCHING,
+    RELEASING,
+    GRANTING
+  }
+
+  /** One range on its way. Either end may be {@code NOBODY}. */
+  static final class Move {
+    final Interval interval;
+    final long from;
+    final long to;
+
+    /** True once the fence is in, false if the move was called off. */
+    final CompletableFuture<Boolean> done = new CompletableFuture<>();
+
+    private final long prefetchDeadlineNanos;
+    private Stage stage = Stage.RELEASING;
+    private Token token;
+    private int checksUnreleased;
+
+    private Move(Range range, long to, long prefetchDeadlineNanos) {
+      this.interval = range.interval();
+      this.from = range.owner();
+      this.to = to;
+      this.token = range.token();
+      this.prefetchDeadlineNanos = prefetchDeadlineNanos;
+    }
+  }
+
+  private final LeaderTerm reign;
+  private final ControllerState ledger;
+  private final Leases leases;
+  private final Batch<Handover> handovers;
+  private final Map<Long, Move> moves = new TreeMap<>();
+
+  Mover(LeaderTerm reign, ControllerState ledger, Leases leases) {
+    this.reign = reign;
+    this.ledger = ledger;
+    this.leases = leases;
+    this.handovers = new Batch<>(reign.loop(), all -> reign.commit(new Command.Transfer(all)));
+    reign.every(CHECK_PAUSE, () -> List.copyOf(moves.values()).forEach(this::check));
+  }
+
+  Collection<Move> all() {
+    return moves.values();
+  }
+
+  @Nullable Move of(Range range) {
+    return moves.get(range.first());
+  }
+
+  /** Whether the range is neither moving nor waiting for its fence. */
+  boolean isAtRest(Range range) {
+    return range.isFenced() && of(range) == null;
+  }
+
+  /**
+   * Starts to move a range that is not moving.
+   *
+   * @param patience how long the target may spend on its prefetch before the move goes on
+   */
+  Move start(Range range, @Nullable ServerRecord target, Duration patience) {
+    long deadlineNanos = reign.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
+    Move move = new Move(range, target == null ? NOBODY : target.id(), deadlineNanos);
+    moves.put(range.first(), move);
+    ServerRecord owner = leases.get(range.owner());
+    if (owner == null) {
+      grant(move, range.claim());
+    } else if (target != null && leases.isPresent(owner)) {
+      move.stage = Stage.PREFETCHING;
+      target.send(new Prefetch(range.interval(), owner.server, patience));
+    } else {
+      askRelease(move);
+    }
+    return move;
+  }
+
+  void onPrefetched(ServerRecord sender, Interval interval) {
+    Move move = moves.get(interval.first());
+    if (move != null && move.stage == Stage.PREFETCHING && move.to == sender.id()) {
+      askRelease(move);
+    }
+  }
+
+  void onReleased(Claim claim) {
+    Move move = moves.get(claim.interval().first());
+    if (move != null && claim.equals(new Claim(move.interval, move.token))) {
+      grant(move, claim);
+    } else {
+      handovers.add(new Handover(claim, NOBODY));
+    }
+  }
+
+  void onApplied(Effects effects) {
+    for (Range old : effects.removed) {
+      Move move = of(old);
+      if (move != null) {
+        follow(move, ledger.ranges().at(old.first()));
+      }
+    }
+  }
+
+  /** Takes the next step of a move whose range has just changed. */
+  private void follow(Move move, Range range) {
+    move.token = range.token();
+    if (!range.interval().equals(move.interval)) {
+      finish(move, false);
+    } else if (range.owner() == move.to) {
+      move.stage = Stage.GRANTING;
+      if (range.isFenced()) {
+        finish(move, true);
+      }
+    } else if (range.owner() == NOBODY && move.stage != Stage.GRANTING) {
+      grant(move, range.claim());
+    } else if (range.owner() != move.from || range.owner() == NOBODY) {
+      finish(move, false);
+    } else if (move.stage != Stage.PREFETCHING) {
+      // A fresh token has voided the request, or the answer to it.
+      askRelease(move);
+    }
+  }
+
+  private void askRelease(Move move) {
+    move.stage = Stage.RELEASING;
+    ServerRecord owner = leases.get(move.from);
+    if (owner != null) {
+      owner.send(new Release(new Claim(move.interval, move.token)));
+    }
+  }
+
+  private void grant(Move move, Claim claim) {
+    move.stage = Stage.GRANTING;
+    ServerRecord target = leases.get(move.to);
+    // A grant to a server that has died would keep the range out of use for a whole term.
+    boolean present = target != null && leases.isPresent(target);
+    handovers.add(new Handover(claim, present ? move.to : NOBODY));
+  }
+
+  private void check(Move move) {
+    if (move.stage == Stage.PREFETCHING && reign.nanos() - move.prefetchDeadlineNanos >= 0) {
+      finish(move, false);
+    }
+    ServerRecord owner = leases.get(move.from);
+    if (move.stage == Stage.RELEASING && owner != null && leases.isPresent(owner)) {
+      askRelease(move); // Its session may be a new one.
+      if (++move.checksUnreleased > MAX_CHECKS_UNRELEASED) {
+        leases.doom(owner, "is no longer renewed, since it does not release " + move.interval);
+      }
+    }
+  }
+
+  private void finish(Move move, boolean arrived) {
+    moves.remove(move.interval.first());
+    reign.soon(() -> move.done.complete(arrived));
+  }
+}

@@ -1,0 +1,32 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.controller.state.Range;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Ranges that an operator has lately moved or split, which the sharder leaves as they are. */
+final class PinnedRanges {
+  private static final Duration PERIOD = Duration.ofMinutes(2);
+
+  private final LeaderTerm reign;
+
+  /** When each was pinned, by its first position, oldest first. */
+  private final SequencedMap<Long, Long> pinnedNanos = new LinkedHashMap<>();
+
+  PinnedRanges(LeaderTerm reign) {
+    this.reign = reign;
+  }
+
+  void pin(Range range) {
+    pinnedNanos.putLast(range.first(), reign.nanos());
+    while (reign.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
+      pinnedNanos.pollFirstEntry();
+    }
+  }
+
+  boolean holds(Range range) {
+    Long since = pinnedNanos.get(range.first());
+    return since != null && !reign.passed(PERIOD, since);
+  }
+}

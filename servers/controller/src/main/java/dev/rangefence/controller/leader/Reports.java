@@ -1,0 +1,96 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.control.admin.ClusterStatus.HotKey;
+import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.controller.leader.Mover.Move;
+import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.controller.state.RangeTable;
+import dev.rangefence.protocol.map.CacheServer;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/** Describes the cluster for the admin API. */
+final class Reports {
+  private static final int MAX_HOT_KEYS = 16;
+
+  private final Leader leader;
+  private final ControllerState ledger;
+
+  Reports(Leader leader) {
+    this.leader = leader;
+    this.ledger = leader.ledger;
+  }
+
+  RangeInfo describe(Range range) {
+    CacheServer owner = ledger.server(range.shownOwner());
+    return new RangeInfo(
+        range.interval(),
+        owner == null ? null : owner.name(),
+        range.shownToken(),
+        !leader.mover.isAtRest(range),
+        leader.loads.of(range));
+  }
+
+  ClusterStatus status() {
+    SequencedMap<String, ServerRecord> newest = new LinkedHashMap<>();
+    leader.leases.all().forEach(tenant -> newest.putLast(tenant.server.name(), tenant));
+    return new ClusterStatus(
+        leader.self.address(),
+        leader.reign.controllers(),
+        newest.values().stream().map(this::describe).toList(),
+        ledger.ranges().size(),
+        unsettled(),
+        ledger.moves(),
+        ledger.expiredLeases(),
+        ledger.epoch(),
+        ledger.sharderOn(),
+        hotKeys());
+  }
+
+  private ClusterStatus.Server describe(ServerRecord tenant) {
+    return new ClusterStatus.Server(
+        tenant.server.name(),
+        tenant.server.address(),
+        leader.leases.stateOf(tenant),
+        ledger.ranges().ownedBy(tenant.id()).size(),
+        tenant.report.total(),
+        leader.leases.timeLeft(tenant));
+  }
+
+  /** It is asked most when the leader is busiest, so it does not visit a lost server's ranges. */
+  int unsettled() {
+    RangeTable ranges = ledger.ranges();
+    Set<Long> present = new HashSet<>();
+    int settled = 0;
+    for (ServerRecord tenant : leader.leases.all()) {
+      if (leader.leases.isPresent(tenant)) {
+        present.add(tenant.id());
+        settled += ranges.ownedBy(tenant.id()).size();
+      }
+    }
+    for (Range range : ranges.unfenced()) {
+      settled -= present.contains(range.owner()) ? 1 : 0;
+    }
+    for (Move move : leader.mover.all()) {
+      settled -= present.contains(move.from) && ranges.at(move.interval.first()).isFenced() ? 1 : 0;
+    }
+    return ranges.size() - settled;
+  }
+
+  private List<HotKey> hotKeys() {
+    return leader.leases.all().stream()
+        .filter(leader.leases::isPresent)
+        .flatMap(tenant ->
+            tenant.report.hot().stream()
+                .map(hot -> new HotKey(hot.position(), tenant.server.name(), hot.load())))
+        .sorted(Comparator.comparingDouble(HotKey::load).reversed())
+        .limit(MAX_HOT_KEYS)
+        .toList();
+  }
+}

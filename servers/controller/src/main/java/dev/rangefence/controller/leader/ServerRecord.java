@@ -1,0 +1,66 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.control.lease.LoadReport;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.protocol.map.CacheServer;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader knows of one lease's server beyond the ledger. A new leader starts afresh. */
+final class ServerRecord {
+  final CacheServer server;
+  final long termNanos;
+  final long joinedNanos;
+
+  /** The session, from its welcome on. */
+  @Nullable Link<LeaseMessage> link;
+
+  long deadlineNanos;
+  long heardNanos;
+
+  /** It has renewed on its session, which a delayed greeting from a dead process never does. */
+  boolean renewing;
+
+  /** It gets no more renewals, and will expire (L3, L8). */
+  boolean doomed;
+
+  /** Its expiry or retirement has been submitted. */
+  boolean ending;
+
+  /** It has had an extra term since it last renewed. */
+  boolean reprieved;
+
+  boolean leaving;
+
+  /** The latest map that it has, or has been sent. */
+  long mapEpoch;
+
+  @Nullable Long storageTroubleAt;
+  LoadReport report = LoadReport.IDLE;
+
+  /** The smoothed load of its ranges. */
+  float load;
+
+  /** It renews, but is kept from owning ranges (L8). */
+  boolean unfit;
+
+  Fitness.Evidence evidence = new Fitness.Evidence();
+
+  ServerRecord(CacheServer server, long termNanos, long nowNanos) {
+    this.server = server;
+    this.termNanos = termNanos;
+    this.joinedNanos = nowNanos;
+    this.deadlineNanos = nowNanos + termNanos;
+  }
+
+  long id() {
+    return server.id();
+  }
+
+  /** Drops the message if there is no session. */
+  void send(LeaseMessage message) {
+    if (link != null) {
+      link.send(message);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.admin.ClusterStatus.State;
+import dev.rangefence.control.lease.LoadReport.PositionLoad;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.controller.state.RangeTable;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Splits, moves and merges ranges by their load.
+ *
+ * <p>Each round it gives every hot key a range of its own, and moves the busiest ranges that fit
+ * from overloaded servers to the idlest. If none fits, it splits the busiest at its median. Pieces
+ * that have cooled are merged again. The thresholds lie far apart, so that noise causes no moves.
+ */
+final class Sharder {
+  /** Nobody waits for the controller's own moves, so their targets get time to prefetch. */
+  static final Duration PATIENCE = Duration.ofMillis(200);
+
+  /** Two load reports, so that a round sees what the last one did. */
+  static final Duration ROUND = Duration.ofSeconds(4);
+
+  /** A server with fewer operations a second than this needs no relief. */
+  private static final double BUSY = 1000;
+
+  // Shares of the mean load of a server.
+  private static final double OVERLOADED = 1.2;
+  private static final double HOT_KEY = 0.25;
+  private static final double COLD_RANGE = 0.05;
+  private static final double WORTH_MOVING = 0.002;
+
+  private static final int MAX_SERVERS_RELIEVED = 32;
+  private static final int MAX_MOVES_PER_SERVER = 16;
+  private static final int MAX_MERGES = 32;
+  private static final int MAX_RANGES_SEARCHED = 4096;
+
+  private final Leader leader;
+  private final RangeTable ranges;
+  private List<ServerRecord> overloadedBefore = List.of();
+  private long mergeCursor = Long.MIN_VALUE;
+
+  Sharder(Leader leader) {
+    this.leader = leader;
+    this.ranges = leader.ledger.ranges();
+  }
+
+  static boolean isAboveMean(ServerRecord tenant, double meanLoad) {
+    return tenant.load > Math.max(meanLoad, BUSY / 2);
+  }
+
+  void round() {
+    List<ServerRecord> servers = leader.leases.inState(State.UP);
+    if (!leader.ledger.sharderOn() || servers.isEmpty()) {
+      return;
+    }
+    double mean = servers.stream().mapToDouble(tenant -> tenant.load).average().orElse(0);
+    List<ServerRecord> busy = servers.stream().filter(tenant -> tenant.load >= BUSY).toList();
+    List<ServerRecord> overloaded =
+        busy.stream()
+            .filter(tenant -> servers.size() > 1 && !isolateHotKeys(tenant, mean))
+            .filter(tenant -> tenant.load > OVERLOADED * mean)
+            .sorted(Comparator.<ServerRecord>comparingDouble(tenant -> tenant.load).reversed())
+            .limit(MAX_SERVERS_RELIEVED)
+            .toList();
+    // Servers report at different moments, so a sudden rise looks like an imbalance for one round.
+    overloaded.stream()
+        .filter(overloadedBefore::contains)
+        .forEach(tenant -> relieve(tenant, servers, mean));
+    overloadedBefore = overloaded;
+    mergeCold(COLD_RANGE * Math.max(mean, BUSY));
+  }
+
+  /** Returns whether it split anything, in which case the server's loads are out of date. */
+  private boolean isolateHotKeys(ServerRecord tenant, double mean) {
+    boolean split = false;
+    for (PositionLoad hot : tenant.report.hot()) {
+      Range range = ranges.at(hot.position());
+      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
+        split |= split(range, hot.position());
+        split |= split(range, hot.position() + 1);
+      }
+    }
+    return split;
+  }
+
+  private void relieve(ServerRecord tenant, List<ServerRecord> servers, double mean) {
+    List<Range> busiestFirst =
+        ranges.ownedBy(tenant.id()).stream()
+            .filter(range -> leader.isSharders(range))
+            .filter(range -> leader.loads.of(range) >= WORTH_MOVING * mean)
+            .sorted(Comparator.comparingDouble(leader.loads::of).reversed())
+            .toList();
+    int moved = 0;
+    for (Range range : busiestFirst) {
+      ServerRecord idlest =
+          servers.stream().min(Comparator.comparingDouble(t -> t.load)).orElseThrow();
+      float load = leader.loads.of(range);
+      double room = Math.min(tenant.load - mean, OVERLOADED * mean - idlest.load);
+      if (load <= room && moved < MAX_MOVES_PER_SERVER) {
+        leader.mover.start(range, idlest, PATIENCE);
+        tenant.load -= load;
+        idlest.load += load;
+        moved++;
+      }
+    }
+    if (moved < MAX_MOVES_PER_SERVER && tenant.load > OVERLOADED * mean) {
+      busiestFirst.stream()
+          .filter(range -> leader.mover.isAtRest(range))
+          .filter(range -> leader.loads.of(range) > 2 * COLD_RANGE * mean)
+          .forEach(range -> split(range, leader.loads.medianOf(range)));
+    }
+  }
+
+  private boolean split(Range range, long position) {
+    boolean possible =
+        range.interval().contains(position)
+            && position != range.first()
+            && ranges.size() < 2 * leader.ledger.targetRanges() + 64;
+    if (possible) {
+      leader.reign.commit(new Command.Split(position));
+    }
+    return possible;
+  }
+
+  /** Neighbours on two servers are brought together first, and merged in the next round. */
+  private void mergeCold(double coldLoad) {
+    int wanted = Math.min(ranges.size() - leader.ledger.targetRanges(), MAX_MERGES);
+    double maxShare = 1.5 / leader.ledger.targetRanges();
+    Range low = null;
+    for (Range high : ranges.from(mergeCursor, MAX_RANGES_SEARCHED)) {
+      if (wanted <= 0) {
+        return;
+      }
+      mergeCursor = high.interval().last() == Long.MAX_VALUE ? Long.MIN_VALUE : high.first();
+      if (low != null
+          && leader.loads.of(low) + leader.loads.of(high) < coldLoad
+          && low.interval().share() + high.interval().share() <= maxShare
+          && leader.isSharders(low)
+          && leader.isSharders(high)) {
+        join(low, high);
+        wanted--;
+        low = null;
+      } else {
+        low = high;
+      }
+    }
+  }
+
+  private void join(Range low, Range high) {
+    boolean lowIsLarger = low.interval().share() >= high.interval().share();
+    ServerRecord host = leader.leases.get((lowIsLarger ? low : high).owner());
+    if (low.owner() == high.owner()) {
+      leader.reign.commit(new Command.Merge(high.first()));
+    } else if (host != null && leader.leases.stateOf(host) == State.UP) {
+      leader.mover.start(lowIsLarger ? high : low, host, PATIENCE);
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package dev.rangefence.controller.leader;
+
+import static dev.rangefence.protocol.map.CacheServer.NOBODY;
+
+import dev.rangefence.control.admin.ClusterStatus.State;
+import dev.rangefence.controller.leader.Mover.Move;
+import dev.rangefence.controller.state.Range;
+import dev.rangefence.controller.state.RangeTable;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every range an owner, empties servers that are drained or unfit, and, while the sharder is
+ * on, keeps the servers' shares of the positions even, since memory follows those.
+ */
+final class Spreader {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final Duration PAUSE_PER_ITEM = Duration.ofNanos(20_000);
+
+  /** Every server hears of every move, so a large cluster evens out at a lower rate. */
+  private static final int MAP_CHANGES_PER_TICK = 40_000;
+
+  /** How long after the latest join the first grant waits for more servers. */
+  private static final Duration ASSEMBLY = Duration.ofSeconds(5);
+
+  /** Evening out starts when a share is this far from the mean, and runs until all are near it. */
+  private static final double UNEVEN = 0.2;
+
+  /** A plan holds up moves for 3 µs a server, so a large cluster at rest is surveyed less often. */
+  private static final int SERVERS_SURVEYED_PER_TICK = 50;
+
+  private static final int MAX_MOVES_PER_SERVER = 16;
+  private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
+  private static final int MAX_EVENING_MOVES = 256;
+
+  private final Leader leader;
+  private final RangeTable ranges;
+  private boolean planDue;
+  private boolean evening;
+  private int allowance;
+  private int ticksSincePlan;
+
+  Spreader(Leader leader) {
+    this.leader = leader;
+    this.ranges = leader.ledger.ranges();
+    leader.reign.every(TICK, this::tick);
+  }
+
+  /**
+   * Plans are spaced by their size, or a mass event would be surveyed once for each of its parts.
+   */
+  void planSoon() {
+    if (!planDue) {
+      planDue = true;
+      int size = leader.leases.all().size() + leader.mover.all().size();
+      leader.reign.after(
+          PAUSE_PER_ITEM.multipliedBy(size),
+          () -> {
+            planDue = false;
+            ticksSincePlan = 0;
+            new Plan().carryOut();
+          });
+    }
+  }
+
+  private void tick() {
+    int servers = leader.leases.all().size();
+    allowance = MAP_CHANGES_PER_TICK / Math.max(1, servers);
+    boolean atRest = !evening && ranges.ownedBy(NOBODY).isEmpty();
+    if (!atRest || ++ticksSincePlan * SERVERS_SURVEYED_PER_TICK >= servers) {
+      planSoon();
+    }
+  }
+
+  /** A server as it will be once the moves under way are done. */
+  private static final class Outlook {
+    final ServerRecord tenant;
+    double share;
+    int moves;
+
+    Outlook(ServerRecord tenant, double share) {
+      this.tenant = tenant;
+      this.share = share;
+    }
+  }
+
+  /** One look at the cluster, and the moves that follow from it. */
+  private final class Plan {
+    private final Map<Long, Outlook> outlooks = new TreeMap<>();
+    private final NavigableSet<Outlook> takers =
+        new TreeSet<>(
+            Comparator.<Outlook>comparingDouble(outlook -> outlook.share)
+                .thenComparingLong(outlook -> outlook.tenant.id()));
+
+    Plan() {
+      for (ServerRecord tenant : leader.leases.all()) {
+        outlooks.put(tenant.id(), new Outlook(tenant, ranges.shareOf(tenant.id())));
+      }
+      for (Move move : leader.mover.all()) {
+        boolean granted = ranges.at(move.interval.first()).owner() == move.to;
+        count(move, granted ? 0 : move.interval.share());
+      }
+    }
+
+    void carryOut() {
+      List<ServerRecord> up = leader.leases.inState(State.UP);
+      List<ServerRecord> sound =
+          up.stream().filter(tenant -> tenant.storageTroubleAt == null).toList();
+      List<ServerRecord> best = sound.isEmpty() ? up : sound;
+      enlist(best.isEmpty() ? leader.leases.inState(State.UNFIT) : best);
+      placeVacant();
+      for (Outlook outlook : outlooks.values()) {
+        ServerRecord tenant = outlook.tenant;
+        if (leader.leases.isDrained(tenant) || (tenant.unfit && !sound.isEmpty())) {
+          evacuate(outlook);
+        }
+      }
+      // Evening out can wait until a failure, or an overload of this controller, is over.
+      boolean calm = leader.leases.all().stream().allMatch(leader.leases::isPresent);
+      if (leader.ledger.sharderOn() && sound.size() > 1 && calm) {
+        evenOut();
+      }
+    }
+
+    private void enlist(List<ServerRecord> tenants) {
+      tenants.forEach(tenant -> takers.add(outlooks.get(tenant.id())));
+    }
+
+    private void placeVacant() {
+      Collection<Range> vacant = ranges.ownedBy(NOBODY);
+      boolean assembling =
+          vacant.size() == ranges.size()
+              && takers.size() < leader.settings.initialServers()
+              && leader.leases.anyJoinedWithin(ASSEMBLY);
+      if (takers.isEmpty() || assembling) {
+        return;
+      }
+      for (Range range : vacant) {
+        if (leader.mover.of(range) == null) {
+          move(range, takers.first());
+        }
+      }
+    }
+
+    /**
+     * A server that is leaving releases its ranges even if nobody can take them. One that is unfit
+     * gives up many at once, since they are out of service until they have moved.
+     */
+    private void evacuate(Outlook source) {
+      if (takers.isEmpty() && !source.tenant.leaving) {
+        return;
+      }
+      int maxMoves = source.tenant.unfit ? MAX_MOVES_PER_UNFIT_SERVER : MAX_MOVES_PER_SERVER;
+      for (Range range : ranges.ownedBy(source.tenant.id())) {
+        if (source.moves >= maxMoves && !takers.isEmpty()) {
+          return;
+        }
+        if (leader.mover.of(range) == null) {
+          move(range, takers.isEmpty() ? null : takers.first());
+        }
+      }
+    }
+
+    private void evenOut() {
+      double meanShare = takers.stream().mapToDouble(outlook -> outlook.share).average().orElse(0);
+      double meanLoad = takers.stream().mapToDouble(o -> o.tenant.load).average().orElse(0);
+      // The sharder takes ranges from busy servers, so giving them more would undo its work.
+      takers.removeIf(
+          outlook -> outlook.share < meanShare && Sharder.isAboveMean(outlook.tenant, meanLoad));
+      evening |=
+          takers.first().share < (1 - UNEVEN) * meanShare
+              || takers.last().share > (1 + UNEVEN) * meanShare;
+      while (evening && takers.size() > 1 && leader.mover.all().size() < MAX_EVENING_MOVES) {
+        Outlook most = takers.last();
+        Outlook least = takers.first();
+        if (allowance == 0 || Math.max(most.moves, least.moves) >= MAX_MOVES_PER_SERVER) {
+          return;
+        }
+        Range range = spare(most.tenant, (most.share - least.share) * 2 / 3);
+        if (range == null) {
+          evening = false;
+        } else {
+          allowance--;
+          move(range, least);
+        }
+      }
+    }
+
+    private @Nullable Range spare(ServerRecord tenant, double maxShare) {
+      Collection<Range> owned = ranges.ownedBy(tenant.id());
+      double maxLoad = 4.0 * tenant.load / Math.max(1, owned.size());
+      return owned.stream()
+          .filter(range -> leader.isSharders(range) && leader.loads.of(range) <= maxLoad + 1)
+          .filter(range -> range.interval().share() < maxShare)
+          .filter(range -> range.interval().share() > maxShare / (2.0 * ranges.size()))
+          .findFirst()
+          .orElse(null);
+    }
+
+    private void move(Range range, @Nullable Outlook target) {
+      Move move =
+          leader.mover.start(range, target == null ? null : target.tenant, Sharder.PATIENCE);
+      count(move, range.interval().share());
+      move.done.thenAccept(arrived -> {
+        if (arrived) {
+          planSoon();
+        }
+      });
+    }
+
+    private void count(Move move, double share) {
+      adjust(move.from, -share);
+      adjust(move.to, share);
+    }
+
+    private void adjust(long lease, double share) {
+      Outlook outlook = outlooks.get(lease);
+      if (outlook != null) {
+        boolean taker = takers.remove(outlook);
+        outlook.share += share;
+        outlook.moves++;
+        if (taker) {
+          takers.add(outlook);
+        }
+      }
+    }
+  }
+}

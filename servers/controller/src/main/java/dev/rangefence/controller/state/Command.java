@@ -1,0 +1,61 @@
+package dev.rangefence.controller.state;
+
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.codec.Tag;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * An entry in the controllers' log. Each checks its own preconditions as it is applied, and does
+ * nothing where they fail, so one that commits late or twice does no harm.
+ */
+public sealed interface Command {
+  /** Cuts a new cluster into ranges. */
+  @Tag(1)
+  record Begin(int ranges, boolean sharder) implements Command {}
+
+  /** Yields the id of a lease: a new one, unless an unused one has this name and nonce. */
+  @Tag(2)
+  record Join(String name, Address address, long nonce, Duration term) implements Command {}
+
+  /** Ends a lease that has run out by the leader's clock, and frees its ranges. */
+  @Tag(3)
+  record Expire(long lease) implements Command {}
+
+  /** Ends a lease that has no ranges left. */
+  @Tag(4)
+  record Retire(long lease) implements Command {}
+
+  /** Grants ranges that were released, or had no owner, under new tokens. */
+  @Tag(5)
+  record Transfer(List<Handover> handovers) implements Command {}
+
+  /** Records that guards are in, which is when the map shows new owners (L7). */
+  @Tag(6)
+  record Fenced(List<Claim> claims) implements Command {}
+
+  /** Gives ranges fresh tokens, higher than {@code above}, and leaves their tenures alone. */
+  @Tag(7)
+  record Refresh(List<Claim> claims, Token above) implements Command {}
+
+  @Tag(8)
+  record Split(long position) implements Command {}
+
+  @Tag(9)
+  record Merge(long position) implements Command {}
+
+  @Tag(10)
+  record Drain(long lease, boolean drained) implements Command {}
+
+  @Tag(11)
+  record SetSharder(boolean on) implements Command {}
+
+  /** Yields a token that is granted to nobody. */
+  @Tag(12)
+  record TakeFloor() implements Command {}
+
+  /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
+  record Handover(Claim claim, long to) {}
+}

@@ -1,0 +1,93 @@
+package dev.rangefence.controller.state;
+
+import dev.rangefence.controller.state.ControllerState.Image;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.raft.Entry;
+import dev.rangefence.raft.StateMachine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Runs a {@link ControllerState} as a replicated state machine, in memory. */
+public final class ControllerMachine implements StateMachine<Command, Long> {
+  private static final String SNAPSHOT_FILE = "ledger";
+
+  /** On disk, the tag is the version of the format. */
+  sealed interface Stored {}
+
+  @Tag(1)
+  record Version1(Image image) implements Stored {}
+
+  private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final Codec<Command> COMMANDS = Codec.of(Command.class);
+
+  /** Hears of leadership, and of each command while the ledger is exactly as that left it. */
+  public interface Observer {
+    void onLead();
+
+    void onApplied(Effects effects);
+
+    void onStepDown();
+  }
+
+  private final Observer observer;
+  private volatile ControllerState ledger = new ControllerState(Image.EMPTY);
+
+  public ControllerMachine(Observer observer) {
+    this.observer = observer;
+  }
+
+  /** The current ledger. It is never replaced while this replica leads. */
+  public ControllerState ledger() {
+    return ledger;
+  }
+
+  @Override
+  public Codec<Command> codec() {
+    return COMMANDS;
+  }
+
+  @Override
+  public void open(Path folder) {
+    ledger = new ControllerState(Image.EMPTY);
+  }
+
+  @Override
+  public List<Long> apply(List<Entry<Command>> entries) {
+    List<Long> results = new ArrayList<>(entries.size());
+    for (Entry<Command> entry : entries) {
+      Effects effects = ledger.apply(entry.command());
+      results.add(effects.result);
+      observer.onApplied(effects);
+    }
+    return results;
+  }
+
+  @Override
+  public SnapshotWriter snapshot() {
+    Stored stored = new Version1(ledger.image());
+    return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
+  }
+
+  @Override
+  public void restore(Path folder) throws IOException {
+    byte[] bytes = Files.readAllBytes(folder.resolve(SNAPSHOT_FILE));
+    ledger =
+        switch (STORED.decode(bytes)) {
+          case Version1(Image image) -> new ControllerState(image);
+        };
+  }
+
+  @Override
+  public void onLead() {
+    observer.onLead();
+  }
+
+  @Override
+  public void onStepDown() {
+    observer.onStepDown();
+  }
+}

@@ -1,0 +1,304 @@
+package dev.rangefence.controller.state;
+
+import static dev.rangefence.protocol.map.CacheServer.NOBODY;
+
+import dev.rangefence.control.lease.LeaseMessage.Assigned;
+import dev.rangefence.control.lease.MapHistory;
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.state.Command.Handover;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.MapUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leases, tokens and ranges, as the log has them.
+ *
+ * <pre>
+ * fenced(A, t) --Transfer, Expire--> granted(B or nobody, t' > t) --Fenced--> fenced(B, t')
+ * </pre>
+ *
+ * <p>A range leaves its owner in two ways only: the owner has released it under its current token,
+ * or the owner's lease has ended. Either way it gets a token above all earlier ones (G1), and the
+ * map goes on naming the former owner until storage has that token (L7). Lease ids are never used
+ * twice, so an ended lease stays ended (L3).
+ */
+public final class ControllerState {
+  /** The whole state, as a snapshot holds it. */
+  record Image(
+      Token lastToken,
+      long lastLease,
+      long epoch,
+      long moves,
+      long expiredLeases,
+      int targetRanges,
+      boolean sharderOn,
+      List<LeaseHolder> holders,
+      List<Range> ranges) {
+    static final Image EMPTY = new Image(Token.NONE, 0, 0, 0, 0, 0, false, List.of(), List.of());
+  }
+
+  private final Map<Long, LeaseHolder> holders = new TreeMap<>();
+  private final RangeTable ranges = new RangeTable();
+  private final MapHistory maps = new MapHistory();
+  private Token lastToken;
+  private long lastLease;
+  private long moves;
+  private long expiredLeases;
+  private int targetRanges;
+  private boolean sharderOn;
+  private Effects effects = new Effects();
+
+  ControllerState(Image image) {
+    lastToken = image.lastToken();
+    lastLease = image.lastLease();
+    moves = image.moves();
+    expiredLeases = image.expiredLeases();
+    targetRanges = image.targetRanges();
+    sharderOn = image.sharderOn();
+    image.holders().forEach(holder -> holders.put(holder.id(), holder));
+    image.ranges().forEach(ranges::add);
+    List<CacheServer> servers = image.holders().stream().map(LeaseHolder::server).toList();
+    List<MapUpdate.Span> spans = image.ranges().stream().map(ControllerState::shown).toList();
+    maps.apply(new MapUpdate(0, image.epoch(), servers, spans, List.of()));
+  }
+
+  Image image() {
+    return new Image(
+        lastToken,
+        lastLease,
+        epoch(),
+        moves,
+        expiredLeases,
+        targetRanges,
+        sharderOn,
+        List.copyOf(holders.values()),
+        List.copyOf(ranges.all()));
+  }
+
+  public RangeTable ranges() {
+    return ranges;
+  }
+
+  /** Any thread may read it. */
+  public MapHistory maps() {
+    return maps;
+  }
+
+  public long epoch() {
+    return maps.map().epoch();
+  }
+
+  /** The holder of {@code lease}, unless that has ended. */
+  public @Nullable LeaseHolder holder(long lease) {
+    LeaseHolder holder = holders.get(lease);
+    return holder == null || holder.ended() ? null : holder;
+  }
+
+  /** The server of a lease that a range names, whether or not it has ended. */
+  public @Nullable CacheServer server(long lease) {
+    LeaseHolder holder = holders.get(lease);
+    return holder == null ? null : holder.server();
+  }
+
+  /** The leases that have not ended, oldest first. */
+  public List<LeaseHolder> holders() {
+    return holders.values().stream().filter(holder -> !holder.ended()).toList();
+  }
+
+  public long moves() {
+    return moves;
+  }
+
+  public long expiredLeases() {
+    return expiredLeases;
+  }
+
+  /** How many ranges the cluster began with; 0 if it has not begun. */
+  public int targetRanges() {
+    return targetRanges;
+  }
+
+  public boolean sharderOn() {
+    return sharderOn;
+  }
+
+  Effects apply(Command command) {
+    effects = new Effects();
+    switch (command) {
+      case Command.Begin begin -> begin(begin);
+      case Command.Join join -> effects.result = join(join);
+      case Command.Expire expire -> expire(expire.lease());
+      case Command.Retire retire -> retire(retire.lease());
+      case Command.Transfer transfer -> transfer.handovers().forEach(this::transfer);
+      case Command.Fenced fenced ->
+          fenced.claims().forEach(claim -> ranges.under(claim).forEach(this::fence));
+      case Command.Refresh refresh -> refresh(refresh);
+      case Command.Split split -> split(split.position());
+      case Command.Merge merge -> merge(merge.position());
+      case Command.Drain drain ->
+          holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
+      case Command.SetSharder sharder -> sharderOn = sharder.on();
+      case Command.TakeFloor _ -> effects.result = issueToken().value();
+    }
+    if (effects.joined.size() + effects.spans.size() + effects.left.size() > 0) {
+      maps.apply(new MapUpdate(epoch(), epoch() + 1, effects.joined, effects.spans, effects.left));
+    }
+    return effects;
+  }
+
+  private void begin(Command.Begin begin) {
+    if (targetRanges == 0) {
+      targetRanges = begin.ranges();
+      sharderOn = begin.sharder();
+      for (Interval interval : Interval.ALL.divide(targetRanges)) {
+        add(new Range(interval, NOBODY, Token.NONE, 0, NOBODY, Token.NONE));
+      }
+    }
+  }
+
+  private long join(Command.Join join) {
+    for (LeaseHolder holder : holders()) {
+      // A lease that has had a grant is never handed out again, or its versions could repeat (G5).
+      if (holder.changes() == 0
+          && holder.nonce() == join.nonce()
+          && holder.server().name().equals(join.name())) {
+        return holder.id();
+      }
+    }
+    CacheServer server = new CacheServer(++lastLease, join.name(), join.address());
+    holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), false, false, 0));
+    effects.joined.add(server);
+    return server.id();
+  }
+
+  private void expire(long lease) {
+    if (holder(lease) != null) {
+      expiredLeases++;
+      end(lease);
+    }
+  }
+
+  private void retire(long lease) {
+    if (holder(lease) != null && !ranges.names(lease)) {
+      end(lease);
+    }
+  }
+
+  private void end(long lease) {
+    holders.computeIfPresent(lease, (_, holder) -> holder.end());
+    effects.ended.add(lease);
+    List.copyOf(ranges.ownedBy(lease)).forEach(range -> grant(range, NOBODY));
+    forgetIfUnnamed(lease);
+  }
+
+  private void transfer(Handover handover) {
+    LeaseHolder target = holder(handover.to());
+    long to = target == null || target.drained() ? NOBODY : target.id();
+    ranges.under(handover.claim()).forEach(range -> grant(range, to));
+  }
+
+  private void grant(Range range, long to) {
+    if (range.owner() != to && holder(range.owner()) != null) {
+      assignment(range.owner()).revoked().add(range.interval());
+    }
+    replace(range, range.grantedTo(to, issueToken(), epoch() + 1));
+  }
+
+  private void fence(Range range) {
+    if (range.isFenced()) {
+      return;
+    }
+    long former = range.shownOwner();
+    if (former != range.owner() && range.owner() != NOBODY && holder(former) != null) {
+      moves++;
+    }
+    replace(range, range.fenced());
+    // Even if the owner is the same, clients need a new epoch to write in the new tenure (C8).
+    effects.spans.add(shown(range.fenced()));
+    effects.remapped.add(former);
+    effects.remapped.add(range.owner());
+    forgetIfUnnamed(former);
+  }
+
+  private void refresh(Command.Refresh refresh) {
+    lastToken = lastToken.max(refresh.above());
+    refresh.claims().stream()
+        .flatMap(claim -> ranges.under(claim).stream())
+        .distinct()
+        .toList()
+        .forEach(range -> replace(range, range.refreshed(issueToken())));
+  }
+
+  private void split(long position) {
+    Range range = ranges.at(position);
+    if (range.first() != position && ranges.size() < ControllerSettings.MAX_RANGES) {
+      replace(range, range.over(new Interval(range.first(), position - 1)));
+      add(range.over(new Interval(position, range.interval().last())));
+    }
+  }
+
+  private void merge(long position) {
+    Range high = ranges.at(position);
+    if (high.first() != position || position == Long.MIN_VALUE) {
+      return;
+    }
+    Range low = ranges.at(position - 1);
+    if (low.owner() == high.owner() && low.isFenced() && high.isFenced()) {
+      Range later = low.firstEpoch() > high.firstEpoch() ? low : high;
+      remove(high);
+      Interval both = new Interval(low.first(), high.interval().last());
+      replace(low, later.over(both).refreshed(issueToken()));
+    }
+  }
+
+  private Token issueToken() {
+    lastToken = lastToken.next();
+    return lastToken;
+  }
+
+  private void replace(Range old, Range range) {
+    remove(old);
+    add(range);
+  }
+
+  private void remove(Range range) {
+    ranges.remove(range);
+    effects.removed.add(range);
+  }
+
+  private void add(Range range) {
+    ranges.add(range);
+    effects.added.add(range);
+    if (range.owner() != NOBODY) {
+      assignment(range.owner()).grants().add(range.grant());
+    }
+  }
+
+  private Assigned assignment(long lease) {
+    return effects.assigned.computeIfAbsent(
+        lease,
+        _ -> {
+          LeaseHolder holder = holders.computeIfPresent(lease, (_, old) -> old.changed());
+          return new Assigned(
+              Objects.requireNonNull(holder).changes(), new ArrayList<>(), new ArrayList<>());
+        });
+  }
+
+  private void forgetIfUnnamed(long lease) {
+    if (holders.containsKey(lease) && holder(lease) == null && !ranges.names(lease)) {
+      holders.remove(lease);
+      effects.left.add(lease);
+    }
+  }
+
+  private static MapUpdate.Span shown(Range range) {
+    return new MapUpdate.Span(range.interval(), range.shownOwner());
+  }
+}

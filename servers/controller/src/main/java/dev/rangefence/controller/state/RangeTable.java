@@ -1,0 +1,114 @@
+package dev.rangefence.controller.state;
+
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.core.internal.Invariant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** All ranges, indexed so that nothing about one server needs a pass over the others'. */
+public final class RangeTable {
+  /** What one lease has to do with. */
+  private static final class Portion {
+    final NavigableMap<Long, Range> owned = new TreeMap<>();
+    double share;
+    int shown;
+  }
+
+  private final NavigableMap<Long, Range> all = new TreeMap<>();
+  private final NavigableMap<Long, Range> unfenced = new TreeMap<>();
+  private final Map<Long, Portion> portions = new TreeMap<>();
+
+  RangeTable() {}
+
+  public int size() {
+    return all.size();
+  }
+
+  /** A live view, in order. So are the other collections here. */
+  public Collection<Range> all() {
+    return Collections.unmodifiableCollection(all.values());
+  }
+
+  /** A copy of up to {@code limit} ranges, from the one that holds {@code position} on. */
+  public List<Range> from(long position, int limit) {
+    List<Range> page = new ArrayList<>();
+    for (Range range : all.tailMap(at(position).first(), true).values()) {
+      if (page.size() == limit) {
+        break;
+      }
+      page.add(range);
+    }
+    return page;
+  }
+
+  public Collection<Range> unfenced() {
+    return Collections.unmodifiableCollection(unfenced.values());
+  }
+
+  public Collection<Range> ownedBy(long lease) {
+    Portion portion = portions.get(lease);
+    return portion == null ? List.of() : Collections.unmodifiableCollection(portion.owned.values());
+  }
+
+  /** The share of all positions that {@code lease} owns. */
+  public double shareOf(long lease) {
+    Portion portion = portions.get(lease);
+    return portion == null ? 0 : portion.share;
+  }
+
+  /** Whether {@code lease} owns a range, or is still shown to. */
+  public boolean names(long lease) {
+    return portions.containsKey(lease);
+  }
+
+  public Range at(long position) {
+    return Objects.requireNonNull(all.floorEntry(position), "ranges cover all").getValue();
+  }
+
+  /** The ranges for which {@code claim} still stands: more than one if its range was split. */
+  List<Range> under(Claim claim) {
+    return all
+        .subMap(claim.interval().first(), true, claim.interval().last(), true)
+        .values()
+        .stream()
+        .filter(range -> range.token().equals(claim.token()))
+        .filter(range -> claim.interval().contains(range.interval()))
+        .toList();
+  }
+
+  void add(Range range) {
+    Invariant.check(all.put(range.first(), range) == null, "ranges do not overlap");
+    if (!range.isFenced()) {
+      unfenced.put(range.first(), range);
+    }
+    Portion portion = portion(range.owner());
+    portion.owned.put(range.first(), range);
+    portion.share += range.interval().share();
+    portion(range.shownOwner()).shown++;
+  }
+
+  void remove(Range range) {
+    Invariant.check(all.remove(range.first(), range), "only a current range is replaced");
+    unfenced.remove(range.first());
+    Portion portion = portion(range.owner());
+    portion.owned.remove(range.first());
+    portion.share -= range.interval().share();
+    portion(range.shownOwner()).shown--;
+    dropIfEmpty(range.owner());
+    dropIfEmpty(range.shownOwner());
+  }
+
+  private Portion portion(long lease) {
+    return portions.computeIfAbsent(lease, _ -> new Portion());
+  }
+
+  private void dropIfEmpty(long lease) {
+    portions.computeIfPresent(lease, (_, p) -> p.owned.isEmpty() && p.shown == 0 ? null : p);
+  }
+}

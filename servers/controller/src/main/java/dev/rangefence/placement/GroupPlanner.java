@@ -1,0 +1,250 @@
+package dev.rangefence.placement;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.placement.Decision.EndGroup;
+import dev.rangefence.placement.Decision.Forget;
+import dev.rangefence.placement.Decision.PutGroups;
+import dev.rangefence.placement.GroupPlan.Stage;
+import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.placement.Step.Decide;
+import dev.rangefence.placement.Step.Send;
+import dev.rangefence.store.directory.Order;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps as many groups as there are nodes, each with three replicas, spread evenly. A replica is
+ * replaced by adding the new one first, so a group never has fewer copies for placement's sake.
+ */
+final class GroupPlanner {
+  private static final int FIRST_TABLETS_PER_GROUP = 8;
+
+  private final NodeReports survey;
+  private final Plan plan;
+  private final Set<Integer> busy;
+  private final List<Step> steps = new ArrayList<>();
+
+  /** How many replicas each node that stays will have, once all that is planned has happened. */
+  private final Map<String, Integer> load = new TreeMap<>();
+
+  private GroupPlanner(NodeReports survey, Set<Integer> busy) {
+    this.survey = survey;
+    this.plan = survey.plan;
+    this.busy = busy;
+    survey.staying().forEach(node -> load.put(node, 0));
+    for (GroupPlan group : plan.groups.values()) {
+      if (group.stage() != Stage.RETIRING) {
+        group.staying().forEach(node -> load.computeIfPresent(node, (_, n) -> n + 1));
+      }
+    }
+  }
+
+  /** Plans nothing for the {@code busy} groups, and at most one step for each of the others. */
+  static List<Step> steps(NodeReports survey, int initialNodes, Set<Integer> busy) {
+    GroupPlanner planner = new GroupPlanner(survey, busy);
+    if (survey.plan.groups.isEmpty()) {
+      planner.found(initialNodes);
+    } else if (!planner.resize()) {
+      planner.idleGroups().forEach(planner::tend);
+      if (planner.steps.isEmpty()) {
+        planner.spread();
+        planner.forgetNodes();
+      }
+    }
+    return planner.steps;
+  }
+
+  /**
+   * Makes a new cluster's groups, unless a node has data already. Then it is the controllers that
+   * have lost theirs, and empty tablets would report every key absent.
+   */
+  private void found(int initialNodes) {
+    boolean hasData =
+        plan.nodes.keySet().stream()
+            .flatMap(node -> survey.lastReport(node).stream())
+            .anyMatch(report -> !report.replicas().isEmpty());
+    if (load.size() >= initialNodes && allUp() && !hasData) {
+      create(
+          Interval.ALL.divide(load.size()).stream()
+              .map(share -> share.divide(FIRST_TABLETS_PER_GROUP))
+              .toList());
+    }
+  }
+
+  private boolean resize() {
+    long groups = plan.groups.values().stream().filter(g -> g.stage() != Stage.RETIRING).count();
+    if (groups < load.size() && allUp()) {
+      create(Collections.nCopies(load.size() - (int) groups, List.of()));
+    } else if (groups > Math.max(load.size(), GroupPlan.COPIES)) {
+      idleGroups().stream()
+          .filter(group -> group.stage() == Stage.ACTIVE && survey.lead(group) != null)
+          .min(
+              Comparator.comparingLong(
+                  group -> group.members().stream().filter(survey::stays).count()))
+          .ifPresent(group -> decide(group.at(Stage.RETIRING)));
+    }
+    return !steps.isEmpty();
+  }
+
+  private void create(List<List<Interval>> seeds) {
+    List<GroupPlan> groups = new ArrayList<>();
+    for (List<Interval> seed : seeds) {
+      List<String> members = new ArrayList<>();
+      while (members.size() < Math.min(GroupPlan.COPIES, load.size())) {
+        members.add(recruit(members).orElseThrow());
+      }
+      // The first member tends to win the first election.
+      Collections.rotate(members, -groups.size());
+      groups.add(
+          new GroupPlan(plan.nextGroup() + groups.size(), Stage.FORMING, members, null, seed));
+    }
+    steps.add(new Decide(new PutGroups(groups)));
+  }
+
+  private void tend(GroupPlan group) {
+    Lead lead = survey.lead(group);
+    if (group.stage() == Stage.FORMING) {
+      form(group, lead);
+    } else if (lead != null && !retire(group, lead) && !followPlan(group, lead)) {
+      repair(group);
+    }
+  }
+
+  private void form(GroupPlan group, @Nullable Lead lead) {
+    if (lead != null) {
+      steps.add(
+          new Send(group.id(), new Order.Seed(group.seed()), PutGroups.of(group.at(Stage.ACTIVE))));
+    } else if (group.seed().isEmpty() && !group.members().stream().allMatch(survey::stays)) {
+      steps.add(new Decide(new EndGroup(group.id())));
+    }
+  }
+
+  private boolean retire(GroupPlan group, Lead lead) {
+    boolean empty =
+        group.stage() == Stage.RETIRING
+            && lead.report().tablets().isEmpty()
+            && plan.directory.routes(Interval.ALL).stream().noneMatch(r -> r.group() == group.id());
+    return empty && steps.add(new Send(group.id(), new Order.Retire(), new EndGroup(group.id())));
+  }
+
+  /** Brings the group's own idea of its members into line. False if it is in line already. */
+  private boolean followPlan(GroupPlan group, Lead lead) {
+    List<String> voters = lead.report().voters();
+    for (String node : Stream.concat(voters.stream(), lead.report().learners().stream()).toList()) {
+      if (!group.members().contains(node)) {
+        return steps.add(new Send(group.id(), new Order.RemoveReplica(node)));
+      }
+    }
+    for (String node : group.staying()) {
+      if (!voters.contains(node)) {
+        if (!survey.stays(node)) {
+          decide(group.without(node));
+        } else if (survey.replica(node, group.id()).isPresent()) {
+          steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
+        }
+        return true;
+      }
+    }
+    if (group.leaving() != null) {
+      release(group, lead, group.leaving());
+    }
+    return group.leaving() != null;
+  }
+
+  private void release(GroupPlan group, Lead lead, String leaving) {
+    List<String> staying = group.staying();
+    Optional<String> lost = staying.stream().filter(survey::isGone).findFirst();
+    if (lost.isPresent() && !survey.isGone(leaving)) {
+      // Better the one that was to leave than one that never answers.
+      decide(new GroupPlan(group.id(), group.stage(), group.members(), lost.get(), List.of()));
+    } else if (lead.node().equals(leaving)) {
+      staying.stream()
+          .filter(node -> survey.isHealthyVoter(node, group, lead))
+          .findFirst()
+          .ifPresent(node -> steps.add(new Send(group.id(), new Order.TransferLead(node))));
+    } else if (survey.isGone(leaving)
+        || staying.stream().allMatch(node -> survey.isHealthyVoter(node, group, lead))) {
+      steps.add(
+          new Send(
+              group.id(), new Order.RemoveReplica(leaving), PutGroups.of(group.without(leaving))));
+    }
+  }
+
+  /** Replaces a member that is gone or draining. A retiring group keeps one that still works. */
+  private void repair(GroupPlan group) {
+    Optional<String> unwanted =
+        group.members().stream()
+            .filter(survey::isGone)
+            .findFirst()
+            .or(() ->
+                group.members().stream()
+                    .filter(node -> !survey.stays(node))
+                    .filter(node -> group.stage() != Stage.RETIRING || !survey.isReporting(node))
+                    .findFirst());
+    if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
+      recruit(group.members()).ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));
+    }
+  }
+
+  /** Moves replicas from nodes with many to nodes with few, but never while anything is amiss. */
+  private void spread() {
+    if (!allUp()) {
+      return;
+    }
+    for (GroupPlan group : idleGroups()) {
+      if (group.stage() == Stage.ACTIVE && survey.isWhole(group)) {
+        String fullest = Collections.max(group.members(), Comparator.comparingInt(this::loadOf));
+        if (emptiest(group.members())
+            .filter(node -> loadOf(node) + 1 < loadOf(fullest))
+            .isPresent()) {
+          load.merge(fullest, -1, Integer::sum);
+          decide(group.with(recruit(group.members()).orElseThrow(), fullest));
+        }
+      }
+    }
+  }
+
+  private void forgetNodes() {
+    for (String node : plan.nodes.keySet()) {
+      if (survey.isGone(node) && plan.groupsOn(node).isEmpty()) {
+        steps.add(new Decide(new Forget(node)));
+      }
+    }
+  }
+
+  private Optional<String> recruit(List<String> members) {
+    Optional<String> recruit = emptiest(members);
+    recruit.ifPresent(node -> load.merge(node, 1, Integer::sum));
+    return recruit;
+  }
+
+  private Optional<String> emptiest(List<String> except) {
+    return load.keySet().stream()
+        .filter(node -> !except.contains(node) && survey.isUp(node))
+        .min(Comparator.comparingInt(this::loadOf));
+  }
+
+  private int loadOf(String node) {
+    return load.getOrDefault(node, 0);
+  }
+
+  private boolean allUp() {
+    return load.keySet().stream().allMatch(survey::isUp);
+  }
+
+  private List<GroupPlan> idleGroups() {
+    return plan.groups.values().stream().filter(group -> !busy.contains(group.id())).toList();
+  }
+
+  private void decide(GroupPlan group) {
+    steps.add(new Decide(PutGroups.of(group)));
+  }
+}

@@ -1,0 +1,195 @@
+package dev.rangefence.placement;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.NodeReport.LeaderReport;
+import dev.rangefence.store.directory.NodeReport.ReplicaReport;
+import dev.rangefence.store.directory.StorageOverview.NodeState;
+import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the nodes have reported to this leader. None of it is replicated: a new leader has it all
+ * again within one round of reports.
+ *
+ * <p>A node is given up only for a silence during which others were heard. So after a long outage
+ * of all storage, or of the network to it, the first nodes to return do not take over from the
+ * rest.
+ */
+final class NodeReports {
+  static final Duration SILENT_AFTER = Duration.ofSeconds(2);
+
+  /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
+  private static final int REPORTS_KEPT = 4;
+
+  /** A group's leader, its account of the group, and how far it had applied a moment ago. */
+  record Lead(String node, long earlierIndex, LeaderReport report) {
+    long bytes() {
+      return owned().stream().mapToLong(TabletInfo::bytes).sum();
+    }
+
+    List<TabletInfo> owned() {
+      return report.tablets().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+    }
+
+    boolean isMovingTablets() {
+      return report.tablets().stream().anyMatch(tablet -> tablet.phase() != TabletPhase.SERVING);
+    }
+  }
+
+  private record Heard(List<NodeReport> newestFirst, long atNanos) {
+    NodeReport report() {
+      return newestFirst.getFirst();
+    }
+  }
+
+  final Plan plan;
+  private final Clock clock;
+  private final Duration goneAfter;
+  private final Map<String, Heard> heard = new TreeMap<>();
+  private long nowNanos;
+  private long anyHeardNanos;
+  private long hearingSinceNanos;
+
+  NodeReports(Plan plan, Clock clock, Duration goneAfter) {
+    this.plan = plan;
+    this.clock = clock;
+    this.goneAfter = goneAfter;
+    this.nowNanos = clock.nanos();
+    this.anyHeardNanos = nowNanos;
+    this.hearingSinceNanos = nowNanos;
+  }
+
+  /** Time stands still between calls, so that no node falls silent in the middle of a plan. */
+  void readClock() {
+    nowNanos = clock.nanos();
+    if (nowNanos - anyHeardNanos >= SILENT_AFTER.toNanos()) {
+      hearingSinceNanos = nowNanos;
+    }
+  }
+
+  void hear(NodeReport report) {
+    readClock();
+    anyHeardNanos = nowNanos;
+    List<NodeReport> earlier =
+        isReporting(report.name())
+            ? requireNonNull(heard.get(report.name())).newestFirst()
+            : List.of();
+    heard.put(
+        report.name(),
+        new Heard(
+            Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
+            nowNanos));
+  }
+
+  void forget(String node) {
+    heard.remove(node);
+  }
+
+  Optional<NodeReport> lastReport(String node) {
+    return Optional.ofNullable(heard.get(node)).map(Heard::report);
+  }
+
+  boolean isReporting(String node) {
+    return silenceNanos(node) < SILENT_AFTER.toNanos();
+  }
+
+  boolean isGone(String node) {
+    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos) > goneAfter.toNanos();
+  }
+
+  NodeState state(String node) {
+    if (requireNonNull(plan.nodes.get(node)).draining()) {
+      boolean deleted = !isReporting(node) || lastReport(node).orElseThrow().replicas().isEmpty();
+      return deleted && plan.groupsOn(node).isEmpty() ? NodeState.DRAINED : NodeState.DRAINING;
+    } else if (isGone(node)) {
+      return NodeState.GONE;
+    }
+    return isReporting(node) && !lastReport(node).orElseThrow().stopping()
+        ? NodeState.UP
+        : NodeState.SILENT;
+  }
+
+  /** Whether the node is to keep its replicas. */
+  boolean stays(String node) {
+    return !requireNonNull(plan.nodes.get(node)).draining() && !isGone(node);
+  }
+
+  /** Whether the node may be given more to do. */
+  boolean isUp(String node) {
+    return stays(node) && state(node) == NodeState.UP;
+  }
+
+  List<String> staying() {
+    return plan.nodes.keySet().stream().filter(this::stays).toList();
+  }
+
+  Optional<ReplicaReport> replica(String node, int group) {
+    return lastReport(node)
+        .filter(_ -> isReporting(node))
+        .flatMap(report -> replicaIn(report, group));
+  }
+
+  /** The member that claims to lead in the highest term. */
+  @Nullable Lead lead(GroupPlan group) {
+    Lead lead = null;
+    long term = -1;
+    for (String member : group.members()) {
+      ReplicaReport replica = replica(member, group.id()).orElse(null);
+      if (replica != null && replica.leader() != null && replica.term() > term) {
+        term = replica.term();
+        NodeReport oldest = requireNonNull(heard.get(member)).newestFirst().getLast();
+        long earlierIndex = replicaIn(oldest, group.id()).orElse(replica).appliedIndex();
+        lead = new Lead(member, earlierIndex, replica.leader());
+      }
+    }
+    return lead;
+  }
+
+  /** Whether the node votes, has no trouble, and is less than a second behind the leader. */
+  boolean isHealthyVoter(String node, GroupPlan group, Lead lead) {
+    return lead.report().voters().contains(node)
+        && replica(node, group.id())
+            .filter(own -> own.healthy() && own.appliedIndex() >= lead.earlierIndex())
+            .isPresent();
+  }
+
+  /** Whether the group has a leader, and is just as its plan says with no change under way. */
+  boolean isWhole(GroupPlan group) {
+    Lead lead = lead(group);
+    return lead != null
+        && group.stage() != GroupPlan.Stage.FORMING
+        && group.leaving() == null
+        && group.members().stream().allMatch(member -> isHealthyVoter(member, group, lead));
+  }
+
+  boolean isNeeded(String node) {
+    return plan.groupsOn(node).stream()
+        .anyMatch(group ->
+            group.members().stream()
+                .anyMatch(peer -> !peer.equals(node) && isCatchingUp(peer, group)));
+  }
+
+  boolean isCatchingUp(String node, GroupPlan group) {
+    Lead lead = lead(group);
+    return isUp(node) && lead != null && !isHealthyVoter(node, group, lead);
+  }
+
+  private static Optional<ReplicaReport> replicaIn(NodeReport report, int group) {
+    return report.replicas().stream().filter(replica -> replica.group() == group).findFirst();
+  }
+
+  private long silenceNanos(String node) {
+    Heard last = heard.get(node);
+    return last == null ? Long.MAX_VALUE : nowNanos - last.atNanos();
+  }
+}

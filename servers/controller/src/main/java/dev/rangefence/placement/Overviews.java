@@ -1,0 +1,58 @@
+package dev.rangefence.placement;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.StorageCounters;
+import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.store.directory.StorageOverview.Group;
+import dev.rangefence.store.directory.StorageOverview.Node;
+import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
+import dev.rangefence.store.directory.TabletRoute;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Puts the plan and the nodes' reports together, for operators. */
+final class Overviews {
+  private Overviews() {}
+
+  static StorageOverview of(NodeReports survey, boolean settled) {
+    List<Group> groups = new ArrayList<>();
+    Map<TabletRoute, TabletInfo> reported = new HashMap<>();
+    for (GroupPlan group : survey.plan.groups.values()) {
+      Lead lead = survey.lead(group);
+      if (lead == null) {
+        groups.add(new Group(group.id(), group.members(), null, false, 0));
+      } else {
+        groups.add(
+            new Group(
+                group.id(), group.members(), lead.node(), survey.isWhole(group), lead.bytes()));
+        lead.report().tablets().forEach(tablet -> reported.put(tablet.route(), tablet));
+      }
+    }
+    List<TabletInfo> tablets =
+        survey.plan.directory.routes(Interval.ALL).stream()
+            .map(route ->
+                reported.getOrDefault(route, new TabletInfo(route, TabletPhase.SERVING, 0, 0)))
+            .toList();
+    List<Node> nodes =
+        survey.plan.nodes.values().stream().map(node -> describe(node, groups, survey)).toList();
+    return new StorageOverview(nodes, groups, tablets, settled);
+  }
+
+  private static Node describe(Plan.Node node, List<Group> groups, NodeReports survey) {
+    List<Group> held =
+        groups.stream().filter(group -> group.members().contains(node.name())).toList();
+    return new Node(
+        node.name(),
+        node.address(),
+        survey.state(node.name()),
+        held.size(),
+        (int) held.stream().filter(group -> node.name().equals(group.leader())).count(),
+        held.stream().mapToLong(Group::bytes).sum(),
+        survey.lastReport(node.name()).map(NodeReport::counters).orElse(StorageCounters.ZERO));
+  }
+}

@@ -1,0 +1,192 @@
+package dev.rangefence.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Membership;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.NodeMessage;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.Duties;
+import dev.rangefence.store.directory.PlacementMessage.Failed;
+import dev.rangefence.store.directory.PlacementMessage.Lookup;
+import dev.rangefence.store.directory.PlacementMessage.NotLeader;
+import dev.rangefence.store.directory.PlacementMessage.Report;
+import dev.rangefence.store.directory.PlacementMessage.Routes;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.TabletRoute;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Placement on one controller. It is a Raft group of its own, so that a slow decision about storage
+ * never delays a lease. It is off the data path: stores keep their routes, and nodes their
+ * replicas, while it is down.
+ */
+public final class Placement implements AutoCloseable {
+  private static final String GROUP = "placement";
+  private static final int ROUTES_PER_PAGE = 512;
+  private static final Duration MEMBERSHIP_PAUSE = Duration.ofMillis(500);
+
+  private final Loop loop;
+  private final Network network;
+  private final PlacementSettings settings;
+  private final Plan plan = new Plan(this::setLeading);
+  private final Caller<NodeMessage> adminCalls;
+  private final CompletableFuture<Replica<Decision, Boolean>> replica = new CompletableFuture<>();
+  private @Nullable PlacementLeader steward;
+  private boolean changingMembers;
+  private Timer follower = Timer.NONE;
+
+  private Placement(Network network, Loop loop, PlacementSettings settings) {
+    this.loop = loop;
+    this.network = network;
+    this.settings = settings;
+    this.adminCalls = new Caller<>(network, NodeMessage.PROTOCOL, loop);
+  }
+
+  /**
+   * Starts to serve, without waiting for any other node.
+   *
+   * @param founders as for {@link Consensus#open}
+   * @param controllers the controllers' current voters, which this group makes its own
+   */
+  public static Placement start(
+      Consensus consensus,
+      List<Member> founders,
+      Supplier<List<Member>> controllers,
+      Network network,
+      Server server,
+      Loop loop,
+      PlacementSettings settings) {
+    Placement placement = new Placement(network, loop, settings);
+    placement.replica.complete(consensus.open(GROUP, founders, placement.plan, loop));
+    server.answer(PlacementMessage.PROTOCOL, loop, placement::answer);
+    loop.execute(() ->
+        placement.follower =
+            loop.every(MEMBERSHIP_PAUSE, () -> placement.follow(controllers.get())));
+    return placement;
+  }
+
+  /** Why the group cannot count on this replica just now, if it cannot. Any thread may ask. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(replica().status().trouble());
+  }
+
+  /** Passes the lead, if this replica has it, to another. */
+  public CompletableFuture<?> handOver() {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    loop.execute(() -> replica().handOver().thenAccept(done::complete));
+    return done;
+  }
+
+  /** The replica itself closes with its {@link Consensus}. */
+  @Override
+  public void close() {
+    loop.execute(() -> {
+      follower.cancel();
+      adminCalls.close();
+    });
+  }
+
+  private CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
+    if (request instanceof Lookup(long position)) {
+      return completedFuture(routesFrom(position));
+    } else if (steward == null) {
+      return completedFuture(notLeader());
+    } else if (request instanceof Report(NodeReport report)) {
+      return caller.role() == Role.STORAGE && caller.name().equals(report.name())
+          ? duties(steward, report)
+          : completedFuture(
+              new Failed(
+                  StorageAdminException.Kind.REFUSED, "a storage node reports only for itself"));
+    }
+    return new StorageAdminRequests(steward, adminCalls).answer(caller, request);
+  }
+
+  /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
+  private CompletableFuture<PlacementMessage> duties(PlacementLeader leader, NodeReport report) {
+    leader.hear(report);
+    CompletableFuture<Boolean> leads =
+        leader.surplusOf(report).isEmpty() ? completedFuture(true) : replica().barrier();
+    String node = report.name();
+    return leads.thenApply(confirmed ->
+        confirmed
+            ? new Duties(
+                leader.dutiesOf(node),
+                leader.surplusOf(report),
+                leader.survey.isNeeded(node),
+                addresses())
+            : notLeader());
+  }
+
+  private Routes routesFrom(long position) {
+    List<TabletRoute> page = plan.directory.page(position, ROUTES_PER_PAGE);
+    List<GroupRoute> groups =
+        page.stream()
+            .map(TabletRoute::group)
+            .distinct()
+            .flatMap(id -> Stream.ofNullable(plan.groups.get(id)))
+            .map(plan::routeOf)
+            .toList();
+    return new Routes(page, groups, addresses());
+  }
+
+  /** Adds before it removes, one member at a time. */
+  private void follow(List<Member> controllers) {
+    if (steward == null || changingMembers || controllers.isEmpty()) {
+      return;
+    }
+    Membership own = replica().membership();
+    Membership wanted = new Membership(controllers, List.of());
+    Optional<CompletableFuture<Boolean>> change =
+        controllers.stream()
+            .filter(member -> !own.hasVoter(member.name()))
+            .findFirst()
+            .map(replica()::add)
+            .or(() ->
+                Stream.concat(own.voters().stream(), own.learners().stream())
+                    .map(Member::name)
+                    .filter(name -> !wanted.hasVoter(name))
+                    .findFirst()
+                    .map(replica()::remove));
+    changingMembers = change.isPresent();
+    change.ifPresent(done -> done.thenRun(() -> changingMembers = false));
+  }
+
+  private void setLeading(boolean leads) {
+    if (steward != null) {
+      steward.end();
+    }
+    steward = leads ? new PlacementLeader(plan, replica(), loop, network, settings) : null;
+  }
+
+  private NotLeader notLeader() {
+    return new NotLeader(replica().leader().map(Member::address).orElse(null), addresses());
+  }
+
+  private List<Address> addresses() {
+    return replica().membership().voters().stream().map(Member::address).toList();
+  }
+
+  /** The loop may call the machine before {@link #start} has stored the replica, hence a future. */
+  private Replica<Decision, Boolean> replica() {
+    return replica.join();
+  }
+}

@@ -1,0 +1,250 @@
+package dev.rangefence.placement;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.placement.Step.Decide;
+import dev.rangefence.placement.Step.Send;
+import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.store.directory.NodeMessage;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementMessage.Duty;
+import dev.rangefence.store.directory.PlacementMessage.NodeName;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletRoute;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Placement's leader, for one term: it hears the nodes' reports, and carries out what the planners
+ * make of them. Planners remember nothing, so a step that fails is simply planned again.
+ */
+final class PlacementLeader {
+  private static final Logger LOG = System.getLogger(PlacementLeader.class.getName());
+  private static final Duration TICK = Duration.ofMillis(100);
+
+  /** A move or a new replica may take longer. It goes on unwatched, and shows in the reports. */
+  private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Long enough for every node to report what an order changed. */
+  private static final Duration REST = Duration.ofMillis(450);
+
+  /**
+   * Leaders are not counted again until a transfer must show in the reports. A node that led two
+   * groups would otherwise give both away, and get both back.
+   */
+  private static final Duration TRANSFER_REST = NodeReports.SILENT_AFTER;
+
+  final NodeReports survey;
+  private final Plan plan;
+  private final Replica<Decision, Boolean> replica;
+  private final Loop loop;
+  private final Caller<NodeMessage> nodes;
+  private final int initialNodes;
+  private final TransferBrake brake;
+  private final Timer ticker;
+  private final Set<Integer> busy = new TreeSet<>();
+  private final Map<Integer, List<TabletRoute>> learned = new HashMap<>();
+  private int undecided;
+  private int openTransfers;
+  private boolean over;
+
+  PlacementLeader(
+      Plan plan,
+      Replica<Decision, Boolean> replica,
+      Loop loop,
+      Network network,
+      PlacementSettings settings) {
+    this.plan = plan;
+    this.replica = replica;
+    this.loop = loop;
+    this.nodes = new Caller<>(network, NodeMessage.PROTOCOL, loop);
+    this.initialNodes = settings.initialNodes();
+    this.survey = new NodeReports(plan, loop.clock(), settings.goneAfter());
+    this.brake = new TransferBrake(loop.clock());
+    this.ticker = loop.every(TICK, this::tick);
+  }
+
+  void end() {
+    over = true;
+    ticker.cancel();
+    nodes.close();
+  }
+
+  void hear(NodeReport report) {
+    survey.hear(report);
+    Plan.Node known = plan.nodes.get(report.name());
+    if (known == null || !known.address().equals(report.address())) {
+      decide(new Decision.Enrol(report.name(), report.address()));
+      if (plan.groups.isEmpty() && !report.replicas().isEmpty()) {
+        LOG.log(
+            Level.ERROR,
+            "{0} holds data that these controllers know nothing of; restore their disks",
+            report.name());
+      }
+    }
+    for (NodeReport.ReplicaReport each : report.replicas()) {
+      if (each.leader() != null && plan.groups.containsKey(each.group())) {
+        learn(each.group(), each.leader().tablets());
+      }
+    }
+  }
+
+  /** Enters what a group says that it has into the directory. */
+  CompletableFuture<Void> learn(int group, List<TabletInfo> tablets) {
+    List<TabletRoute> routes =
+        tablets.stream().filter(t -> t.phase().isOwned()).map(TabletInfo::route).toList();
+    if (routes.equals(learned.get(group))) {
+      return completedFuture(null);
+    }
+    List<TabletRoute> news = routes.stream().filter(plan.directory::isNews).toList();
+    if (news.isEmpty()) {
+      learned.put(group, routes);
+      return completedFuture(null);
+    }
+    return decide(new Decision.Learn(news));
+  }
+
+  List<Duty> dutiesOf(String node) {
+    List<Duty> duties = new ArrayList<>();
+    for (GroupPlan group : plan.groupsOn(node)) {
+      // A node that is not on its own list cannot found the group anew, should it return wiped.
+      boolean founding = group.stage() == GroupPlan.Stage.FORMING;
+      duties.add(
+          new Duty(
+              group.id(),
+              group.members().stream()
+                  .filter(member -> founding || !member.equals(node))
+                  .map(member -> new NodeName(member, plan.addressOf(member)))
+                  .toList()));
+    }
+    return duties;
+  }
+
+  /** The node's replicas that this placement made and no longer wants. */
+  List<Integer> surplusOf(NodeReport report) {
+    List<Integer> wanted = plan.groupsOn(report.name()).stream().map(GroupPlan::id).toList();
+    return report.replicas().stream()
+        .map(NodeReport.ReplicaReport::group)
+        .filter(id -> id < plan.nextGroup() && !wanted.contains(id))
+        .toList();
+  }
+
+  /** Whether every group is whole, and nothing is under way or still to be done. */
+  boolean isSettled() {
+    return !plan.groups.isEmpty()
+        && busy.isEmpty()
+        && plan.groups.values().stream()
+            .allMatch(group ->
+                survey.isWhole(group) && !requireNonNull(survey.lead(group)).isMovingTablets())
+        && GroupPlanner.steps(survey, initialNodes, busy).isEmpty()
+        && TabletPlanner.steps(survey, busy).isEmpty()
+        && LeaderPlanner.steps(survey, busy::contains).isEmpty();
+  }
+
+  /** Fails with a {@link StorageAdminException} unless the decision is committed. */
+  CompletableFuture<Void> decide(Decision decision) {
+    if (over) {
+      return CompletableFuture.failedFuture(
+          new StorageAdminException(Kind.UNKNOWN, "the controllers changed leaders"));
+    }
+    undecided++;
+    return replica
+        .submit(decision)
+        .thenAccept(outcome -> {
+          undecided--;
+          if (!(outcome instanceof Outcome.Applied)) {
+            Kind kind = outcome instanceof Outcome.Refused ? Kind.UNAVAILABLE : Kind.UNKNOWN;
+            throw new StorageAdminException(kind, "the controllers could not commit: " + outcome);
+          }
+          LOG.log(
+              decision instanceof Decision.Learn ? Level.DEBUG : Level.INFO,
+              "placement: {0}",
+              decision);
+          switch (decision) {
+            case Decision.Forget(String node) -> survey.forget(node);
+            case Decision.EndGroup(int id) -> learned.remove(id);
+            default -> {}
+          }
+        });
+  }
+
+  /** Sends an order to a group's leader, and learns from the answer. */
+  CompletableFuture<Void> order(
+      Caller<NodeMessage> caller, int group, Order order, Duration timeout) {
+    GroupPlan target = plan.groups.get(group);
+    NodeReports.Lead lead = target == null ? null : survey.lead(target);
+    if (lead == null) {
+      return CompletableFuture.failedFuture(
+          new StorageAdminException(Kind.UNAVAILABLE, "group " + group + " has no leader"));
+    }
+    return caller
+        .call(plan.addressOf(lead.node()), new NodeMessage.ToGroup(group, order), timeout)
+        .thenCompose(reply -> {
+          if (reply instanceof NodeMessage.Failed(Kind kind, String why)) {
+            throw new StorageAdminException(kind, why);
+          }
+          // The order was carried out whatever becomes of this, and reports will tell the same.
+          return learn(group, ((NodeMessage.Done) reply).tablets()).exceptionally(_ -> null);
+        });
+  }
+
+  /** Plans only on state that every earlier decision has reached. */
+  private void tick() {
+    survey.readClock();
+    if (undecided == 0) {
+      GroupPlanner.steps(survey, initialNodes, busy).forEach(this::take);
+    }
+    if (undecided == 0) {
+      if (openTransfers == 0) {
+        LeaderPlanner.steps(survey, group -> busy.contains(group) || brake.isResting(group))
+            .forEach(this::take);
+      }
+      TabletPlanner.steps(survey, busy).forEach(this::take);
+    }
+  }
+
+  private void take(Step step) {
+    switch (step) {
+      case Decide(Decision decision) -> decide(decision);
+      case Send(int group, Order order, Decision then) -> {
+        List<Integer> involved =
+            order instanceof Order.Move move ? List.of(group, move.to().group()) : List.of(group);
+        busy.addAll(involved);
+        int transfers = order instanceof Order.TransferLead ? 1 : 0;
+        openTransfers += transfers;
+        order(nodes, group, order, ORDER_TIMEOUT)
+            .thenCompose(_ -> then == null ? completedFuture(null) : decide(then))
+            .whenComplete((_, failure) -> {
+              LOG.log(
+                  Level.DEBUG,
+                  "group {0}: {1}: {2}",
+                  group,
+                  order,
+                  failure == null ? "done" : failure);
+              loop.schedule(REST, () -> involved.forEach(busy::remove));
+              if (transfers > 0) {
+                brake.noteTransfer(group);
+              }
+              loop.schedule(TRANSFER_REST, () -> openTransfers -= transfers);
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package dev.rangefence.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.store.directory.NodeMessage;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.Done;
+import dev.rangefence.store.directory.PlacementMessage.DropGuards;
+import dev.rangefence.store.directory.PlacementMessage.Failed;
+import dev.rangefence.store.directory.PlacementMessage.GetOverview;
+import dev.rangefence.store.directory.PlacementMessage.GetRefusals;
+import dev.rangefence.store.directory.PlacementMessage.MoveTablet;
+import dev.rangefence.store.directory.PlacementMessage.Overview;
+import dev.rangefence.store.directory.PlacementMessage.Refusals;
+import dev.rangefence.store.directory.PlacementMessage.SetDraining;
+import dev.rangefence.store.directory.PlacementMessage.SplitTablet;
+import dev.rangefence.store.directory.RefusedWrite;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.TabletRoute;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Answers operators, on placement's leader. */
+final class StorageAdminRequests {
+  private static final Duration QUICK = Duration.ofSeconds(1);
+  private static final Duration COMMIT = Duration.ofSeconds(15);
+  private static final Duration COPY = Duration.ofMinutes(9);
+
+  private final PlacementLeader steward;
+  private final NodeReports survey;
+  private final Plan plan;
+
+  /** Not the steward's, whose links are replaced when its short timeouts pass. */
+  private final Caller<NodeMessage> nodes;
+
+  StorageAdminRequests(PlacementLeader steward, Caller<NodeMessage> nodes) {
+    this.steward = steward;
+    this.survey = steward.survey;
+    this.plan = survey.plan;
+    this.nodes = nodes;
+  }
+
+  CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
+    Right needed =
+        request instanceof GetOverview && !caller.may(Right.ADMIN) ? Right.READ : Right.ADMIN;
+    if (!caller.may(needed)) {
+      return fail(
+          Kind.REFUSED, "that needs the " + needed.name().toLowerCase(Locale.ROOT) + " right");
+    }
+    survey.readClock();
+    return switch (request) {
+      case GetOverview _ ->
+          completedFuture(new Overview(Overviews.of(survey, steward.isSettled())));
+      case SplitTablet(long position) -> orderFor(position, _ -> new Order.Split(position), COMMIT);
+      case MoveTablet(long position, int group) -> move(position, group);
+      case DropGuards(boolean floorToo) -> dropGuards(floorToo);
+      case SetDraining(String node, boolean draining) -> setDraining(node, draining);
+      case GetRefusals(long position) -> refusals(position);
+      default -> fail(Kind.REFUSED, "not a request");
+    };
+  }
+
+  private CompletableFuture<PlacementMessage> move(long position, int group) {
+    GroupPlan target = plan.groups.get(group);
+    if (target == null || target.stage() != GroupPlan.Stage.ACTIVE) {
+      return fail(Kind.REFUSED, "there is no group " + group + " that takes tablets");
+    }
+    TabletRoute tablet = plan.directory.at(position);
+    return tablet != null && tablet.group() == group
+        ? completedFuture(new Done())
+        : orderFor(position, route -> new Order.Move(route, plan.routeOf(target)), COPY)
+            // So that the directory shows the move before the operator hears of it.
+            .thenCompose(reply ->
+                steward.order(nodes, group, new Order.Describe(), QUICK).handle((_, _) -> reply));
+  }
+
+  private CompletableFuture<PlacementMessage> orderFor(
+      long position, Function<TabletRoute, Order> order, Duration timeout) {
+    TabletRoute tablet = plan.directory.at(position);
+    return tablet == null
+        ? fail(Kind.UNAVAILABLE, "storage has not started yet")
+        : outcomeOf(steward.order(nodes, tablet.group(), order.apply(tablet), timeout));
+  }
+
+  private CompletableFuture<PlacementMessage> dropGuards(boolean floorToo) {
+    if (!Overviews.of(survey, false).ready()) {
+      return fail(Kind.UNAVAILABLE, "some tablets have no leader");
+    }
+    return outcomeOf(
+        CompletableFuture.allOf(
+            plan.groups.values().stream()
+                .filter(group -> survey.lead(group) != null)
+                .map(group ->
+                    steward.order(nodes, group.id(), new Order.DropGuards(floorToo), COMMIT))
+                .toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<PlacementMessage> setDraining(String node, boolean draining) {
+    if (!plan.nodes.containsKey(node)) {
+      return fail(Kind.REFUSED, "there is no storage node called " + node);
+    }
+    long others = survey.staying().stream().filter(other -> !other.equals(node)).count();
+    int copies =
+        plan.groupsOn(node).stream().mapToInt(group -> group.staying().size()).max().orElse(0);
+    if (draining && others < copies) {
+      return fail(
+          Kind.REFUSED,
+          "draining "
+              + node
+              + " would leave "
+              + others
+              + " storage nodes for "
+              + copies
+              + " copies; add a node first");
+    }
+    return outcomeOf(steward.decide(new Decision.SetDraining(node, draining)));
+  }
+
+  private CompletableFuture<PlacementMessage> refusals(long position) {
+    List<RefusedWrite> all = new ArrayList<>();
+    return CompletableFuture.allOf(
+            plan.nodes.values().stream()
+                .map(node ->
+                    nodes.call(node.address(), new NodeMessage.GetRefusals(position), QUICK))
+                .map(call ->
+                    call.thenAccept(reply -> all.addAll(((NodeMessage.Refusals) reply).writes())))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, _) -> new Refusals(all));
+  }
+
+  private static CompletableFuture<PlacementMessage> outcomeOf(CompletableFuture<Void> work) {
+    return work.<PlacementMessage>thenApply(_ -> new Done())
+        .exceptionally(failure -> {
+          StorageAdminException cause = StorageAdminException.in(failure);
+          return new Failed(cause.kind(), cause.why());
+        });
+  }
+
+  private static CompletableFuture<PlacementMessage> fail(Kind kind, String why) {
+    return completedFuture(new Failed(kind, why));
+  }
+}

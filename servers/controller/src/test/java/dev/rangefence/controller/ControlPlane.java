@@ -1,0 +1,178 @@
+package dev.rangefence.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.fake.FakeGroup;
+import dev.rangefence.raft.fake.FakeRaft;
+import dev.rangefence.store.MemoryStorage;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Three real controllers and any number of real agents in a simulated world. After every single
+ * event it checks, at some watched positions, that at most one server would answer a hit, and that
+ * no server is still answering once a later one has begun.
+ */
+final class ControlPlane {
+  static final List<Long> WATCHED =
+      Interval.ALL.divide(11).stream().map(part -> part.middle() + 1).toList();
+
+  final SimWorld world;
+  final FakeRaft raft;
+  final MemoryStorage storage = new MemoryStorage();
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  final AdminClient admin;
+  final Map<String, SimProcess> controllers = new TreeMap<>();
+  final Map<String, Owner> owners = new TreeMap<>();
+  final Map<String, Wire> wires = new TreeMap<>();
+  private final ControllerSettings settings;
+  private final List<Member> founders =
+      IntStream.rangeClosed(1, 3).mapToObj(i -> member("controller-" + i)).toList();
+  private final List<Owner> everyOwner = new ArrayList<>();
+  private final Map<Long, List<Tenure>> successions = new TreeMap<>();
+
+  ControlPlane(long seed, Path folder, ControllerSettings settings, int servers) {
+    this.settings = settings.withInitialServers(servers);
+    world = new SimWorld(seed);
+    raft = new FakeRaft(world.process("raft", Role.CONTROLLER).loop(), folder);
+    raft.withSnapshotEvery(200);
+    founders.forEach(founder -> startController(founder.name()));
+    IntStream.rangeClosed(1, servers).forEach(i -> startOwner("cache-" + i));
+    SimProcess operator = world.process("operator", Role.CLIENT);
+    admin = new AdminClient(operator, operator.loop(), addresses());
+    settle(Duration.ofSeconds(10));
+    owners.values().forEach(owner -> owner.events.clear());
+  }
+
+  void startController(String name) {
+    SimProcess process = world.process(name, Role.CONTROLLER);
+    controllers.put(name, process);
+    Consensus consensus = raft.start(member(name));
+    List<Member> members = founders.contains(member(name)) ? founders : List.of();
+    Wire wire = wire(process);
+    process.run(
+        () -> new Controller(consensus, members, process, process.loop(), wire, settings, meters));
+  }
+
+  void crashController(String name) {
+    raft.crash(name);
+    controllers.get(name).crash();
+  }
+
+  Owner startOwner(String name) {
+    return startOwner(world.process(name, Role.CACHE));
+  }
+
+  Owner startOwner(SimProcess process) {
+    Owner owner = new Owner(process, addresses(), wire(process));
+    owners.put(process.name(), owner);
+    everyOwner.removeIf(old -> old.process.crashed());
+    everyOwner.add(owner);
+    return owner;
+  }
+
+  FakeGroup group() {
+    return raft.group(Controller.GROUP);
+  }
+
+  String leader() {
+    return group().leader().orElseThrow();
+  }
+
+  /** The server that would answer a hit at {@code position}, or null. */
+  Owner ownerAt(long position) {
+    return everyOwner.stream().filter(owner -> owner.serves(position)).findAny().orElse(null);
+  }
+
+  Owner otherThan(Owner... excluded) {
+    return owners.values().stream().filter(o -> !List.of(excluded).contains(o)).findFirst().get();
+  }
+
+  ClusterStatus status() {
+    return await(admin.status());
+  }
+
+  ClusterStatus.Server statusOf(Owner owner) {
+    return status().servers().stream().filter(s -> s.name().equals(owner.name())).findAny().get();
+  }
+
+  /** Runs until every range has an owner, and every watched position takes writes. */
+  void settle(Duration limit) {
+    long deadline = world.nowNanos() + limit.toNanos();
+    while (status().unsettledRanges() > 0 || !WATCHED.stream().allMatch(this::takesWrites)) {
+      assertThat(world.nowNanos()).as("the cluster settles in time").isLessThan(deadline);
+      runFor(Duration.ofMillis(50));
+    }
+  }
+
+  boolean takesWrites(long position) {
+    Owner owner = ownerAt(position);
+    return owner != null && owner.writes(position);
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    runUntil(future::isDone, Duration.ofMinutes(1));
+    return future.join();
+  }
+
+  void runFor(Duration time) {
+    world.tryUntil(() -> !isSafe(), time);
+  }
+
+  void runUntil(BooleanSupplier done, Duration limit) {
+    world.runUntil(() -> isSafe() && done.getAsBoolean(), limit);
+  }
+
+  private boolean isSafe() {
+    for (long position : WATCHED) {
+      for (Owner owner : everyOwner) {
+        if (owner.serves(position)) {
+          Tenure tenure = owner.agent.tenureAt(position);
+          List<Tenure> succession = successions.computeIfAbsent(position, _ -> new ArrayList<>());
+          if (succession.isEmpty() || !succession.getLast().equals(tenure)) {
+            assertThat(succession)
+                .as("%s serves %d, which has had a later owner", owner.name(), position)
+                .doesNotContain(tenure);
+            succession.add(tenure);
+          }
+        }
+      }
+    }
+    return true;
+  }
+
+  private Wire wire(SimProcess process) {
+    Wire wire = new Wire(storage.open(process.loop()), process.loop());
+    wires.put(process.name(), wire);
+    return wire;
+  }
+
+  private List<Address> addresses() {
+    return founders.stream().map(Member::address).toList();
+  }
+
+  private static Member member(String name) {
+    Address address = SimWorld.addressOf(name);
+    return name.matches("controller-[123]")
+        ? new Member(name, address)
+        : Controller.memberAt(address);
+  }
+}

@@ -1,0 +1,273 @@
+package dev.rangefence.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.admin.ClusterStatus.State;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest extends Story {
+  @Test
+  void aCrashedOwnersRangesTakeWritesAgainJustAfterOneTerm() {
+    a.process.crash();
+    cluster.runUntil(this::takenOver, seconds(6.2));
+    assertThat(cluster.status().expiredLeases()).isEqualTo(1);
+  }
+
+  @Test
+  void aSuspendedOwnerWakesWithoutItsLeaseThoughItsMonotonicClockSawNothing() {
+    Tenure tenure = a.agent.tenureAt(POSITION);
+    a.process.suspend();
+    cluster.runUntil(this::takenOver, seconds(7));
+
+    a.process.resume();
+
+    assertThat(tenure.lease().isValid()).isFalse();
+    cluster.runUntil(() -> a.agent.lease().isValid(), seconds(3));
+    assertThat(tenure.lease().isValid()).isFalse();
+    assertThat(tenure.isUnbroken(POSITION)).isFalse();
+  }
+
+  @Test
+  void aSlowOwnerStopsBeforeAFastControllerGivesUpOnIt() {
+    a.process.clock().drift(-0.05);
+    cluster.controllers.values().forEach(controller -> controller.clock().drift(0.05));
+    cluster.runFor(seconds(1));
+
+    cluster.world.wires().isolate(a.name());
+
+    cluster.runUntil(this::takenOver, seconds(7));
+    assertThat(a.serves(POSITION)).isFalse();
+  }
+
+  @Test
+  void aRenewalThatIsHeldUntilAnotherServerOwnsTheRangeRevivesNothing() {
+    cluster.world.wires().holdAt("controller-*", a.name(), LeaseMessage.Renewed.class::isInstance);
+    cluster.runFor(seconds(0.6));
+    a.process.pause();
+    cluster.runUntil(this::takenOver, seconds(7));
+
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(0.1));
+    a.process.resume();
+
+    cluster.runFor(seconds(3));
+    assertThat(a.events).containsSubsequence("lease lapsed", "ended", "lease valid");
+  }
+
+  @Test
+  void aDeposedLeaderRenewsNobody() {
+    String deposed = cluster.leader();
+    cluster.raft.isolate(deposed);
+    for (String controller : cluster.controllers.keySet()) {
+      if (!controller.equals(deposed)) {
+        cluster.world.wires().hold(a.name(), controller);
+      }
+    }
+
+    cluster.runUntil(this::takenOver, seconds(12));
+    assertThat(a.agent.lease().isValid()).isFalse();
+  }
+
+  @Test
+  void aLeaderThatHasLostItsMajorityButDoesNotKnowYetPromisesNothing() {
+    cluster.runUntil(() -> a.agent.lease().nanosLeft() < seconds(4.95).toNanos(), seconds(1));
+    cluster.raft.isolate(cluster.leader());
+
+    cluster.runFor(seconds(0.2));
+
+    assertThat(a.agent.lease().nanosLeft()).isLessThan(seconds(4.8).toNanos());
+  }
+
+  @Test
+  void aLeaderThatTakesTwoSecondsToAnswerKeepsItsSessionsAndNoLeaseLapses() {
+    String leader = cluster.leader();
+    for (int i = 0; i < 10; i++) {
+      cluster.world.wires().hold(leader, a.name());
+      cluster.runFor(seconds(2));
+      cluster.world.wires().release(leader, a.name());
+      cluster.runFor(seconds(0.001));
+    }
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatKeepsFallingBehindExpiresLateRatherThanEarly() {
+    SimProcess leader = cluster.controllers.get(cluster.leader());
+    a.process.crash();
+    for (int i = 0; i < 16; i++) {
+      leader.pause();
+      cluster.runFor(seconds(0.4));
+      leader.resume();
+      cluster.runFor(seconds(0.02));
+    }
+    assertThat(cluster.status().expiredLeases()).isZero();
+    cluster.runUntil(this::takenOver, seconds(6));
+  }
+
+  @Test
+  void noLeaseLapsesWhenTheLeaderIsKilledOrPaused() {
+    String first = cluster.leader();
+    cluster.crashController(first);
+    cluster.runFor(seconds(10));
+    cluster.startController(first);
+    cluster.runFor(seconds(2));
+    cluster.controllers.get(cluster.leader()).pause();
+    cluster.runFor(seconds(10));
+
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.events.isEmpty());
+  }
+
+  @Test
+  void anOutageOfAllControllersLeavesTheCacheWarm() {
+    List<String> names = List.copyOf(cluster.controllers.keySet());
+    survivesOutage(
+        () -> names.forEach(cluster::crashController),
+        () -> names.forEach(cluster::startController));
+    survivesOutage(
+        () -> cluster.controllers.values().forEach(SimProcess::pause),
+        () -> cluster.controllers.values().forEach(SimProcess::resume));
+    survivesOutage(
+        () -> cluster.world.wires().hold("cache-*", "controller-*"),
+        () -> cluster.world.wires().heal());
+  }
+
+  private void survivesOutage(Runnable begin, Runnable end) {
+    Tenure tenure = a.agent.tenureAt(POSITION);
+    begin.run();
+    cluster.runFor(seconds(20));
+    assertThat(a.serves(POSITION)).isFalse();
+    assertThat(a.agent.nextVersion(tenure, POSITION)).isNull();
+
+    end.run();
+    cluster.runFor(seconds(8));
+    assertThat(tenure.isUnbroken(POSITION) && tenure.lease().isValid()).isTrue();
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  @Test
+  void aLeaderThatNoServerReachesMakesWay() {
+    cluster.world.wires().hold("cache-*", cluster.leader());
+    cluster.runFor(seconds(15));
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aRenewalCannotSlipInBetweenTheDecisionToExpireAndItsCommit() {
+    a.process.pause();
+    cluster.runFor(seconds(5));
+    cluster.group().holdCommits(true);
+    cluster.runFor(seconds(1.2));
+
+    a.process.resume();
+    cluster.runFor(seconds(0.5));
+    assertThat(a.agent.lease().isValid()).isFalse();
+
+    cluster.group().holdCommits(false);
+    cluster.runUntil(this::takenOver, seconds(1));
+  }
+
+  @Test
+  void aRestartedServerJoinsAtOnceButInheritsNothingBeforeItsOldLeaseEnds() {
+    a.process.crash();
+    Owner again = cluster.startOwner(a.name());
+    cluster.runUntil(() -> again.agent.lease().isValid(), seconds(1));
+    cluster.runFor(seconds(4));
+    assertThat(cluster.ownerAt(POSITION)).isNull();
+
+    cluster.settle(seconds(3));
+    assertThat(cluster.status().servers()).hasSize(3).allMatch(server -> server.ranges() > 15);
+  }
+
+  @Test
+  void aSecondProcessWithTheSameNameWaits() {
+    SimProcess twin = cluster.world.process("twin", Role.CACHE);
+    OwnerAgent agent =
+        new OwnerAgent(
+            a.name(),
+            twin.address(),
+            List.of(SimWorld.addressOf(cluster.leader())),
+            twin,
+            twin,
+            twin.loop(),
+            cluster.storage.open(twin.loop()));
+    agent.start(c);
+    cluster.runFor(seconds(10));
+
+    assertThat(agent.self()).isNull();
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aServerThatRenewsButDoesNotReleaseLosesItsLease() {
+    a.finishesRecalls = false;
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> b.writes(POSITION), seconds(12));
+  }
+
+  @Test
+  void aServerThatIsCutOffFromStorageIsEmptiedUntilItIsBack() {
+    cluster.wires.get(a.name()).cut = true;
+    a.agent.storageFailed(POSITION);
+    cluster.runUntil(this::takenOver, seconds(7));
+    cluster.runFor(seconds(20));
+    assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
+    assertThat(cluster.statusOf(a).ranges()).isZero();
+    assertThatThrownBy(() -> cluster.await(cluster.admin.move(POSITION, a.name())))
+        .hasMessageContaining("is unfit");
+
+    cluster.wires.get(a.name()).cut = false;
+    cluster.runFor(seconds(10));
+    assertThat(cluster.statusOf(a).ranges()).isGreaterThan(15);
+  }
+
+  @Test
+  void nobodyIsBlamedWhenStorageItselfIsDown() {
+    cluster.storage.setDown(true);
+    a.agent.storageFailed(POSITION);
+    cluster.runFor(seconds(30));
+    cluster.storage.setDown(false);
+    cluster.runFor(seconds(5));
+    assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aServerThatMostClientsCannotReachIsEmptiedButNotOneThatAFewCannot() {
+    for (int i = 0; i < 150; i++) {
+      a.agent.recordLoad(POSITION, 10);
+      b.agent.ownerSilent(POSITION);
+      cluster.runFor(seconds(0.1));
+    }
+    assertThat(a.events).isEmpty();
+
+    for (int i = 0; i < 100; i++) {
+      b.agent.ownerSilent(POSITION);
+      cluster.runFor(seconds(0.1));
+    }
+    assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);
+    assertThat(takenOver()).isTrue();
+  }
+
+  @Test
+  void everyControllerCanBeReplacedWithoutALapse() {
+    for (int i = 1; i <= 3; i++) {
+      String added = "controller-" + (i + 3);
+      cluster.startController(added);
+      cluster.await(cluster.admin.addController(SimWorld.addressOf(added)));
+      cluster.status();
+      cluster.runFor(seconds(1));
+      cluster.await(cluster.admin.removeController(SimWorld.addressOf("controller-" + i)));
+      cluster.crashController("controller-" + i);
+      cluster.runFor(seconds(3));
+    }
+    assertThat(a.events).isEmpty();
+    assertThat(cluster.await(cluster.admin.move(POSITION, b.name())).owner()).isEqualTo(b.name());
+  }
+}

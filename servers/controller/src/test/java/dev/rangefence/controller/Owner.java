@@ -1,0 +1,92 @@
+package dev.rangefence.controller;
+
+import dev.rangefence.cache.owner.DataPath;
+import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.Store;
+import dev.rangefence.testkit.SimProcess;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A cache server with no cache: the real agent, and a data path that notes what it is told. */
+final class Owner implements DataPath {
+  final SimProcess process;
+  final OwnerAgent agent;
+  final List<String> events = new ArrayList<>();
+  boolean finishesPrefetches = true;
+  boolean finishesRecalls = true;
+
+  Owner(SimProcess process, List<Address> controllers, Store store) {
+    this.process = process;
+    this.agent =
+        new OwnerAgent(
+            process.name(),
+            process.address(),
+            controllers,
+            process,
+            process,
+            process.loop(),
+            store);
+    agent.start(this);
+  }
+
+  String name() {
+    return process.name();
+  }
+
+  /** Whether it would answer a hit at {@code position}, were it asked this instant. */
+  boolean serves(long position) {
+    Tenure tenure = agent.tenureAt(position);
+    return !process.crashed()
+        && tenure != null
+        && tenure.isUnbroken(position)
+        && tenure.lease().isValid();
+  }
+
+  boolean writes(long position) {
+    return serves(position) && agent.nextVersion(agent.tenureAt(position), position) != null;
+  }
+
+  @Override
+  public void prefetch(Interval interval, CacheServer from, Runnable done) {
+    events.add("prefetch from " + from.name());
+    if (finishesPrefetches) {
+      done.run();
+    }
+  }
+
+  @Override
+  public void recall(Interval interval, Runnable done) {
+    events.add("recall");
+    if (finishesRecalls) {
+      done.run();
+    }
+  }
+
+  @Override
+  public void drain(Interval interval, Runnable done) {
+    events.add("drain");
+    done.run();
+  }
+
+  @Override
+  public void ended(Interval interval) {
+    events.add("ended");
+  }
+
+  @Override
+  public void writable(Interval interval) {
+    events.add("writable");
+  }
+
+  @Override
+  public void leaseChanged(boolean valid) {
+    events.add(valid ? "lease valid" : "lease lapsed");
+  }
+
+  @Override
+  public void mapChanged() {}
+}

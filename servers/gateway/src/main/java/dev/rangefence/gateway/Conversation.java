@@ -1,0 +1,178 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Login;
+import dev.rangefence.net.internal.Accounts;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What one Redis client has set up on its connection, and the commands that change that. */
+final class Conversation {
+  static final String NO_TRANSACTIONS = "each write stands alone; use RF.GET and RF.CAS";
+
+  private static final int MAX_FAILED_LOGINS = 5;
+  private static final int MAX_NAME_BYTES = 256;
+
+  private final LoopContext shard;
+  private final MemoryPool.Account memory;
+  private final long id;
+  private Set<Right> rights;
+  private @Nullable Bytes name;
+  private int failedLogins;
+  private boolean resp3;
+  private boolean inRefusedTransaction;
+  private boolean over;
+
+  Conversation(LoopContext shard, MemoryPool.Account memory, long id) {
+    this.memory = memory;
+    this.shard = shard;
+    this.id = id;
+    this.rights = rightsWithNoLogin(shard);
+  }
+
+  private static Set<Right> rightsWithNoLogin(LoopContext shard) {
+    return shard.accounts() == null ? Set.of(Right.values()) : Set.of();
+  }
+
+  LoopContext shard() {
+    return shard;
+  }
+
+  boolean loggedIn() {
+    return !rights.isEmpty();
+  }
+
+  boolean may(Right right) {
+    return rights.contains(right);
+  }
+
+  boolean resp3() {
+    return resp3;
+  }
+
+  boolean inRefusedTransaction() {
+    return inRefusedTransaction;
+  }
+
+  /** Whether the connection is to close after the replies so far. */
+  boolean over() {
+    return over;
+  }
+
+  Resp end(Resp lastReply) {
+    over = true;
+    return lastReply;
+  }
+
+  /** {@code HELLO [2|3 [AUTH user secret] [SETNAME name]]}. A failed one changes no setting. */
+  Resp hello(Command command) {
+    String version = command.size() > 1 ? command.keyword(1) : resp3 ? "3" : "2";
+    if (!version.equals("2") && !version.equals("3")) {
+      throw new BadCommand("NOPROTO unsupported protocol version");
+    }
+    Login login = null;
+    Bytes newName = name;
+    for (int i = 2; i < command.size(); i += 2) {
+      if (command.keyword(i).equals("AUTH") && i + 2 < command.size()) {
+        login = new Login(command.bytes(++i).toUtf8(), command.bytes(i + 1).toUtf8());
+      } else if (command.keyword(i).equals("SETNAME") && i + 1 < command.size()) {
+        newName = checkedName(command.bytes(i + 1));
+      } else {
+        throw new BadCommand("ERR syntax error in HELLO");
+      }
+    }
+    if (login != null) {
+      logIn(login);
+    } else if (!loggedIn()) {
+      throw new BadCommand(
+          "NOAUTH HELLO must be called with the client already authenticated, or with AUTH");
+    }
+    name = newName;
+    resp3 = version.equals("3");
+    return new Resp.Pairs(
+        List.of(
+            Resp.text("server"), Resp.text("redis"),
+            Resp.text("version"), Resp.text(ServerCommands.REDIS_VERSION),
+            Resp.text("proto"), new Resp.Count(resp3 ? 3 : 2),
+            Resp.text("id"), new Resp.Count(id),
+            Resp.text("mode"), Resp.text("standalone"),
+            Resp.text("role"), Resp.text("master"),
+            Resp.text("modules"), new Resp.Array(List.of())));
+  }
+
+  /** {@code AUTH [user] secret}. */
+  Resp auth(Command command) {
+    String user = command.size() == 2 ? "default" : command.bytes(1).toUtf8();
+    logIn(new Login(user, command.bytes(command.size() - 1).toUtf8()));
+    return Resp.Status.OK;
+  }
+
+  private void logIn(Login login) {
+    Accounts accounts = shard.accounts();
+    if (accounts == null) {
+      throw new BadCommand("ERR this gateway runs without TLS, so it has no users to log in as");
+    }
+    Set<Right> granted = accounts.rightsOf(login);
+    if (granted.isEmpty()) {
+      over = ++failedLogins >= MAX_FAILED_LOGINS;
+      throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
+    }
+    rights = granted;
+    memory.assignTo(login.user());
+  }
+
+  Resp reset() {
+    rights = rightsWithNoLogin(shard);
+    name = null;
+    resp3 = false;
+    inRefusedTransaction = false;
+    return new Resp.Status("RESET");
+  }
+
+  Resp client(Command command) {
+    String what = command.keyword(1);
+    if (what.equals("SETINFO") && command.size() == 4) {
+      return Resp.Status.OK;
+    } else if (what.equals("SETNAME") && command.size() == 3) {
+      name = checkedName(command.bytes(2));
+      return Resp.Status.OK;
+    } else if (what.equals("GETNAME")) {
+      return name == null ? new Resp.Null() : new Resp.Bulk(name);
+    } else if (what.equals("ID")) {
+      return new Resp.Count(id);
+    } else if (what.equals("TRACKING")) {
+      return new Resp.Problem(
+          "ERR CLIENT TRACKING is not supported: a cache in the Redis client could serve stale"
+              + " values");
+    }
+    return new Resp.Problem("ERR unknown subcommand '" + what + "', or wrong number of arguments");
+  }
+
+  private static @Nullable Bytes checkedName(Bytes name) {
+    if (name.length() > MAX_NAME_BYTES) {
+      throw new BadCommand("ERR a connection's name has at most " + MAX_NAME_BYTES + " bytes");
+    }
+    return name.length() == 0 ? null : name;
+  }
+
+  /**
+   * Clients send a whole transaction before they read MULTI's reply. If its writes then ran one by
+   * one, the application would be told of a failure and find them applied. So they are refused.
+   */
+  Resp multi() {
+    inRefusedTransaction = true;
+    return new Resp.Problem("ERR MULTI is not supported: " + NO_TRANSACTIONS);
+  }
+
+  Resp endTransaction(Command command) {
+    if (!inRefusedTransaction) {
+      return new Resp.Problem("ERR " + command.keyword(0) + " without MULTI");
+    }
+    inRefusedTransaction = false;
+    return command.keyword(0).equals("DISCARD")
+        ? Resp.Status.OK
+        : new Resp.Problem("EXECABORT Transaction discarded, as transactions are not supported");
+  }
+}

@@ -1,0 +1,133 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.internal.Sockets;
+import dev.rangefence.net.internal.Tls;
+import dev.rangefence.node.Host;
+import dev.rangefence.node.RunningNode;
+import dev.rangefence.node.StartupException;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A running gateway. Each thread has its own client and its own Redis connections, so a command
+ * never changes threads between the two sockets.
+ */
+public final class GatewayNode implements RunningNode {
+  private static final int MAX_CONNECTIONS = 10_000;
+
+  private final @Nullable SslContext tls;
+  private final Map<EventLoop, LoopContext> shards = new HashMap<>();
+  private final List<RangefenceClient> clients;
+  private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
+  private final AtomicLong lastId = new AtomicLong();
+  private final Channel listener;
+  private volatile CompletableFuture<Void> joined;
+  private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
+
+  private GatewayNode(Host host, GatewaySettings settings) {
+    List<Loop> loops = host.newLoops("gateway", settings.threads());
+    tls = Tls.of(host.security()).accepting();
+    clients = loops.stream().map(loop -> newClient(host, settings, loop)).toList();
+    GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections);
+    long bufferBytes = Runtime.getRuntime().maxMemory() / 4 / settings.threads();
+    for (int i = 0; i < clients.size(); i++) {
+      Loop loop = loops.get(i);
+      shards.put(
+          Loops.eventLoop(loop),
+          new LoopContext(
+              clients.get(i),
+              loop.clock(),
+              host.security().enabled() ? Tls.of(host.security()).accounts() : null,
+              new MemoryPool(bufferBytes),
+              meters));
+    }
+    joined = join();
+    EventLoopGroup threads = Loops.eventLoop(loops.getFirst()).parent();
+    try {
+      listener = Sockets.listen(host.listenAddress(), tls != null, threads, this::accept);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      clients.forEach(RangefenceClient::close);
+      throw new StartupException(String.valueOf(e.getMessage()), e);
+    }
+    host.addHealthCheck("cluster", this::problem);
+  }
+
+  /** Listens at once. Commands wait for the cluster, within their time limit. */
+  public static RunningNode start(Host host, GatewaySettings settings) {
+    return new GatewayNode(host, settings);
+  }
+
+  private static RangefenceClient newClient(Host host, GatewaySettings settings, Loop loop) {
+    return RangefenceClient.builder(settings.cacheServers())
+        .network(host.network())
+        .loop(loop)
+        .copies(settings.copies())
+        .copyMemoryBytes(settings.copyMemoryBytes() / settings.threads())
+        .build();
+  }
+
+  private CompletableFuture<Void> join() {
+    return clients
+        .getFirst()
+        .ready()
+        .whenComplete(
+            (ready, failure) -> problem = Optional.ofNullable(failure).map(Failures::describe));
+  }
+
+  private Optional<String> problem() {
+    if (joined.isCompletedExceptionally()) {
+      joined = join();
+    }
+    return problem;
+  }
+
+  private void accept(SocketChannel channel) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    }
+    // A script may close its sending side and still wait for its replies.
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    LoopContext shard = Objects.requireNonNull(shards.get(channel.eventLoop()));
+    RedisSession session = RedisSession.attach(channel, shard, lastId.incrementAndGet());
+    connections.add(channel);
+    if (connections.size() > MAX_CONNECTIONS) {
+      session.finishWith(new Resp.Problem("ERR max number of clients reached"));
+    }
+  }
+
+  /** Answers the commands that it has taken, and takes no more. */
+  @Override
+  public CompletableFuture<?> drain() {
+    listener.close().awaitUninterruptibly();
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    connections.newCloseFuture().addListener(closed -> drained.complete(null));
+    connections.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(RedisSession.Event.DRAIN));
+    return drained;
+  }
+
+  @Override
+  public void close() {
+    listener.close().awaitUninterruptibly();
+    clients.forEach(RangefenceClient::close);
+  }
+}

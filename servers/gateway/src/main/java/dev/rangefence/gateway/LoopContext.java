@@ -1,0 +1,19 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.net.internal.Accounts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the connections of one thread share.
+ *
+ * @param client runs on that same thread
+ * @param accounts null if the gateway runs without TLS, and so lets everybody on loopback in
+ */
+record LoopContext(
+    RangefenceClient client,
+    Clock clock,
+    @Nullable Accounts accounts,
+    MemoryPool memory,
+    GatewayMeters meters) {}

@@ -1,0 +1,286 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.core.internal.Causes;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.redis.RedisCodecException;
+import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one connection's commands in program order, and answers each in time.
+ *
+ * <p>A command is queued, then running, then answered. Reads in a row run together, like the keys
+ * of one MGET. Any other command starts when all before it are answered, and runs alone.
+ *
+ * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
+ * has a deadline that counts from its arrival, and a connection closes only after its last reply.
+ * Time spent behind commands that made good progress does not count, or else a long pipeline of
+ * writes would be refused on a healthy cluster. Nor does time in which the client does not read.
+ *
+ * <p>A command that is left in the socket has no known arrival. So a full queue stops the reading
+ * only while it moves: once it is held up, the rest of the pipeline is read, as memory allows.
+ */
+final class RedisSession extends ChannelInboundHandlerAdapter {
+  /** What the node tells its sessions. */
+  enum Event {
+    DRAIN
+  }
+
+  /** The shortest default timeout among stock clients is Jedis's 2 s. */
+  static final Duration TIME_LIMIT = Duration.ofMillis(1500);
+
+  /** So that a read behind a write that used up all its time still has enough to reach a backup. */
+  private static final Duration READ_GRACE = Duration.ofMillis(250);
+
+  private static final Logger LOG = System.getLogger(RedisSession.class.getName());
+  private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int LOGIN_SECONDS = 10;
+  private static final int MAX_QUEUED = 4096;
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+  private static final int QUEUE_ENTRY_BYTES = 160;
+
+  private record Queued(Verb verb, Command command, long arrivedNanos) {
+    long heldBytes() {
+      return command.heldBytes() + QUEUE_ENTRY_BYTES;
+    }
+  }
+
+  private final Channel channel;
+  private final LoopContext shard;
+  private final Conversation conversation;
+  private final MemoryPool.Account memory;
+  private final Replies replies;
+  private final Queue<Queued> queue = new ArrayDeque<>();
+
+  private long queuedBytes;
+  private int running;
+  private boolean writing;
+  private boolean advancing;
+  private boolean finishing;
+  private boolean willLookAgain;
+
+  /** Time that does not count against deadlines, and how far it has been added up. */
+  private long excusedNanos;
+
+  private long excusedUntilNanos;
+  private long blockedSinceNanos;
+
+  private RedisSession(Channel channel, LoopContext shard, long id) {
+    this.channel = channel;
+    this.shard = shard;
+    this.memory = shard.memory().newAccount();
+    this.conversation = new Conversation(shard, memory, id);
+    this.replies = new Replies(channel, memory, shard.meters(), this::advance);
+  }
+
+  /** Adds all that speaks the Redis protocol to the end of {@code channel}'s pipeline. */
+  static RedisSession attach(Channel channel, LoopContext shard, long id) {
+    RedisSession session = new RedisSession(channel, shard, id);
+    CommandReader reader = new CommandReader(session.memory, session.conversation::loggedIn);
+    channel.pipeline().addLast(new RedisDecoder(true), reader, session);
+    if (!session.conversation.loggedIn()) {
+      Future<?> timer =
+          channel.eventLoop().schedule(session::requireLogin, LOGIN_SECONDS, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+    return session;
+  }
+
+  private void requireLogin() {
+    if (!conversation.loggedIn()) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (!(message instanceof Command command)) {
+      ReferenceCountUtil.release(message); // What follows garbage is read only to be thrown away.
+    } else if (finishing) {
+      memory.release(command.heldBytes());
+    } else {
+      shard.meters().countCommand();
+      enqueue(command);
+    }
+  }
+
+  private void enqueue(Command command) {
+    Queued queued = new Queued(Verb.of(command), command, shard.clock().nanos() - excusedNanos);
+    queue.add(queued);
+    queuedBytes += queued.heldBytes();
+    if (!memory.tryTake(QUEUE_ENTRY_BYTES)) {
+      memory.take(QUEUE_ENTRY_BYTES);
+      if (!channel.isWritable()) {
+        // It neither reads nor stops sending, so there is no way to tell it anything.
+        abandon();
+        channel.close();
+      }
+    }
+    advance();
+  }
+
+  /** Starts all that may start. Commands that end at once call this again, from inside. */
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    while (!queue.isEmpty() && mayStart(queue.element().verb)) {
+      start(queue.remove());
+      if (conversation.over()) {
+        abandon();
+      }
+    }
+    advancing = false;
+    regulateReading();
+    if (finishing && queue.isEmpty()) {
+      replies.closeAfterLast();
+    }
+  }
+
+  private void regulateReading() {
+    boolean room = queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES;
+    // Some clients send a whole pipeline before they read, and would wait for us for ever.
+    boolean read =
+        room || !channel.isWritable() || (hasWaited(HELD_UP_NANOS) && shard.memory().hasPlenty());
+    channel.config().setAutoRead(read);
+    if (!queue.isEmpty() && !willLookAgain) {
+      willLookAgain = true;
+      Future<?> _ =
+          channel.eventLoop().schedule(this::lookAgain, HELD_UP_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void lookAgain() {
+    willLookAgain = false;
+    advance();
+  }
+
+  /** Whether the first in the queue has used this much of its time. */
+  private boolean hasWaited(long nanos) {
+    return shard.clock().nanos() - excusedNanos - queue.element().arrivedNanos >= nanos;
+  }
+
+  private boolean mayStart(Verb verb) {
+    boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !writing);
+    return inOrder
+        && channel.isWritable()
+        && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
+  }
+
+  private void start(Queued next) {
+    long nowNanos = shard.clock().nanos();
+    Duration left = TIME_LIMIT.minusNanos(Math.max(0, nowNanos - excusedNanos - next.arrivedNanos));
+    if (running++ == 0) {
+      excusedUntilNanos = nowNanos;
+    }
+    writing = next.verb.kind() == Verb.Kind.WRITE;
+    queuedBytes -= next.heldBytes();
+    Replies.Slot slot = replies.reserve();
+    if (writing && !left.isPositive()) {
+      finish(next, slot, Failures.refused("earlier commands on this connection took too long"));
+    } else {
+      next.verb
+          .start(conversation, next.command, writing ? left : left.plus(READ_GRACE))
+          .thenAccept(reply -> finish(next, slot, reply))
+          .exceptionally(this::report);
+    }
+  }
+
+  /** A future would keep a bug to itself, and the client would wait for ever. */
+  private @Nullable Void report(Throwable bug) {
+    channel.pipeline().fireExceptionCaught(Causes.unwrap(bug));
+    return null;
+  }
+
+  private void finish(Queued done, Replies.Slot slot, Resp reply) {
+    if (!advancing && !(reply instanceof Resp.Problem)) {
+      excuseProgress();
+    }
+    running--;
+    writing = false;
+    memory.release(done.heldBytes());
+    slot.fill(reply, conversation.resp3());
+    advance();
+  }
+
+  private void excuseProgress() {
+    long nowNanos = shard.clock().nanos();
+    excusedNanos += Math.min(nowNanos - excusedUntilNanos, GOOD_PROGRESS_NANOS);
+    excusedUntilNanos = nowNanos;
+  }
+
+  /** Drops the commands that have not started, and takes no more. */
+  private void abandon() {
+    finishing = true;
+    queue.clear();
+    memory.release(queuedBytes);
+    queuedBytes = 0;
+  }
+
+  /** Takes no more commands, and closes after answering those that it has, and then this. */
+  void finishWith(Resp.Problem last) {
+    if (!finishing) {
+      finishing = true;
+      replies.sayLast(last);
+      advance();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
+      finishing = true;
+      advance();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      excusedNanos += shard.clock().nanos() - blockedSinceNanos;
+    } else {
+      blockedSinceNanos = shard.clock().nanos();
+    }
+    advance();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    abandon();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    if (thrown instanceof RedisCodecException || thrown.getCause() instanceof RedisCodecException) {
+      if (context.pipeline().get(RedisDecoder.class) != null) {
+        context.pipeline().remove(RedisDecoder.class);
+      }
+      // The decoder's own message may quote the input, which may be a secret.
+      finishWith(
+          new Resp.Problem(
+              "ERR Protocol error: expected an array of bulk strings, or a line ending in CRLF"));
+      return;
+    }
+    boolean usual = thrown instanceof IOException || thrown.getCause() instanceof SSLException;
+    LOG.log(
+        usual ? Level.DEBUG : Level.ERROR,
+        () -> "closing the connection from " + channel.remoteAddress(),
+        usual ? null : thrown);
+    channel.close();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.rangefence.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.net.internal.Accounts;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** One Redis connection with no socket, on a clock that the test moves. */
+final class Rig implements Clock {
+  final ScriptedClient client = new ScriptedClient();
+  final EmbeddedChannel channel = new EmbeddedChannel();
+  final MemoryPool memory;
+  final LoopContext shard;
+  private long nowNanos;
+
+  Rig() {
+    this(null, 64 << 20);
+  }
+
+  Rig(Accounts accounts, long memoryBytes) {
+    this(accounts, new MemoryPool(memoryBytes));
+  }
+
+  Rig(Accounts accounts, MemoryPool memory) {
+    this.memory = memory;
+    GatewayMeters meters = new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of());
+    shard = new LoopContext(client, this, accounts, memory, meters);
+    RedisSession.attach(channel, shard, 7);
+  }
+
+  static String encode(String... words) {
+    StringBuilder wire = new StringBuilder("*" + words.length + "\r\n");
+    for (String word : words) {
+      wire.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+    }
+    return wire.toString();
+  }
+
+  /** Sends commands as a client would, in one pipeline, and returns the replies so far. */
+  String ask(String... commands) {
+    StringBuilder wire = new StringBuilder();
+    for (String command : commands) {
+      wire.append(encode(command.split(" ", -1)));
+    }
+    return send(wire.toString());
+  }
+
+  String send(String wire) {
+    if (channel.isOpen()) {
+      channel.writeInbound(Unpooled.wrappedBuffer(wire.getBytes(ISO_8859_1)));
+    }
+    return replies();
+  }
+
+  /** What has been sent since the last call, with each line's end as a bar. */
+  String replies() {
+    channel.runPendingTasks();
+    StringBuilder text = new StringBuilder();
+    for (ByteBuf part = channel.readOutbound(); part != null; part = channel.readOutbound()) {
+      text.append(part.toString(ISO_8859_1));
+      part.release();
+    }
+    return text.toString().replace("\r\n", "|");
+  }
+
+  /** Lets the held operation at {@code index} end, after {@code time} has passed. */
+  String finish(int index, Duration time) {
+    nowNanos += time.toNanos();
+    client.held.remove(index).finish().run();
+    return replies();
+  }
+
+  /** Lets time pass in which no operation ends. */
+  void pass(Duration time) {
+    nowNanos += time.toNanos();
+    channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
+    channel.runPendingTasks();
+  }
+
+  /** Makes the connection look as if its client had stopped, or resumed, reading. */
+  void setWritable(boolean writable, Duration after) {
+    nowNanos += after.toNanos();
+    channel.unsafe().outboundBuffer().setUserDefinedWritability(1, writable);
+    channel.runPendingTasks();
+  }
+
+  @Override
+  public long nanos() {
+    return nowNanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return 0;
+  }
+}

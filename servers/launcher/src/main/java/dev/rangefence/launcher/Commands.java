@@ -1,0 +1,108 @@
+package dev.rangefence.launcher;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.OptionSpec;
+
+/** Reads a command line, and runs the command that it names. */
+@Command(
+    name = "rangefence",
+    description = "A sharded write-through cache whose reads are always as fresh as storage.",
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:done",
+      "1:not found, or a check failed",
+      "2:wrong usage",
+      "3:refused, and certainly not applied",
+      "4:outcome unknown"
+    })
+public final class Commands {
+  private final List<Class<?>> commands;
+
+  public Commands(List<Class<?>> commands) {
+    this.commands = List.copyOf(commands);
+  }
+
+  /** Runs the command that {@code given} names, and returns its exit code. */
+  public int run(List<String> given) {
+    List<String> words = new ArrayList<>(given);
+    if (words.equals(List.of("--version"))) {
+      String version = Commands.class.getPackage().getImplementationVersion();
+      System.out.println("rangefence " + Objects.requireNonNullElse(version, "(unpackaged)"));
+      return 0;
+    } else if (!words.isEmpty() && words.getFirst().equals("help")) {
+      words.removeFirst();
+      words.add("--help");
+    }
+    List<String> placeFlags = new ArrayList<>();
+    takePlaceFlags(words, 0, placeFlags);
+    CommandLine root = commandLine(words.isEmpty() ? "" : words.getFirst());
+    CommandLine command = root;
+    int depth = 0;
+    while (depth < words.size() && command.getSubcommands().containsKey(words.get(depth))) {
+      command = Objects.requireNonNull(command.getSubcommands().get(words.get(depth++)));
+      takePlaceFlags(words, depth, placeFlags);
+    }
+    words.addAll(depth, placeFlags);
+    try {
+      LayeredSettings.install(command, words, System.getenv(), this::allCommands);
+    } catch (IllegalArgumentException e) {
+      return Failures.report(e);
+    }
+    return root.execute(words.toArray(String[]::new));
+  }
+
+  private static void takePlaceFlags(List<String> words, int at, List<String> taken) {
+    while (at < words.size()
+        && LayeredSettings.PLACE_FLAGS.contains(words.get(at).split("=", 2)[0])) {
+      String flag = words.remove(at);
+      taken.add(flag);
+      if (!flag.contains("=") && at < words.size()) {
+        taken.add(words.remove(at));
+      }
+    }
+  }
+
+  private CommandLine allCommands() {
+    return commandLine("");
+  }
+
+  /** Describing a command to picocli takes milliseconds, so only the one that is named is. */
+  private CommandLine commandLine(String name) {
+    List<Class<?>> named =
+        commands.stream().filter(c -> c.getAnnotation(Command.class).name().equals(name)).toList();
+    CommandLine root = new CommandLine(this);
+    (named.isEmpty() ? commands : named).forEach(root::addSubcommand);
+    addHelp(root);
+    Converters.register(root);
+    return root.setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setAllowSubcommandsAsOptionParameters(true)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(30)
+        .setExecutionStrategy(Commands::execute)
+        .setParameterExceptionHandler((wrong, _) -> Failures.reportUsage(wrong))
+        .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure));
+  }
+
+  private static int execute(CommandLine.ParseResult typed) {
+    try {
+      StoreAddress.refusePasswordInFlag(typed);
+    } catch (IllegalArgumentException e) {
+      return Failures.report(e);
+    }
+    return new CommandLine.RunLast().execute(typed);
+  }
+
+  private static void addHelp(CommandLine command) {
+    var spec = command.getCommandSpec();
+    if (spec.findOption("--help") == null) {
+      spec.addOption(OptionSpec.builder("-h", "--help").usageHelp(true).hidden(true).build());
+    }
+    spec.usageMessage().abbreviateSynopsis(true).sortOptions(false);
+    command.getSubcommands().values().forEach(Commands::addHelp);
+  }
+}

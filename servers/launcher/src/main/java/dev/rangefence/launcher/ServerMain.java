@@ -1,0 +1,24 @@
+package dev.rangefence.launcher;
+
+import dev.rangefence.launcher.roles.CacheCommand;
+import dev.rangefence.launcher.roles.ControllerCommand;
+import dev.rangefence.launcher.roles.GatewayCommand;
+import dev.rangefence.launcher.roles.StorageCommand;
+import java.util.List;
+
+/** The entry point of every server. It knows the four roles, and no tool. */
+public final class ServerMain {
+  private static final List<Class<?>> ROLES =
+      List.of(
+          ControllerCommand.class, StorageCommand.class, CacheCommand.class, GatewayCommand.class);
+
+  private ServerMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(List.of(arguments)));
+  }
+
+  static int run(List<String> words) {
+    return new Commands(ROLES).run(words);
+  }
+}

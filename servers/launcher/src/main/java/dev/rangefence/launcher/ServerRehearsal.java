@@ -1,0 +1,78 @@
+package dev.rangefence.launcher;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.node.security.TlsFolder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Loads the classes that servers need until they serve, for the start script to archive. It runs a
+ * cluster of one node of each role in this process, with TLS, in a folder that the script has given
+ * certificates and later deletes.
+ */
+final class ServerRehearsal {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Path folder = Path.of(System.getProperty("java.io.tmpdir"));
+  private final String controller = freeAddress();
+  private final String cache = freeAddress();
+
+  private ServerRehearsal() throws IOException {}
+
+  static void main() throws IOException {
+    new ServerRehearsal().run();
+    // An exit would wait for the nodes to drain.
+    Runtime.getRuntime().halt(0);
+  }
+
+  private void run() throws IOException {
+    start(
+        "controller",
+        controller,
+        "--data",
+        path("controller"),
+        "--initial-storage",
+        "1",
+        "--ranges",
+        "8");
+    start("storage", freeAddress(), "--data", path("storage"));
+    start("cache", cache, "--memory", "16m");
+    try (RangefenceClient client =
+        RangefenceClient.builder(cache)
+            .security(new TlsFolder(folder.resolve("keys/clients/admin")).forClient())
+            .writeTimeout(PATIENCE)
+            .build()) {
+      client
+          .putAsync(Key.of("key"), Bytes.utf8("value"))
+          .thenCompose(_ -> client.getAllAsync(List.of(Key.of("key"), Key.of("absent"))))
+          .exceptionally(_ -> List.of())
+          .join();
+    }
+  }
+
+  private void start(String role, String address, String... flags) throws IOException {
+    List<String> words =
+        new ArrayList<>(List.of(role, "--listen", address, "--http", freeAddress()));
+    words.addAll(List.of("--controllers", controller, "--tls", path("keys/" + role)));
+    words.addAll(List.of(flags));
+    Thread.ofPlatform().daemon().start(() -> ServerMain.run(words));
+  }
+
+  private static String freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return Address.loopback(socket.getLocalPort()).toString();
+    }
+  }
+
+  private String path(String name) {
+    return folder.resolve(name).toString();
+  }
+}

@@ -1,0 +1,47 @@
+package dev.rangefence.launcher.roles;
+
+import dev.rangefence.cache.CacheNode;
+import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Converters;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a {@link CacheNode}. */
+@Command(name = "cache", description = "Run a cache server.")
+public final class CacheCommand extends MemberCommand {
+  @Mixin private StoreOption store;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "The limit on cached keys and values (default: ${DEFAULT-VALUE} bytes).")
+  private long memoryBytes = CacheSettings.defaults().memoryBytes();
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Threads that serve clients (default here: ${DEFAULT-VALUE}).")
+  private int threads = CacheSettings.defaults().loops();
+
+  @Option(
+      names = "--handover",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "The most to copy from a range's last owner (default: ${DEFAULT-VALUE} bytes).")
+  private long handoverBytes = CacheSettings.defaults().handoverBytes();
+
+  public CacheCommand() {
+    super(Role.CACHE, 7200);
+  }
+
+  @Override
+  Starter prepare() {
+    store.check();
+    CacheSettings settings = new CacheSettings(memoryBytes, threads, handoverBytes);
+    HeapLimit.aimFor(settings.heapBytes());
+    return process -> CacheNode.start(process.host(), settings, store.open(process.host()));
+  }
+}

@@ -1,0 +1,113 @@
+package dev.rangefence.launcher.roles;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.rangefence.control.admin.AdminMessage;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Failures;
+import dev.rangefence.net.internal.Tls;
+import dev.rangefence.node.DataFolder;
+import dev.rangefence.node.HostSettings;
+import dev.rangefence.node.NodeHost;
+import dev.rangefence.node.RunningNode;
+import dev.rangefence.node.http.HttpEndpoint;
+import dev.rangefence.node.security.FileAccounts;
+import dev.rangefence.node.security.TlsFolder;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life of a server process. It takes its ports and its folder before the role starts, so a
+ * clash changes nothing. On SIGTERM it drains and exits with 0; on a failure it ends at once, as in
+ * a crash, which every role survives.
+ */
+final class NodeProcess {
+  private static final Logger LOG = System.getLogger(NodeProcess.class.getName());
+  private static final int DRAIN_SECONDS = 30;
+  private static final int CLOSE_SECONDS = 15;
+
+  private final Monitoring monitoring;
+  private final NodeHost host;
+  private final HttpEndpoint http;
+
+  /** Kept only so that the collector does not close them, and with that release their locks. */
+  private final List<DataFolder> folders = new ArrayList<>();
+
+  NodeProcess(HostSettings settings, @Nullable TlsFolder certificates) {
+    monitoring = new Monitoring(settings.identity(), certificates);
+    host = new NodeHost(settings, monitoring.meters());
+    http = new HttpEndpoint(settings.security());
+  }
+
+  NodeHost host() {
+    return host;
+  }
+
+  HttpEndpoint http() {
+    return http;
+  }
+
+  /** Locks {@code folder} for this process, and returns where in it the role keeps its data. */
+  Path claim(Path folder) {
+    folders.add(DataFolder.claim(folder, host.identity()));
+    monitoring.watchDisk(folder);
+    return folders.getLast().contents();
+  }
+
+  /** Returns only if the node fails to start. */
+  int run(Address httpAddress, NodeCommand.Starter role) {
+    Role kind = host.identity().role();
+    if (kind != Role.GATEWAY) {
+      host.server();
+    }
+    if (kind == Role.CACHE) {
+      host.server()
+          .answer(AdminMessage.PROTOCOL, host.loop(), AdminMessage.redirectTo(host::controllers));
+    }
+    monitoring.serve(http, host);
+    http.listen(httpAddress);
+    if (Tls.of(host.security()).accounts() instanceof FileAccounts users) {
+      Executors.newSingleThreadScheduledExecutor(
+              Thread.ofPlatform().name("users").daemon().factory())
+          .scheduleWithFixedDelay(users::reload, 1, 1, SECONDS);
+    }
+    RunningNode node = role.start(this);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
+    host.markStarted();
+    HandshakeCheck.check(host, host.controllers());
+    LOG.log(
+        Level.INFO,
+        "%s of cluster %s listens on %s, with health and metrics on %s"
+            .formatted(host.name(), host.clusterName(), host.listenAddress(), httpAddress));
+    int exitCode = Failures.report(host.failure().join());
+    Runtime.getRuntime().halt(exitCode);
+    return exitCode;
+  }
+
+  private void stop(RunningNode node) {
+    LOG.log(Level.INFO, "draining");
+    host.markDraining();
+    await("drain", node.drain(), DRAIN_SECONDS);
+    await("close", CompletableFuture.runAsync(node::close), CLOSE_SECONDS);
+    LOG.log(Level.INFO, "stopped");
+    // Otherwise the JVM would exit with the signal's code, which supervisors take for a failure.
+    Runtime.getRuntime().halt(Exit.DONE);
+  }
+
+  private static void await(String step, CompletableFuture<?> done, int seconds) {
+    try {
+      done.copy().orTimeout(seconds, SECONDS).join();
+    } catch (CompletionException e) {
+      LOG.log(Level.WARNING, "could not " + step + " within " + seconds + " s: " + e.getCause());
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.rangefence.launcher.roles;
+
+import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.Converters;
+import dev.rangefence.storage.StorageNode;
+import dev.rangefence.storage.StorageSettings;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a {@link StorageNode}. */
+@Command(name = "storage", description = "Run a storage node.")
+public final class StorageCommand extends MemberCommand {
+  private static final StorageSettings DEFAULTS = StorageSettings.defaults(Path.of(""));
+
+  @Mixin private DataOption data;
+
+  @Option(
+      names = "--split-size",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "The size above which a tablet splits (default: ${DEFAULT-VALUE} bytes).")
+  private long splitBytes = DEFAULTS.splitBytes();
+
+  @Option(
+      names = "--block-cache",
+      paramLabel = "SIZE",
+      converter = Converters.Size.class,
+      description = "Memory for recently read records (default: ${DEFAULT-VALUE} bytes).")
+  private long cacheBytes = DEFAULTS.cacheBytes();
+
+  /** Set by a local cluster that has faults. Dropped guards refuse writes, so it risks no data. */
+  @Option(names = "--fault-testing", hidden = true)
+  private boolean faultTesting;
+
+  public StorageCommand() {
+    super(Role.STORAGE, 7100);
+  }
+
+  @Override
+  Starter prepare() {
+    Path folder = data.folder();
+    settings(folder);
+    return process -> StorageNode.start(process.host(), settings(process.claim(folder)));
+  }
+
+  private StorageSettings settings(Path folder) {
+    return StorageSettings.defaults(folder)
+        .withSplitBytes(splitBytes)
+        .withCacheBytes(cacheBytes)
+        .withFaultTesting(faultTesting);
+  }
+}

@@ -1,0 +1,5 @@
+/** Commands that run one node in the foreground. */
+@NullMarked
+package dev.rangefence.launcher.roles;
+
+import org.jspecify.annotations.NullMarked;

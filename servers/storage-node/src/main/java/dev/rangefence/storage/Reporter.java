@@ -1,0 +1,83 @@
+package dev.rangefence.storage;
+
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.Member;
+import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage.Duties;
+import dev.rangefence.store.directory.PlacementMessage.Report;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Tells placement how this node is doing, and takes up the duties that come back. One report is
+ * open at a time, so duties are taken up in the order in which they were decided.
+ *
+ * <p>The replies also pace a rolling restart: a node does not stop while a peer is catching up. It
+ * does not wait for controllers that do not answer.
+ */
+final class Reporter {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_STAY = Duration.ofSeconds(10);
+
+  private final Member self;
+  private final Loop loop;
+  private final PlacementCaller placement;
+  private final Groups groups;
+  private final RequestCounts ledger;
+  private final CompletableFuture<Void> mayStop = new CompletableFuture<>();
+  private long answeredNanos;
+  private volatile boolean stopping;
+  private volatile boolean closed;
+
+  Reporter(Member self, Loop loop, PlacementCaller placement, Groups groups, RequestCounts ledger) {
+    this.self = self;
+    this.loop = loop;
+    this.placement = placement;
+    this.groups = groups;
+    this.ledger = ledger;
+    this.answeredNanos = loop.clock().nanos();
+  }
+
+  /**
+   * Completes once placement gives this node no more leaderships, and its peers can do without it.
+   */
+  CompletableFuture<Void> announceStop() {
+    stopping = true;
+    loop.schedule(LONGEST_STAY, () -> mayStop.complete(null));
+    return mayStop;
+  }
+
+  void close() {
+    closed = true;
+    placement.close();
+  }
+
+  void report() {
+    List<NodeReport.ReplicaReport> replicas = groups.all().stream().map(Group::report).toList();
+    NodeReport report =
+        new NodeReport(self.name(), self.address(), stopping, replicas, ledger.counters());
+    placement
+        .call(new Report(report), TIMEOUT)
+        .whenComplete((reply, _) -> {
+          if (closed) {
+            return;
+          }
+          loop.schedule(reply instanceof Duties ? PAUSE : RETRY_PAUSE, this::report);
+          boolean needed = loop.clock().nanos() - answeredNanos < SILENCE.toNanos();
+          if (reply instanceof Duties duties) {
+            answeredNanos = loop.clock().nanos();
+            needed = duties.needed();
+            groups.fulfil(duties);
+          }
+          if (report.stopping() && !needed) {
+            mayStop.complete(null);
+          }
+        });
+  }
+}

@@ -1,0 +1,114 @@
+package dev.rangefence.storage;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.RefusedWrite;
+import dev.rangefence.store.directory.RefusedWrite.Why;
+import dev.rangefence.store.directory.StorageCounters;
+import dev.rangefence.store.replicated.StorageMessage;
+import dev.rangefence.store.replicated.StorageMessage.InDoubt;
+import dev.rangefence.store.replicated.StorageMessage.Install;
+import dev.rangefence.store.replicated.StorageMessage.Installed;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Request;
+import dev.rangefence.store.replicated.StorageMessage.Shed;
+import dev.rangefence.store.replicated.StorageMessage.Write;
+import dev.rangefence.store.replicated.StorageMessage.Written;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** Counts what this node answers, and remembers the latest writes that it refused. Any thread. */
+final class RequestCounts {
+  private static final Logger REFUSALS = System.getLogger("dev.rangefence.refusals");
+  private static final int MAX_REFUSALS = 16_384;
+
+  private final String node;
+  private final Clock clock;
+  private final Deque<RefusedWrite> refusals = new ArrayDeque<>();
+  private final Counter reads;
+  private final Counter writes;
+  private final Counter fencedWrites;
+  private final Counter installs;
+  private final Counter partialInstalls;
+  private final Counter shed;
+
+  RequestCounts(String node, Clock clock, MeterRegistry meters) {
+    this.node = node;
+    this.clock = clock;
+    reads = meters.counter("rangefence.storage.reads");
+    writes = meters.counter("rangefence.storage.writes");
+    fencedWrites = meters.counter("rangefence.storage.writes.fenced");
+    installs = meters.counter("rangefence.storage.installs");
+    partialInstalls = meters.counter("rangefence.storage.installs.partial");
+    shed = meters.counter("rangefence.storage.shed");
+  }
+
+  void note(String sender, Request request, Reply reply) {
+    if (reply instanceof Shed) {
+      shed.increment();
+    }
+    switch (request) {
+      case Write write -> noteWrite(sender, write, reply);
+      case Install install when reply instanceof Installed(InstallResult result) -> {
+        installs.increment();
+        if (result instanceof InstallResult.Covered(Interval part)
+            && !part.equals(install.interval())) {
+          partialInstalls.increment();
+        }
+      }
+      case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
+      case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Version> all) ->
+          reads.increment(all.size());
+      default -> {}
+    }
+  }
+
+  StorageCounters counters() {
+    return new StorageCounters(
+        (long) reads.count(),
+        (long) writes.count(),
+        (long) fencedWrites.count(),
+        (long) installs.count(),
+        (long) partialInstalls.count(),
+        (long) shed.count());
+  }
+
+  synchronized List<RefusedWrite> refusalsAt(long position) {
+    return refusals.stream().filter(refused -> refused.position() == position).toList();
+  }
+
+  private void noteWrite(String sender, Write write, Reply reply) {
+    switch (reply) {
+      case Written(WriteResult.Applied _) -> writes.increment();
+      case Written(WriteResult.Fenced _) -> refuse(sender, write, Why.FENCED);
+      case Written(WriteResult.GuardsLost _) -> refuse(sender, write, Why.GUARDS_LOST);
+      case Written _ -> refuse(sender, write, Why.NOT_INSTALLED);
+      case Shed _ -> refuse(sender, write, Why.SHED);
+      case InDoubt _ -> {}
+      default -> refuse(sender, write, Why.MISROUTED);
+    }
+  }
+
+  private synchronized void refuse(String sender, Write write, Why why) {
+    if (why == Why.FENCED || why == Why.GUARDS_LOST) {
+      fencedWrites.increment();
+    }
+    if (refusals.size() == MAX_REFUSALS) {
+      refusals.remove();
+    }
+    refusals.add(
+        new RefusedWrite(
+            node, sender, write.key().position(), write.version(), why, clock.wallMillis()));
+    REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.key() + " reason=" + why);
+  }
+}

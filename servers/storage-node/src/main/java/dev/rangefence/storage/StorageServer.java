@@ -1,0 +1,142 @@
+package dev.rangefence.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Member;
+import dev.rangefence.storage.group.Group;
+import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.storage.group.TransferMessage;
+import dev.rangefence.storage.group.TransferMessage.Deliver;
+import dev.rangefence.storage.group.TransferMessage.TryAgain;
+import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.store.directory.NodeMessage;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.replicated.StorageMessage;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A storage node, made of nothing but the interfaces that it is handed. */
+public final class StorageServer {
+
+  /**
+   * Where a node's work runs. All may be one and the same loop.
+   *
+   * @param links read and write the network, and never wait for the disk
+   * @param groups apply log entries, and may
+   */
+  public record Threads(List<Loop> links, List<Loop> groups) {}
+
+  private final Member self;
+  private final Loop loop;
+  private final Groups groups;
+  private final RequestCounts ledger;
+  private final PlacementCaller placement;
+  private final Reporter reporter;
+
+  private StorageServer(
+      GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
+    self = context.consensus().self();
+    loop = threads.links().getFirst();
+    groups = new Groups(context, threads.groups());
+    ledger = new RequestCounts(self.name(), loop.clock(), meters);
+    placement = new PlacementCaller(context.network(), loop, controllers);
+    reporter = new Reporter(self, loop, placement, groups, ledger);
+  }
+
+  public static StorageServer start(
+      GroupContext context,
+      Server server,
+      Threads threads,
+      List<Address> controllers,
+      MeterRegistry meters) {
+    StorageServer node = new StorageServer(context, threads, controllers, meters);
+    server.serve(
+        StorageMessage.PROTOCOL,
+        threads.links(),
+        link -> new DataLink(link, node.groups, node.ledger));
+    server.answer(NodeMessage.PROTOCOL, node.loop, (_, request) -> node.answer(request));
+    server.answer(
+        TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));
+    meters.gauge("rangefence.storage.replicas", node, n -> n.groups.all().size());
+    meters.gauge("rangefence.storage.leaders", node, n -> n.led().count());
+    meters.gauge(
+        "rangefence.storage.tablets",
+        node,
+        n -> n.led().mapToInt(led -> led.tablets().size()).sum());
+    node.loop.execute(node.reporter::report);
+    return node;
+  }
+
+  /** Why some group cannot count on this node just now, if one cannot. */
+  public Optional<String> trouble() {
+    return groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst();
+  }
+
+  /** Gives up the lead of every group, once its peers can do without this node. */
+  public CompletableFuture<?> handOver() {
+    return reporter
+        .announceStop()
+        .thenCompose(_ ->
+            CompletableFuture.allOf(
+                groups.all().stream().map(Group::handOver).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  /** The controllers as last heard of. Call it on the first of the links' loops. */
+  public List<Address> controllers() {
+    return placement.controllers();
+  }
+
+  /** Stops reporting. The replicas close with their {@link Consensus}. */
+  public void close() {
+    reporter.close();
+  }
+
+  private Stream<NodeReport.LeaderReport> led() {
+    return groups.all().stream().flatMap(group -> Stream.ofNullable(group.report().leader()));
+  }
+
+  private CompletableFuture<NodeMessage> answer(NodeMessage request) {
+    return switch (request) {
+      case NodeMessage.GetRefusals(long position) ->
+          completedFuture(new NodeMessage.Refusals(ledger.refusalsAt(position)));
+      case NodeMessage.ToGroup(int id, Order order) -> obey(groups.get(id), order);
+      default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
+    };
+  }
+
+  private CompletableFuture<NodeMessage> obey(@Nullable Group group, Order order) {
+    if (group == null) {
+      return completedFuture(
+          new NodeMessage.Failed(Kind.UNAVAILABLE, self.name() + " has no such group"));
+    }
+    return group
+        .obey(order)
+        .<NodeMessage>thenApply(NodeMessage.Done::new)
+        .exceptionally(failure -> {
+          StorageAdminException cause = StorageAdminException.in(failure);
+          return new NodeMessage.Failed(cause.kind(), cause.why());
+        });
+  }
+
+  private CompletableFuture<TransferMessage> receive(TransferMessage request) {
+    if (request instanceof Deliver(Command.Arrival step)) {
+      Group group = groups.get(step.tablet().group());
+      if (group != null) {
+        return group.receive(step);
+      }
+    }
+    return completedFuture(new TryAgain(null));
+  }
+}

@@ -1,0 +1,250 @@
+package dev.rangefence.storage.group;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Membership;
+import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.ReplicaStatus;
+import dev.rangefence.storage.group.TransferMessage.Delivered;
+import dev.rangefence.storage.group.TransferMessage.TryAgain;
+import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.storage.tablet.Command.Result;
+import dev.rangefence.storage.tablet.Tablet;
+import dev.rangefence.storage.tablet.TabletMachine;
+import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.NodeReport.LeaderReport;
+import dev.rangefence.store.directory.NodeReport.ReplicaReport;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.replicated.StorageMessage.Install;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Request;
+import dev.rangefence.store.replicated.StorageMessage.Scan;
+import dev.rangefence.store.replicated.StorageMessage.Standing;
+import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
+import dev.rangefence.store.replicated.StorageMessage.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's replica of one group, and the way in for all that is asked of it. Any thread may call
+ * it; the work is done on the group's loop.
+ */
+public final class Group {
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private record Leading(
+      LeaderTerm term,
+      QuorumReads reads,
+      Committer committer,
+      TabletMaintenance upkeep,
+      Timer ticker) {}
+
+  private final int id;
+  private final Loop loop;
+  private final GroupContext context;
+  private final TabletMachine machine;
+  private final Caller<TransferMessage> transfers;
+  private final CompletableFuture<Replica<Command, Result>> replica = new CompletableFuture<>();
+  private @Nullable Leading leading;
+  private volatile @Nullable LeaderReport leaderReport;
+
+  /** Opens the replica. {@code peers} is as for {@link Consensus#open}. */
+  public Group(int id, List<Member> peers, Loop loop, GroupContext context) {
+    this.id = id;
+    this.loop = loop;
+    this.context = context;
+    this.transfers = new Caller<>(context.network(), TransferMessage.PROTOCOL, loop);
+    this.machine = new TabletMachine(id, context.engines(), this::setLeading);
+    replica.complete(context.consensus().open(nameOf(id), peers, machine, loop));
+  }
+
+  public static String nameOf(int id) {
+    return "group-" + id;
+  }
+
+  public static int idOf(String name) {
+    return Integer.parseInt(name.substring(name.indexOf('-') + 1));
+  }
+
+  public Loop loop() {
+    return loop;
+  }
+
+  public CompletableFuture<Reply> answer(Request request) {
+    if (request instanceof WhoLeads) {
+      return completedFuture(standing(replica().leading()));
+    }
+    return onLoop(() -> {
+      Leading now = leading;
+      return now == null
+          ? completedFuture(standing(false))
+          : switch (request) {
+            case Read read -> now.reads().read(read);
+            case ReadVersions read -> now.reads().versions(read);
+            case Scan scan -> now.reads().scan(scan);
+            case Write write -> now.committer().write(write);
+            case Install install -> now.committer().install(install);
+            case WhoLeads _ -> completedFuture(standing(true));
+          };
+    });
+  }
+
+  public CompletableFuture<TransferMessage> receive(Command.Arrival step) {
+    return onLoop(() ->
+        replica()
+            .submit(step)
+            .<TransferMessage>thenApply(outcome ->
+                outcome instanceof Outcome.Applied<Result>(Result result)
+                    ? new Delivered(result.accepted())
+                    : new TryAgain(replica().leader().map(Member::address).orElse(null))));
+  }
+
+  /** Yields the group's tablets afterwards, or fails with a {@link StorageAdminException}. */
+  public CompletableFuture<List<TabletInfo>> obey(Order order) {
+    return onLoop(() ->
+        (leading == null ? LeaderTerm.<Void>deposed() : carryOut(order, leading))
+            .thenApply(_ -> {
+              publish();
+              return tabletInfos();
+            }));
+  }
+
+  public CompletableFuture<?> handOver() {
+    return onLoop(replica()::handOver);
+  }
+
+  public ReplicaReport report() {
+    ReplicaStatus status = replica().status();
+    return new ReplicaReport(
+        id,
+        status.term(),
+        status.appliedIndex(),
+        status.trouble() == null,
+        replica().leading() ? leaderReport : null);
+  }
+
+  public Optional<String> trouble() {
+    return Optional.ofNullable(replica().status().trouble()).map(why -> nameOf(id) + ": " + why);
+  }
+
+  /** Closes the replica and deletes its data. */
+  public CompletableFuture<Void> destroy() {
+    transfers.close();
+    return context.consensus().destroy(nameOf(id));
+  }
+
+  private CompletableFuture<Void> carryOut(Order order, Leading now) {
+    return switch (order) {
+      case Order.Seed(List<Interval> tablets) -> now.term().commit(new Command.Seed(tablets));
+      case Order.Split(long position) -> now.upkeep().split(position);
+      case Order.Move(TabletRoute tablet, GroupRoute to) -> now.upkeep().move(tablet, to);
+      case Order.Discard(TabletRoute tablet) -> now.term().commit(new Command.Discard(tablet));
+      case Order.Describe _ -> completedFuture(null);
+      case Order.Retire _ -> now.term().commit(new Command.Retire());
+      case Order.DropGuards(boolean floorToo) ->
+          context.faultTesting()
+              ? now.term().commit(new Command.LoseGuards(floorToo))
+              : CompletableFuture.failedFuture(
+                  new StorageAdminException(
+                      Kind.REFUSED, "storage was not started for fault testing"));
+      case Order.AddReplica(String node, Address address) ->
+          seenThrough(replica().add(new Member(node, address)));
+      case Order.RemoveReplica(String node) -> seenThrough(replica().remove(node));
+      case Order.TransferLead(String node) -> seenThrough(replica().transferLeadership(node));
+    };
+  }
+
+  private static CompletableFuture<Void> seenThrough(CompletableFuture<Boolean> change) {
+    return change.thenAccept(done -> {
+      if (!done) {
+        throw new StorageAdminException(Kind.UNKNOWN, "the change was not seen through");
+      }
+    });
+  }
+
+  private void setLeading(boolean leads) {
+    if (leading != null) {
+      leading.term().end();
+      leading.ticker().cancel();
+      leading.committer().end();
+      leading = null;
+    }
+    if (leads) {
+      LeaderTerm term = new LeaderTerm(loop, replica(), machine, context.readers());
+      Committer committer = new Committer(term, () -> standing(false));
+      TabletMaintenance upkeep = new TabletMaintenance(term, context, transfers);
+      Timer ticker =
+          loop.every(
+              TICK,
+              () -> {
+                committer.flush();
+                upkeep.tick();
+                publish();
+              });
+      leading =
+          new Leading(
+              term, new QuorumReads(term, () -> standing(false)), committer, upkeep, ticker);
+    }
+    publish();
+  }
+
+  private void publish() {
+    Membership members = replica().membership();
+    leaderReport =
+        leading == null
+            ? null
+            : new LeaderReport(
+                machine.tablets().life(),
+                members.voters().stream().map(Member::name).toList(),
+                members.learners().stream().map(Member::name).toList(),
+                tabletInfos());
+  }
+
+  private List<TabletInfo> tabletInfos() {
+    return machine.tablets().all().stream().map(Tablet::info).toList();
+  }
+
+  private Reply standing(boolean leads) {
+    List<Address> voters = replica().membership().voters().stream().map(Member::address).toList();
+    return new Standing(leads, replica().status().term(), voters);
+  }
+
+  /**
+   * The loop may call the machine before the constructor has stored the replica, hence a future.
+   */
+  private Replica<Command, Result> replica() {
+    return replica.join();
+  }
+
+  private <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    loop.run(() ->
+        work.get()
+            .whenComplete((value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            }));
+    return result;
+  }
+}

@@ -1,0 +1,193 @@
+package dev.rangefence.storage.group;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.storage.tablet.Records;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.replicated.StorageMessage;
+import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.Later;
+import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
+import dev.rangefence.store.replicated.StorageMessage.Reply;
+import dev.rangefence.store.replicated.StorageMessage.Scan;
+import dev.rangefence.store.replicated.StorageMessage.Scanned;
+import dev.rangefence.store.replicated.StorageMessage.Shed;
+import dev.rangefence.store.replicated.StorageMessage.Versions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leader's reads (G8). Each waits for a barrier that began after it arrived, and only then looks
+ * for its tablet. A replica that is deposed or still recovering fails the barrier, so it can never
+ * report a key absent that it merely has not heard of.
+ */
+final class QuorumReads {
+  private static final int MAX_OPEN_KEYS = 16_384;
+
+  /**
+   * QuorumReads that share a view and a thread. A few at a time, as any of them may wait for the
+   * disk.
+   */
+  private static final int CHUNK = 16;
+
+  private static final int MAX_RUNNING_CHUNKS = 8;
+
+  private record Open(
+      List<Long> positions,
+      Supplier<Function<Records, Reply>> plan,
+      CompletableFuture<Reply> reply) {}
+
+  private record Job(Open open, Function<Records, Reply> work) {}
+
+  private final LeaderTerm term;
+  private final Supplier<Reply> notLeader;
+  private final Deque<Open> confirmed = new ArrayDeque<>();
+  private List<Open> arrived = new ArrayList<>();
+  private int openKeys;
+  private int runningChunks;
+
+  QuorumReads(LeaderTerm term, Supplier<Reply> notLeader) {
+    this.term = term;
+    this.notLeader = notLeader;
+  }
+
+  CompletableFuture<Reply> read(Read read) {
+    return admit(
+        List.of(read.key().position()), () -> records -> new Found(records.read(read.key())));
+  }
+
+  CompletableFuture<Reply> versions(ReadVersions read) {
+    return admit(
+        read.keys().stream().map(Key::position).toList(),
+        () -> records -> new Versions(read.keys().stream().map(records::version).toList()));
+  }
+
+  CompletableFuture<Reply> scan(Scan scan) {
+    Cursor cursor = scan.cursor();
+    long first = cursor.interval().first();
+    return admit(
+        List.of(first),
+        () -> {
+          long last =
+              Math.min(
+                  cursor.interval().last(),
+                  requireNonNull(term.tablets().at(first)).bounds().last());
+          return records -> new Scanned(page(records, scan, last));
+        });
+  }
+
+  private static Page page(Records records, Scan scan, long last) {
+    Cursor cursor = scan.cursor();
+    Cursor here = new Cursor(new Interval(cursor.interval().first(), last), cursor.after());
+    Records.Batch batch = scan.values() ? records.records(here) : records.keys(here);
+    List<Page.Entry> entries = new ArrayList<>();
+    for (StorageMessage.Write record : batch.records()) {
+      if (record.value() != null) {
+        entries.add(new Page.Entry(record.key(), record.version(), record.value()));
+      }
+    }
+    return new Page(
+        entries,
+        batch.next() == null ? cursor.beyond(last) : cursor.past(batch.records().getLast().key()));
+  }
+
+  /** {@code plan} runs on the loop, once all of {@code positions} are known to be here. */
+  private CompletableFuture<Reply> admit(
+      List<Long> positions, Supplier<Function<Records, Reply>> plan) {
+    if (openKeys + positions.size() > MAX_OPEN_KEYS) {
+      return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
+    }
+    if (arrived.isEmpty()) {
+      term.loop.execute(this::confirm);
+    }
+    Open open = new Open(positions, plan, new CompletableFuture<>());
+    arrived.add(open);
+    openKeys += positions.size();
+    return open.reply().whenComplete((_, _) -> openKeys -= positions.size());
+  }
+
+  private void confirm() {
+    List<Open> batch = arrived;
+    arrived = new ArrayList<>();
+    term.replica
+        .barrier()
+        .thenAccept(leads -> {
+          if (leads) {
+            confirmed.addAll(batch);
+            startChunks();
+          } else {
+            batch.forEach(open -> open.reply().complete(notLeader.get()));
+          }
+        });
+  }
+
+  private void startChunks() {
+    while (runningChunks < MAX_RUNNING_CHUNKS && !confirmed.isEmpty()) {
+      List<Job> chunk = new ArrayList<>();
+      while (chunk.size() < CHUNK && !confirmed.isEmpty()) {
+        Open open = confirmed.remove();
+        Reply refusal = refusal(open);
+        if (refusal == null) {
+          chunk.add(new Job(open, open.plan().get()));
+        } else {
+          open.reply().complete(refusal);
+        }
+      }
+      if (!chunk.isEmpty()) {
+        run(chunk);
+      }
+    }
+  }
+
+  private @Nullable Reply refusal(Open open) {
+    if (term.isOver()) {
+      return notLeader.get();
+    }
+    for (long position : open.positions()) {
+      if (term.tablets().owned(position) == null) {
+        return term.tablets().turnAway(position);
+      }
+    }
+    return null;
+  }
+
+  private void run(List<Job> chunk) {
+    runningChunks++;
+    term.read(records -> work(chunk, records))
+        .whenComplete((replies, _) -> {
+          for (int i = 0; i < chunk.size(); i++) {
+            Open open = chunk.get(i).open();
+            if (replies == null) {
+              open.reply().complete(new Later());
+            } else if (i < replies.size()) {
+              open.reply().complete(replies.get(i));
+            } else {
+              confirmed.add(open);
+            }
+          }
+          runningChunks--;
+          startChunks();
+        });
+  }
+
+  /** Stops early at large values, so that a few hundred of them cannot fill the heap. */
+  private static List<Reply> work(List<Job> chunk, Records records) {
+    List<Reply> replies = new ArrayList<>();
+    while (replies.size() < chunk.size() && records.valueBytesRead() < Page.TARGET_BYTES) {
+      replies.add(chunk.get(replies.size()).work().apply(records));
+    }
+    return replies;
+  }
+}

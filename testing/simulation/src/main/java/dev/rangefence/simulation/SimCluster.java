@@ -1,0 +1,254 @@
+package dev.rangefence.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.rangefence.cache.Cache;
+import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.controller.Controller;
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.placement.Placement;
+import dev.rangefence.placement.PlacementSettings;
+import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.fake.FakeRaft;
+import dev.rangefence.simulation.Violation.Check;
+import dev.rangefence.storage.StorageServer;
+import dev.rangefence.storage.engine.MemoryEngine;
+import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.replicated.ReplicatedStore;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Controllers, storage nodes and cache servers, in a shape and with settings drawn by the seed. */
+final class SimCluster {
+  /** The bound that leases assume on each machine's clock. */
+  private static final double MAX_DRIFT = 0.05;
+
+  private static final Duration MAX_ECHO_DELAY = Duration.ofSeconds(10);
+
+  final SimWorld world;
+  final FakeRaft raft;
+  final List<String> controllers = names("controller", 3);
+  final List<String> storage;
+  final List<String> caches;
+  final Oracle oracle;
+
+  /** Never faulted. It may speak to storage, so it counts as a cache server. */
+  final SimProcess observer;
+
+  final Store observerStore;
+
+  private final Tally tally;
+  private final ControllerSettings controllerSettings;
+  private final CacheSettings cacheSettings;
+  private final double echoChance;
+  private final Map<String, SimProcess> processes = new LinkedHashMap<>();
+  private final Map<String, SimCache> runningCaches = new LinkedHashMap<>();
+
+  SimCluster(SimWorld world, Path disk, Tally tally) {
+    RandomGenerator random = world.random();
+    this.world = world;
+    this.tally = tally;
+    storage = names("storage", random.nextInt(3, 5));
+    caches = names("cache", random.nextInt(2, 5));
+    oracle = new Oracle(tally, this::checkOwners);
+    observer = world.process("observer", Role.CACHE);
+    observerStore = ReplicatedStore.opener(observer, controllerAddresses()).open(observer.loop());
+    raft =
+        new FakeRaft(observer.newLoop(), disk)
+            .withMaxDelay(Duration.ofMillis(1L << random.nextInt(5)))
+            .withSnapshotEvery(random.nextInt(100, 1000));
+    controllerSettings =
+        ControllerSettings.defaults()
+            .withRanges(random.nextInt(1, 13))
+            .withLeaseTerm(Duration.ofSeconds(random.nextBoolean() ? 2 : 6))
+            .withSharder(random.nextBoolean());
+    int loops = random.nextInt(1, 3);
+    cacheSettings =
+        CacheSettings.defaults()
+            .withLoops(loops)
+            .withMemoryBytes((long) loops << 20)
+            .withHandoverBytes(random.nextInt(4) == 0 ? 0 : 64 << 10);
+    echoChance = random.nextBoolean() ? 0.2 : 0;
+    Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
+  }
+
+  List<Address> controllerAddresses() {
+    return controllers.stream().map(SimWorld::addressOf).toList();
+  }
+
+  SimProcess process(String name) {
+    return requireNonNull(processes.get(name));
+  }
+
+  SimCache cache(String name) {
+    return requireNonNull(runningCaches.get(name));
+  }
+
+  /** Starts a process whose clock is off by as much as the protocol allows, or by less. */
+  SimProcess newProcess(String name, Role role) {
+    SimProcess process = world.process(name, role);
+    RandomGenerator random = world.random();
+    process.clock().drift(Math.clamp(random.nextDouble(-2, 2), -1, 1) * MAX_DRIFT);
+    processes.put(name, process);
+    return process;
+  }
+
+  /** Starts a node with the disk that it had, after killing it if it runs. */
+  void start(String name) {
+    if (controllers.contains(name)) {
+      SimProcess process = newProcess(name, Role.CONTROLLER);
+      process.run(() -> startController(process));
+    } else if (storage.contains(name)) {
+      SimProcess process = newProcess(name, Role.STORAGE);
+      process.run(() -> startStorage(process));
+    } else {
+      SimProcess process = newProcess(name, Role.CACHE);
+      process.run(() -> startCache(process));
+    }
+  }
+
+  void kill(String name) {
+    process(name).crash();
+    if (!caches.contains(name)) {
+      raft.crash(name);
+    }
+  }
+
+  /** Checks, at this very instant, who could answer for {@code key} and with what. */
+  void checkOwners(Key key) {
+    List<SimCache> owners = runningCaches.values().stream().filter(c -> c.owns(key)).toList();
+    if (owners.size() > 1) {
+      List<String> names = owners.stream().map(owner -> owner.process().name()).toList();
+      throw new Violation(Check.SINGLE_OWNER, names + " all own " + key);
+    }
+    for (SimCache cache : runningCaches.values()) {
+      Version hit = cache.hit(key);
+      if (hit != null && !hit.equals(oracle.current(key))) {
+        throw new Violation(
+            Check.HITS_ARE_FRESH,
+            "%s would serve version %s of %s, but storage has %s"
+                .formatted(cache.process().name(), hit, key, oracle.current(key)));
+      }
+    }
+  }
+
+  boolean servesHit(Key key) {
+    return runningCaches.values().stream().anyMatch(cache -> cache.hit(key) != null);
+  }
+
+  /** Ends the cache servers, which tallies what they did and frees their memory. */
+  void close() {
+    runningCaches.values().forEach(this::retire);
+  }
+
+  private void retire(SimCache cache) {
+    for (CacheStats.Count count : CacheStats.Count.values()) {
+      tally.add("cache " + count, cache.cache().count(count));
+    }
+    cache.process().crash();
+    cache.cache().shared().entries().close();
+  }
+
+  private void startController(SimProcess process) {
+    Consensus consensus = raft.start(member(process.name()));
+    List<Member> founders = controllers.stream().map(SimCluster::member).toList();
+    Controller controller =
+        new Controller(
+            consensus,
+            founders,
+            process,
+            process.loop(),
+            stores(process).open(process.loop()),
+            controllerSettings,
+            new CompositeMeterRegistry());
+    Placement.start(
+        consensus,
+        founders,
+        controller::voters,
+        process,
+        process,
+        process.newLoop(),
+        PlacementSettings.defaults().withGoneAfter(Duration.ofSeconds(8)));
+  }
+
+  private void startStorage(SimProcess process) {
+    GroupContext context =
+        new GroupContext(
+            new WatchedConsensus(raft.start(member(process.name())), oracle),
+            process,
+            MemoryEngine.OPENER,
+            process.newLoop(),
+            new AdminClient(process, process.loop(), controllerAddresses())::takeFloor,
+            64 << 10,
+            true);
+    StorageServer.start(
+        context,
+        process,
+        new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
+        controllerAddresses(),
+        new CompositeMeterRegistry());
+  }
+
+  private void startCache(SimProcess process) {
+    Store.Opener stores = stores(process);
+    List<Loop> loops = Stream.generate(process::newLoop).limit(cacheSettings.loops()).toList();
+    OwnerAgent agent =
+        new OwnerAgent(
+            process.name(),
+            process.address(),
+            controllerAddresses(),
+            process,
+            process,
+            process.loop(),
+            stores.open(process.loop()));
+    Cache cache =
+        Cache.start(
+            cacheSettings, agent, stores, loops, process, process, new CompositeMeterRegistry());
+    SimCache earlier = runningCaches.put(process.name(), new SimCache(process, agent, cache));
+    if (earlier != null) {
+      retire(earlier);
+    }
+  }
+
+  private Store.Opener stores(SimProcess process) {
+    Store.Opener real = ReplicatedStore.opener(process, controllerAddresses());
+    return loop -> new EchoingStore(real.open(loop), this::echo);
+  }
+
+  private void echo(Consumer<Store> call) {
+    if (world.random().nextDouble() < echoChance) {
+      long delayNanos = world.random().nextLong(MAX_ECHO_DELAY.toNanos());
+      observer
+          .loop()
+          .schedule(delayNanos >> world.random().nextInt(12), () -> call.accept(observerStore));
+    }
+  }
+
+  private static Member member(String name) {
+    return new Member(name, SimWorld.addressOf(name));
+  }
+
+  static List<String> names(String role, int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(i -> role + "-" + i).toList();
+  }
+}

@@ -1,0 +1,72 @@
+package dev.rangefence.bench.driver;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.rangefence.bench.load.Driver;
+import dev.rangefence.bench.load.Generator;
+import dev.rangefence.bench.load.Step;
+import dev.rangefence.bench.workload.KeyNames;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.bench.workload.TrafficSpec;
+import dev.rangefence.client.Copies;
+import dev.rangefence.core.Address;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.util.List;
+
+/**
+ * The process that plays the application. It reads a {@link Setup} and then {@link Step}s as lines
+ * of JSON, and answers each step with its measurement. A process of its own for each run means that
+ * its CPU time is the clients' alone, and that no system inherits another's compiled code or heap.
+ */
+public final class GeneratorMain {
+  /**
+   * @param copyBytes the room for copies in each client
+   * @param linkedBytes the memory of a linked cache server
+   */
+  public record Setup(
+      Endpoint endpoint, TrafficSpec traffic, Copies copies, long copyBytes, long linkedBytes) {}
+
+  private GeneratorMain() {}
+
+  static void main() throws IOException, InterruptedException {
+
+    var json = new ObjectMapper();
+    var orders = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    Setup setup = json.readValue(orders.readLine(), Setup.class);
+    // Orders are only read between steps, so the pipe's end alone would not stop a long one.
+    ProcessHandle.current()
+        .parent()
+        .ifPresent(parent -> parent.onExit().thenRun(() -> System.exit(1)));
+    TrafficSpec spec = setup.traffic();
+    Traffic traffic = spec.build();
+    try (var generator =
+        new Generator(
+            driver(setup, traffic),
+            traffic,
+            spec.share(),
+            spec.clients(),
+            line -> System.err.println("    " + line))) {
+      for (String order = orders.readLine(); order != null; order = orders.readLine()) {
+        System.out.println(
+            json.writeValueAsString(generator.run(json.readValue(order, Step.class))));
+      }
+    }
+  }
+
+  private static Driver driver(Setup setup, Traffic traffic) {
+    List<Address> servers = setup.endpoint().servers();
+    return switch (setup.endpoint().library()) {
+      case RANGEFENCE -> new RangefenceDriver(setup, traffic);
+      case LINKED -> new LinkedDriver(setup.endpoint(), traffic, setup.linkedBytes());
+      case JEDIS -> new JedisDriver(servers, traffic, 0);
+      case JEDIS_TRACKING -> new JedisDriver(servers, traffic, setup.copyBytes());
+      case LETTUCE -> new LettuceDriver(servers, traffic);
+      case MEMCACHED ->
+          () -> new MemcachedClient(servers.getFirst(), new KeyNames(setup.traffic().seed()));
+      case JDBC -> () -> new PostgresClient(servers.getFirst());
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package dev.rangefence.bench.driver;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.rangefence.bench.load.Count;
+import dev.rangefence.bench.load.Driver;
+import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.Query;
+import dev.rangefence.bench.load.Write;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.core.Address;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Protocol.Command;
+import redis.clients.jedis.PushConsumerContext;
+
+/**
+ * The Redis protocol through Jedis, with one pipelined MGET for each query and server.
+ *
+ * <p>Given room for copies, it uses Valkey's client-side caching ({@code CLIENT TRACKING}). Jedis's
+ * own cache is LRU, keeps whole MGET replies and cannot pipeline, so the copies are kept by key in
+ * Caffeine, which serves Valkey better.
+ */
+final class JedisDriver implements Driver {
+  private static final byte[] NOT_FOUND = {};
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final List<Address> servers;
+  private final Traffic traffic;
+  private final long copyBytes;
+  private final LongAdder localReads = new LongAdder();
+
+  JedisDriver(List<Address> servers, Traffic traffic, long copyBytes) {
+    this.servers = servers;
+    this.traffic = traffic;
+    this.copyBytes = copyBytes;
+    // With the default of 8 KB, a 20 KB value costs three system calls.
+    System.getProperties().putIfAbsent("jedis.bufferSize", "131072");
+  }
+
+  @Override
+  public LoadClient connect() {
+    return new JedisSession();
+  }
+
+  @Override
+  public Map<Count, Long> totals() {
+    return Map.of(Count.READS_LOCAL, localReads.sum());
+  }
+
+  private final class JedisSession extends PipelinedClient {
+    private final @Nullable Cache<ByteBuffer, byte[]> copies =
+        copyBytes == 0
+            ? null
+            : Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(copyBytes)
+                .<ByteBuffer, byte[]>weigher(
+                    (name, value) -> ENTRY_OVERHEAD_BYTES + name.capacity() + value.length)
+                .build();
+    private final List<Link> links =
+        servers.stream().map(server -> new Link(server, copies)).toList();
+    private boolean batchOpen;
+
+    @Override
+    Reply send(Query query) {
+      if (copies != null && !batchOpen) {
+        links.forEach(Link::readInvalidations);
+      }
+      batchOpen = true;
+      var shards = new Shards(query, traffic, links.size());
+      int local = 0;
+      for (int index = 0; index < query.size(); index++) {
+        byte[] copy =
+            copies == null
+                ? null
+                : copies.getIfPresent(ByteBuffer.wrap(traffic.name(query.key(index))));
+        if (copy == null) {
+          shards.ask(index);
+        } else {
+          local++;
+          query.answer(index, copy.length == 0 ? null : copy);
+        }
+      }
+      localReads.add(local);
+      for (int shard = 0; shard < links.size(); shard++) {
+        byte[][] names = shards.names(shard);
+        if (names.length > 0) {
+          links.get(shard).sendCommand(Command.MGET, names);
+        }
+      }
+      return () -> receive(query, shards);
+    }
+
+    private void receive(Query query, Shards shards) {
+      for (int shard = 0; shard < links.size(); shard++) {
+        int index = shards.next(shard, -1);
+        if (index < 0) {
+          continue;
+        }
+        for (Object reply : (List<?>) links.get(shard).getUnflushedObject()) {
+          byte[] value = (byte[]) reply;
+          query.answer(index, value);
+          if (copies != null) {
+            copies.put(ByteBuffer.wrap(shards.name(index)), value == null ? NOT_FOUND : value);
+          }
+          index = shards.next(shard, index);
+        }
+      }
+      query.done();
+    }
+
+    @Override
+    Reply send(Write write) {
+      byte[] name = traffic.name(write.key());
+      Link link = links.get(Shards.of(name, links.size()));
+      if (write.deletes()) {
+        link.sendCommand(Command.DEL, name);
+      } else {
+        link.sendCommand(Command.SET, name, write.newValue());
+      }
+      return () -> {
+        link.getUnflushedObject();
+        write.committed();
+      };
+    }
+
+    @Override
+    void flushRequests() {
+      batchOpen = false;
+      links.forEach(Link::flushRequests);
+    }
+
+    @Override
+    public void close() {
+      links.forEach(Link::close);
+    }
+  }
+
+  /** Reaches the hooks that Jedis's own pipeline and cache use. */
+  private static final class Link extends Connection {
+    /** With no timeouts the JDK reads by one system call, rather than by three. */
+    Link(Address server, @Nullable Cache<ByteBuffer, byte[]> copies) {
+      super(
+          new HostAndPort(server.host(), server.port()),
+          DefaultJedisClientConfig.builder().resp3().timeoutMillis(0).build());
+      if (copies != null) {
+        addPushConsumer(push -> invalidate(push, copies));
+        sendCommand(Command.CLIENT, "TRACKING", "ON");
+        getStatusCodeReply();
+      }
+    }
+
+    private static PushConsumerContext invalidate(
+        PushConsumerContext push, Cache<ByteBuffer, byte[]> copies) {
+      for (Object name : (List<?>) push.getMessage().getContent().get(1)) {
+        copies.invalidate(ByteBuffer.wrap((byte[]) name));
+      }
+      push.drop();
+      return push;
+    }
+
+    void readInvalidations() {
+      readPushesWithCheckingBroken();
+    }
+
+    void flushRequests() {
+      flush();
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package dev.rangefence.bench.driver;
+
+import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.Query;
+import dev.rangefence.bench.load.Write;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * A blocking client that sends everything that is due before it reads any reply. The busier it is,
+ * the deeper its pipeline, with no hand-over between threads: the cheapest way to use a server that
+ * answers in order.
+ */
+abstract class PipelinedClient implements LoadClient {
+  /** Reads the reply to one request. */
+  interface Reply {
+    void read() throws IOException;
+  }
+
+  private record Awaited(Reply reply, Consumer<Exception> failure) {}
+
+  private final Queue<Awaited> awaited = new ArrayDeque<>();
+
+  /** Buffers the request, and returns what will read its reply and settle it. */
+  abstract Reply send(Query query) throws IOException;
+
+  abstract Reply send(Write write) throws IOException;
+
+  abstract void flushRequests() throws IOException;
+
+  @Override
+  public final void read(Query query) {
+    try {
+      awaited.add(new Awaited(send(query), query::fail));
+    } catch (IOException | RuntimeException e) {
+      query.fail(e);
+    }
+  }
+
+  @Override
+  public final void write(Write write) {
+    try {
+      awaited.add(new Awaited(send(write), write::unknown));
+    } catch (IOException | RuntimeException e) {
+      write.unknown(e);
+    }
+  }
+
+  @Override
+  public final void flush() {
+    try {
+      flushRequests();
+    } catch (IOException | RuntimeException e) {
+      awaited.forEach(request -> request.failure().accept(e));
+      awaited.clear();
+    }
+    for (Awaited request = awaited.poll(); request != null; request = awaited.poll()) {
+      try {
+        request.reply().read();
+      } catch (IOException | RuntimeException e) {
+        request.failure().accept(e);
+      }
+    }
+  }
+}

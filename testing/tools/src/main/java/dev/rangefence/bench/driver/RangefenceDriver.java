@@ -1,0 +1,66 @@
+package dev.rangefence.bench.driver;
+
+import dev.rangefence.bench.driver.GeneratorMain.Setup;
+import dev.rangefence.bench.load.Count;
+import dev.rangefence.bench.load.Driver;
+import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.ClientStats;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.Security;
+import dev.rangefence.node.security.TlsFolder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The Java client. As in a Netty application, the callers run on its loops, one for each core. */
+final class RangefenceDriver implements Driver {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final Setup setup;
+  private final Traffic traffic;
+  private final Loops loops = new Loops("client", Runtime.getRuntime().availableProcessors());
+  private final List<RangefenceClient> clients = new ArrayList<>();
+
+  RangefenceDriver(Setup setup, Traffic traffic) {
+    this.setup = setup;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public LoadClient connect() {
+    Loop loop = loops.next();
+    Path credentials = setup.endpoint().credentials();
+    RangefenceClient client =
+        RangefenceClient.builder(setup.endpoint().servers())
+            .name("bench-" + setup.traffic().share().index() + "-" + clients.size())
+            .security(
+                credentials == null ? Security.none() : new TlsFolder(credentials).forClient())
+            .loop(loop)
+            .readTimeout(TIMEOUT)
+            .writeTimeout(TIMEOUT)
+            .copies(setup.copies())
+            .copyMemoryBytes(setup.copyBytes())
+            .build();
+    client.ready().join();
+    clients.add(client);
+    return new RangefenceLoadClient(client, loop, traffic);
+  }
+
+  @Override
+  public Map<Count, Long> totals() {
+    List<ClientStats> stats = clients.stream().map(RangefenceClient::stats).toList();
+    return Map.of(
+        Count.READS_LOCAL, stats.stream().mapToLong(ClientStats::local).sum(),
+        Count.READS_REVALIDATED, stats.stream().mapToLong(ClientStats::revalidated).sum());
+  }
+
+  @Override
+  public void close() {
+    loops.close();
+  }
+}

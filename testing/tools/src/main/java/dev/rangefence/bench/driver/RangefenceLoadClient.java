@@ -1,0 +1,87 @@
+package dev.rangefence.bench.driver;
+
+import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.Pacer;
+import dev.rangefence.bench.load.PreciseSleep;
+import dev.rangefence.bench.load.Query;
+import dev.rangefence.bench.load.Write;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ValueReader;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** One Rangefence client, used through its asynchronous calls. */
+final class RangefenceLoadClient implements LoadClient {
+  private final RangefenceClient client;
+  private final Loop loop;
+  private final Traffic traffic;
+
+  RangefenceLoadClient(RangefenceClient client, Loop loop, Traffic traffic) {
+    this.client = client;
+    this.loop = loop;
+    this.traffic = traffic;
+  }
+
+  @Override
+  public void read(Query query) {
+    client
+        .readInPlace(Arrays.asList(keys(query, traffic)), new Checker(query))
+        .whenComplete((_, failure) -> {
+          if (failure == null) {
+            query.done();
+          } else {
+            query.fail(failure);
+          }
+        });
+  }
+
+  private record Checker(Query query) implements ValueReader {
+    @Override
+    public void found(int index, Version version, ByteBuffer value) {
+      query.found(index, value, version.value());
+    }
+
+    @Override
+    public void missing(int index) {
+      query.missing(index);
+    }
+  }
+
+  static Key[] keys(Query query, Traffic traffic) {
+    Key[] keys = new Key[query.size()];
+    for (int index = 0; index < keys.length; index++) {
+      keys[index] = Key.wrap(traffic.name(query.key(index)));
+    }
+    return keys;
+  }
+
+  @Override
+  public void write(Write write) {
+    RangefenceWrites.send(client, Key.wrap(traffic.name(write.key())), write);
+  }
+
+  @Override
+  public void drive(Pacer pacer) {
+    loop.execute(() -> {
+      PreciseSleep.enable();
+      takeTurn(pacer);
+    });
+  }
+
+  /** Always by a timer, even when more is due at once, so that the loop reads replies between. */
+  private void takeTurn(Pacer pacer) {
+    long nanos = pacer.turn();
+    if (nanos != Pacer.DONE) {
+      loop.schedule(nanos, () -> takeTurn(pacer));
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

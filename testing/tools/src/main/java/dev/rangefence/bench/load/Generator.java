@@ -1,0 +1,191 @@
+package dev.rangefence.bench.load;
+
+import dev.rangefence.bench.check.FreshnessCheck;
+import dev.rangefence.bench.load.Step.Mode;
+import dev.rangefence.bench.workload.Operation;
+import dev.rangefence.bench.workload.Operation.Change;
+import dev.rangefence.bench.workload.Operation.Kind;
+import dev.rangefence.bench.workload.Operation.Read;
+import dev.rangefence.bench.workload.Share;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.IntervalMap;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** All the clients of one run. It carries out one step at a time, and watches over it. */
+public final class Generator implements AutoCloseable {
+  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long POLL_MILLIS = 50;
+  private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int REVIEWS_PER_PROGRESS_LINE = 20;
+
+  /** Sixteen queries of 20 KB values. Deeper pipelines fall out of the processor's cache. */
+  private static final long BATCH_BYTES_PER_KEY = 330_000;
+
+  private final Driver driver;
+  private final Traffic traffic;
+  private final Share share;
+  private final FreshnessCheck ledger;
+  private final Consumer<String> progress;
+  private final List<LoadClient> sessions = new ArrayList<>();
+  private final int maxBatch;
+  private double queriesSoFar;
+
+  public Generator(
+      Driver driver, Traffic traffic, Share share, int clients, Consumer<String> progress)
+      throws IOException {
+    this.driver = driver;
+    this.traffic = traffic;
+    this.share = share;
+    this.progress = progress;
+    ledger = new FreshnessCheck(traffic, share);
+    long meanBytes = 1 + traffic.totalBytes() / traffic.writableKeys();
+    maxBatch = Math.clamp(BATCH_BYTES_PER_KEY / meanBytes, 4, 128);
+    for (int client = 0; client < clients; client++) {
+      sessions.add(driver.connect());
+    }
+  }
+
+  public Measurement run(Step step) throws InterruptedException {
+    Predicate<Read> watched = watched(step);
+    Map<Count, Long> before = totals();
+    long startNanos = System.nanoTime() + START_DELAY_NANOS;
+    List<Pacer> pacers = new ArrayList<>();
+    for (LoadClient session : sessions) {
+      var operations = operations(step, pacers.size());
+      var pacer = new Pacer(session, ledger, operations, watched, step, maxBatch, startNanos);
+      pacers.add(pacer);
+      session.drive(pacer);
+    }
+    boolean complete = supervise(step, pacers, startNanos);
+    pacers.forEach(Pacer::stop);
+    awaitAnswers(pacers);
+    double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+    double seconds = complete && step.openLoop() ? step.seconds() : elapsedSeconds;
+
+    Tally tally = sum(pacers, true);
+    if (complete) {
+      double unsentSeconds =
+          pacers.stream().mapToLong(Pacer::unsentNanos).average().orElse(0) / 1e9;
+      tally.queries.fail((long) Math.ceil(unsentSeconds * step.queriesPerSecond()));
+    }
+    tally.addRise(before, totals());
+    pacers.stream()
+        .map(Pacer::firstProblem)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .ifPresent(progress);
+    queriesSoFar += tally.queries.answered();
+    return new Measurement(step.queriesPerSecond(), seconds, complete, tally);
+  }
+
+  private Iterator<Operation> operations(Step step, int client) {
+    if (step.mode() == Mode.LOAD) {
+      return IntStream.range(0, traffic.writableKeys())
+          .filter(key -> share.writes(key) && key / share.generators() % sessions.size() == client)
+          .filter(key -> traffic.loadedBytes(key) > 0 && ledger.floor(key) == 0)
+          .<Operation>mapToObj(key -> new Change(0, Kind.PUT, key, traffic.loadedBytes(key)))
+          .iterator();
+    }
+    return traffic.operations(client, step.queriesPerSecond(), queriesSoFar);
+  }
+
+  private Predicate<Read> watched(Step step) {
+    if (step.victim().isEmpty()) {
+      return Read::hotKey;
+    }
+    var victim = new IntervalMap<Boolean>();
+    step.victim().forEach(interval -> victim.put(interval, true));
+    var doomed = new BitSet();
+    for (int key = 0; key < traffic.keys(); key++) {
+      doomed.set(key, victim.get(Key.wrap(traffic.name(key)).position()) != null);
+    }
+    return read -> Arrays.stream(read.keys()).noneMatch(doomed::get);
+  }
+
+  /** Waits for the step's end. Returns false if it was given up before that. */
+  private boolean supervise(Step step, List<Pacer> pacers, long startNanos)
+      throws InterruptedException {
+    long graceNanos = step.mode() == Mode.FLOOD ? 0 : Pacer.TIMEOUT_NANOS;
+    long limitNanos = (long) (step.seconds() * 1e9) + graceNanos;
+    int reviews = 0;
+    while (!pacers.stream().allMatch(Pacer::finished)) {
+      Thread.sleep(POLL_MILLIS);
+      long elapsedNanos = System.nanoTime() - startNanos;
+      if (elapsedNanos >= limitNanos) {
+        break;
+      }
+      if (elapsedNanos / REVIEW_NANOS > reviews) {
+        reviews++;
+        if (step.mode() == Mode.TRIAL && hopeless(step, sum(pacers, false))) {
+          return false;
+        }
+        if (reviews % REVIEWS_PER_PROGRESS_LINE == 0) {
+          progress.accept(describe(step, elapsedNanos / 1e9, sum(pacers, false)));
+        }
+      }
+    }
+    return true;
+  }
+
+  private static boolean hopeless(Step step, Tally tally) {
+    return tally.queries.failed() + tally.writes.failed() > 0
+        || tally.queries.slowerThan(Measurement.QUERY_P99_LIMIT_MILLIS)
+            > step.queriesPerSecond() * step.seconds() / 100;
+  }
+
+  private static String describe(Step step, double seconds, Tally tally) {
+    if (step.mode() == Mode.LOAD) {
+      return "%s: %,d keys after %.0f s".formatted(step.label(), tally.writes.answered(), seconds);
+    }
+    return "%s: %.0f of %.0f s, %,d queries, %d stale, %d errors"
+        .formatted(
+            step.label(),
+            seconds,
+            step.seconds(),
+            tally.queries.answered(),
+            tally.get(Count.STALE_READS),
+            tally.errors());
+  }
+
+  private static void awaitAnswers(List<Pacer> pacers) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + Pacer.TIMEOUT_NANOS;
+    while (!pacers.stream().allMatch(Pacer::finished) && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(1);
+    }
+  }
+
+  private static Tally sum(List<Pacer> pacers, boolean timeOut) {
+    var total = new Tally();
+    pacers.forEach(pacer -> pacer.addTo(total, timeOut));
+    return total;
+  }
+
+  private Map<Count, Long> totals() {
+    Map<Count, Long> totals = new EnumMap<>(Count.class);
+    totals.putAll(driver.totals());
+    totals.put(
+        Count.CLIENT_CPU_NANOS,
+        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+    return totals;
+  }
+
+  @Override
+  public void close() {
+    sessions.forEach(LoadClient::close);
+    driver.close();
+  }
+}

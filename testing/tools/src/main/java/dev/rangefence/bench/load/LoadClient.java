@@ -1,0 +1,22 @@
+package dev.rangefence.bench.load;
+
+/**
+ * One client, called from one thread. It settles every query and write exactly once, at once or
+ * later and from any thread.
+ */
+public interface LoadClient extends AutoCloseable {
+  void read(Query query);
+
+  void write(Write write);
+
+  /** Ends a batch of calls that were due together. A blocking client does its round trip here. */
+  default void flush() {}
+
+  /** Takes the pacer's turns until it is done, on whichever thread suits this client best. */
+  default void drive(Pacer pacer) {
+    Thread.ofPlatform().daemon().name("client").start(() -> PreciseSleep.drive(pacer));
+  }
+
+  @Override
+  void close();
+}

@@ -1,0 +1,98 @@
+package dev.rangefence.bench.load;
+
+import dev.rangefence.bench.check.FreshnessCheck;
+import dev.rangefence.bench.check.Verdict;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query on its way. The session hands it an answer for each key, one thread at a time, and then
+ * calls {@link #done} or {@link #fail}. The answers are checked before the clock stops.
+ */
+public final class Query {
+  private final Pacer pacer;
+  private final FreshnessCheck ledger;
+  private final int[] keys;
+  private final long[] floors;
+  private final long dueNanos;
+  private final boolean watched;
+
+  private int answers;
+  private int notFound;
+  private int stale;
+  private int wrong;
+  private long bytes;
+
+  Query(Pacer pacer, FreshnessCheck ledger, int[] keys, long dueNanos, boolean watched) {
+    this.pacer = pacer;
+    this.ledger = ledger;
+    this.keys = keys;
+    this.dueNanos = dueNanos;
+    this.watched = watched;
+    floors = new long[keys.length];
+    for (int i = 0; i < keys.length; i++) {
+      floors[i] = ledger.floor(keys[i]);
+    }
+  }
+
+  public int size() {
+    return keys.length;
+  }
+
+  public int key(int index) {
+    return keys[index];
+  }
+
+  /** The answer of a system without versions; null if it found nothing. */
+  public void answer(int index, byte @Nullable [] value) {
+    if (value == null) {
+      missing(index);
+    } else {
+      found(index, ByteBuffer.wrap(value), FreshnessCheck.NO_VERSION);
+    }
+  }
+
+  public void found(int index, ByteBuffer value, long version) {
+    bytes += value.remaining();
+    count(ledger.found(keys[index], floors[index], value, version));
+  }
+
+  public void missing(int index) {
+    notFound++;
+    count(ledger.missing(keys[index], floors[index]));
+  }
+
+  private void count(Verdict verdict) {
+    answers++;
+    if (verdict == Verdict.STALE) {
+      stale++;
+    } else if (verdict == Verdict.WRONG) {
+      wrong++;
+    }
+  }
+
+  public void done() {
+    wrong += Math.abs(keys.length - answers);
+    settle(System.nanoTime() - dueNanos);
+  }
+
+  public void fail(Throwable cause) {
+    pacer.explain("a query failed: " + cause);
+    settle(Long.MAX_VALUE);
+  }
+
+  private void settle(long nanos) {
+    Tally tally = pacer.tally();
+    synchronized (tally) {
+      Pacer.record(tally.queries, nanos);
+      if (watched) {
+        Pacer.record(tally.watched, nanos);
+      }
+      tally.add(Count.READS, answers);
+      tally.add(Count.READS_NOT_FOUND, notFound);
+      tally.add(Count.READ_BYTES, bytes);
+      tally.add(Count.STALE_READS, stale);
+      tally.add(Count.WRONG_READS, wrong);
+    }
+  }
+}

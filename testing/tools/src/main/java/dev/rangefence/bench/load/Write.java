@@ -1,0 +1,68 @@
+package dev.rangefence.bench.load;
+
+import dev.rangefence.bench.check.FreshnessCheck;
+import dev.rangefence.bench.workload.Operation.Change;
+import dev.rangefence.bench.workload.Operation.Kind;
+
+/** A write on its way. The session reports exactly one of its four outcomes. */
+public final class Write {
+  private final Pacer pacer;
+  private final FreshnessCheck ledger;
+  private final Change change;
+  private final long dueNanos;
+  private final int number;
+
+  Write(Pacer pacer, FreshnessCheck ledger, Change change, long dueNanos) {
+    this.pacer = pacer;
+    this.ledger = ledger;
+    this.change = change;
+    this.dueNanos = dueNanos;
+    number = ledger.begin(change.key(), deletes());
+  }
+
+  public int key() {
+    return change.key();
+  }
+
+  public boolean deletes() {
+    return change.kind() == Kind.DELETE;
+  }
+
+  /** Whether to read the key and write only if it is unchanged. Peers may write it plainly. */
+  public boolean conditional() {
+    return change.kind() == Kind.COMPARE_AND_SET;
+  }
+
+  public byte[] newValue() {
+    return ledger.value(key(), number, change.bytes());
+  }
+
+  public void committed() {
+    ledger.acknowledged(key(), number, deletes());
+    settle(System.nanoTime() - dueNanos);
+  }
+
+  /** Another write came first. That is an answer, not a failure. */
+  public void conflicted() {
+    ledger.refused(key(), number, deletes());
+    settle(System.nanoTime() - dueNanos);
+  }
+
+  public void refused(Object reason) {
+    ledger.refused(key(), number, deletes());
+    pacer.explain("a write was refused: " + reason);
+    settle(Long.MAX_VALUE);
+  }
+
+  public void unknown(Object reason) {
+    pacer.explain("a write's outcome is unknown: " + reason);
+    settle(Long.MAX_VALUE);
+  }
+
+  private void settle(long nanos) {
+    Tally tally = pacer.tally();
+    synchronized (tally) {
+      Pacer.record(tally.writes, nanos);
+    }
+  }
+}

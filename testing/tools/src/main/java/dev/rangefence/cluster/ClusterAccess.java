@@ -1,0 +1,148 @@
+package dev.rangefence.cluster;
+
+import dev.rangefence.client.ClientBuilder;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
+import dev.rangefence.node.About;
+import dev.rangefence.store.directory.StorageAdmin;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A tool's way into a cluster, near or far: one thread, an admin client and data clients. */
+public final class ClusterAccess implements AutoCloseable {
+  private static final Duration ABOUT_TIMEOUT = Duration.ofSeconds(5);
+
+  private final Loops loops = new Loops("tool", 1);
+  private final String cluster;
+  private final Supplier<List<Address>> cacheServers;
+  private final Security security;
+  private final Network network;
+  private final List<Address> nodes;
+  private final Caller<About> abouts;
+  private final AdminClient admin;
+  private @Nullable StorageAdmin storage;
+
+  /** Connects lazily. {@code nodes} may be of any role but the gateway. */
+  public ClusterAccess(List<Address> nodes, Security security) {
+    this("", nodes, List::of, security);
+  }
+
+  /** A local cluster knows its cache servers, and so serves keys while its controllers are down. */
+  ClusterAccess(
+      String cluster,
+      List<Address> nodes,
+      Supplier<List<Address>> cacheServers,
+      Security security) {
+    this.cluster = cluster;
+    this.cacheServers = cacheServers;
+    this.security = security;
+    this.nodes = nodes;
+    this.network = new NettyNetwork(new Identity(cluster, "admin", Role.CLIENT), security);
+    this.abouts = new Caller<>(network, About.PROTOCOL, loop());
+    this.admin = new AdminClient(network, loop(), nodes);
+  }
+
+  /** The loop on which this object's futures complete. */
+  public Loop loop() {
+    return loops.list().getFirst();
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Security security() {
+    return security;
+  }
+
+  /** The addresses that this started from. */
+  public List<Address> nodes() {
+    return nodes;
+  }
+
+  public AdminClient admin() {
+    return admin;
+  }
+
+  public synchronized StorageAdmin storage() {
+    if (storage == null) {
+      List<Address> controllers =
+          cluster.isEmpty() ? firstAnswer(nodes, _ -> true).controllers() : nodes;
+      storage = new StorageAdmin(network, loop(), controllers);
+    }
+    return storage;
+  }
+
+  public CompletableFuture<About.Answer> about(Address node) {
+    return abouts.call(node, new About.Ask(), ABOUT_TIMEOUT).thenApply(About.Answer.class::cast);
+  }
+
+  /** Asks the cluster for some of its cache servers, and prepares a client that starts there. */
+  public ClientBuilder clientBuilder() {
+    if (!cacheServers.get().isEmpty()) {
+      return clientBuilder(cacheServers.get()).cluster(cluster);
+    }
+    About.Answer first = firstAnswer(nodes, _ -> true);
+    List<Address> seeds = first.cacheServers();
+    if (seeds.isEmpty()) {
+      seeds = firstAnswer(first.controllers(), it -> !it.cacheServers().isEmpty()).cacheServers();
+    }
+    return clientBuilder(seeds).cluster(first.cluster());
+  }
+
+  private ClientBuilder clientBuilder(List<Address> seeds) {
+    return RangefenceClient.builder(seeds).security(security);
+  }
+
+  /** Asks all at once, so that a silent node costs no time. */
+  private About.Answer firstAnswer(List<Address> candidates, Predicate<About.Answer> useful) {
+    CompletableFuture<About.Answer> first = new CompletableFuture<>();
+    AtomicInteger open = new AtomicInteger(candidates.size());
+    for (Address node : candidates) {
+      about(node)
+          .whenComplete((answer, failure) -> {
+            if (answer != null && useful.test(answer)) {
+              first.complete(answer);
+            } else if (open.decrementAndGet() == 0) {
+              first.completeExceptionally(
+                  new ClusterException(
+                      failure == null
+                          ? "the controllers know of no cache server"
+                          : "cannot reach a controller, storage node or cache server: "
+                              + messageOf(failure)));
+            }
+          });
+    }
+    return first.join();
+  }
+
+  /** The message of what a future failed with. */
+  public static String messageOf(Throwable failure) {
+    return String.valueOf(Causes.unwrap(failure).getMessage());
+  }
+
+  @Override
+  public synchronized void close() {
+    admin.close();
+    abouts.close();
+    if (storage != null) {
+      storage.close();
+    }
+    loops.close();
+  }
+}

@@ -1,0 +1,15 @@
+package dev.rangefence.cluster;
+
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+
+/** A cluster could not do what was asked. The message alone tells the user why. */
+public final class ClusterException extends CommandFailure {
+  public ClusterException(String message) {
+    super(Exit.REFUSED, message);
+  }
+
+  public ClusterException(String message, Throwable cause) {
+    super(Exit.REFUSED, message, cause);
+  }
+}

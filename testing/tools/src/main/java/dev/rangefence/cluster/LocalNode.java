@@ -1,0 +1,243 @@
+package dev.rangefence.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.ServerMain;
+import dev.rangefence.node.ConfigFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.OptionalLong;
+import org.apache.commons.io.file.PathUtils;
+
+/**
+ * One node of a {@link LocalCluster}: a folder with a config file, a log and the data, and at most
+ * one process. Each fault has taken effect when its method returns.
+ */
+public final class LocalNode {
+  private static final Duration START_LIMIT = Duration.ofMinutes(2);
+  private static final Duration STOP_LIMIT = Duration.ofMinutes(1);
+  private static final int HEALTH_TIMEOUT_MILLIS = 1000;
+
+  private final LocalCluster cluster;
+  private final Layout.Slot slot;
+  private final Path folder;
+  private final FolderProcess process;
+
+  LocalNode(LocalCluster cluster, Layout.Slot slot) {
+    this.cluster = cluster;
+    this.slot = slot;
+    this.folder = cluster.folder().resolve(slot.name());
+    this.process = new FolderProcess(folder, slot.listenPort());
+  }
+
+  public String name() {
+    return slot.name();
+  }
+
+  public Role role() {
+    return slot.role();
+  }
+
+  /** Where clients and other nodes reach it. A gateway speaks the Redis protocol there. */
+  public Address address() {
+    return Address.loopback(slot.port());
+  }
+
+  /** Where it listens itself: a way round the fault proxy. */
+  public Address listenAddress() {
+    return Address.loopback(slot.listenPort());
+  }
+
+  /** The address of a page such as {@code /metrics}. */
+  public URI http(String path) {
+    return URI.create("http://" + httpAddress() + path);
+  }
+
+  Address httpAddress() {
+    return Address.loopback(slot.httpPort());
+  }
+
+  public Path log() {
+    return process.log();
+  }
+
+  public Path dataFolder() {
+    return folder.resolve("data");
+  }
+
+  /** The running process's id, or nothing if the node is down. */
+  public OptionalLong pid() {
+    return process.handle().stream().mapToLong(ProcessHandle::pid).findFirst();
+  }
+
+  public boolean isRunning() {
+    return pid().isPresent();
+  }
+
+  public NodeState state() {
+    if (!isRunning()) {
+      return NodeState.DOWN;
+    }
+    try {
+      return NodeState.valueOf(health().lines().findFirst().orElse("").toUpperCase(Locale.ROOT));
+    } catch (IOException | IllegalArgumentException silent) {
+      return process.isPaused() ? NodeState.PAUSED : NodeState.UNREACHABLE;
+    }
+  }
+
+  /** The node's state, and then a line for each of its problems. */
+  private String health() throws IOException {
+    var request = (HttpURLConnection) http("/health").toURL().openConnection(Proxy.NO_PROXY);
+    request.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+    request.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+    boolean ready = request.getResponseCode() == HttpURLConnection.HTTP_OK;
+    try (InputStream body = ready ? request.getInputStream() : request.getErrorStream()) {
+      return body == null ? "" : new String(body.readAllBytes(), UTF_8);
+    }
+  }
+
+  /** Starts the process unless it runs. It does not wait: see {@link #awaitReady}. */
+  public synchronized void start() {
+    if (isRunning()) {
+      return;
+    }
+    Path config = folder.resolve("node.conf");
+    onDisk(() -> ConfigFile.write(config, cluster.settingsOf(this)));
+    List<String> command =
+        List.of(ServerMain.class.getName(), role().label(), "--config", config.toString());
+    process.start(role().label(), cluster.spec().of(role()), command, cluster.isLasting());
+  }
+
+  /** Waits until the node passes its health checks, and fails at once if it has ended. */
+  public void awaitReady() {
+    if (!Waiting.until(START_LIMIT, this::isReady)) {
+      throw notReady();
+    }
+  }
+
+  /** Waits until the node answers at all, and fails at once if it has ended. */
+  public void awaitAnswer(Duration limit) {
+    Waiting.until(limit, () -> liveState() != NodeState.UNREACHABLE);
+  }
+
+  boolean isReady() {
+    return liveState() == NodeState.UP;
+  }
+
+  private NodeState liveState() {
+    NodeState state = state();
+    if (state == NodeState.DOWN) {
+      throw new ClusterException(
+          name()
+              + " did not start: "
+              + process.lastWords().replaceFirst("^rangefence: ", "")
+              + "\nIts log is "
+              + log());
+    }
+    return state;
+  }
+
+  ClusterException notReady() {
+    String why;
+    try {
+      why = String.join("; ", health().lines().toList());
+    } catch (IOException e) {
+      why = state().label();
+    }
+    return new ClusterException(name() + " is not ready (" + why + ")\nIts log is " + log());
+  }
+
+  /** Ends the process with SIGKILL. */
+  public synchronized void kill() {
+    FolderProcess.killAll(List.of(process));
+  }
+
+  /** Sends SIGTERM, and waits while the node drains. */
+  public synchronized void stop() {
+    FolderProcess.stopAll(List.of(process), STOP_LIMIT);
+  }
+
+  /** Freezes the process with SIGSTOP. */
+  public synchronized void pause() {
+    if (!isRunning()) {
+      throw new ClusterException(name() + " is down, so it cannot be paused");
+    }
+    process.pause();
+  }
+
+  public synchronized void resume() {
+    process.resume();
+  }
+
+  /** Kills the node and deletes its data. It stays down until it is started. */
+  public synchronized void wipe() {
+    kill();
+    delete(dataFolder());
+  }
+
+  /** Kills the node and copies its data, for {@link #restoreDisk}. It stays down. */
+  public synchronized void saveDisk() {
+    kill();
+    copy(dataFolder(), savedDisk());
+  }
+
+  /** Kills the node and puts back the data that {@link #saveDisk} copied. It stays down. */
+  public synchronized void restoreDisk() {
+    if (!Files.exists(savedDisk())) {
+      throw new ClusterException(name() + " has no saved disk");
+    }
+    kill();
+    copy(savedDisk(), dataFolder());
+  }
+
+  private Path savedDisk() {
+    return folder.resolve("saved-data");
+  }
+
+  private static void copy(Path from, Path to) {
+    delete(to);
+    onDisk(() -> PathUtils.copyDirectory(from, to));
+  }
+
+  private static void delete(Path tree) {
+    if (Files.exists(tree)) {
+      onDisk(() -> PathUtils.deleteDirectory(tree));
+    }
+  }
+
+  private interface DiskWork {
+    void run() throws IOException;
+  }
+
+  private static void onDisk(DiskWork work) {
+    try {
+      work.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Layout.Slot slot() {
+    return slot;
+  }
+
+  FolderProcess process() {
+    return process;
+  }
+
+  @Override
+  public String toString() {
+    return name();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.rangefence.verify.scenario;
+
+import dev.rangefence.cache.Cache;
+import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.link.Server;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Identity;
+import dev.rangefence.net.Loops;
+import dev.rangefence.net.NettyNetwork;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.store.Store;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/**
+ * Many real cache servers in one {@link Child}. They share its threads and nothing else: each has
+ * its own port, lease, map, memory and connections.
+ */
+final class ServerHall implements AutoCloseable {
+  private static final Duration LEASE_WATCH_PAUSE = Duration.ofMillis(20);
+
+  private final List<String> names;
+  private final PortClaim ports;
+  private final Child child;
+
+  ServerHall(Run run, String name, int servers) {
+    names = names(name, servers);
+    ports = PortClaim.any(servers);
+    child = new Child(run, ServerHall.class, name, "" + servers, "" + ports.port(0));
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  /** The least that any of its servers has had left of its lease, since the last call. */
+  Duration takeLeastLeaseLeft() {
+    child.say("");
+    return Duration.ofNanos(Long.parseLong(child.hear()));
+  }
+
+  /** Kills all its servers at once. */
+  @Override
+  public void close() {
+    child.close();
+    ports.close();
+  }
+
+  private static List<String> names(String hall, int servers) {
+    return IntStream.rangeClosed(1, servers).mapToObj(i -> hall + "-cache-" + i).toList();
+  }
+
+  static void main(String[] arguments) {
+    LocalCluster cluster = LocalCluster.open(Path.of(arguments[0]));
+    List<String> names = names(arguments[1], Integer.parseInt(arguments[2]));
+    int firstPort = Integer.parseInt(arguments[3]);
+    Loops leaseLoops = new Loops("lease", 2);
+    Loops cacheLoops = new Loops("cache", 2);
+    List<Ownership> agents =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> start(cluster, names.get(i), firstPort + i, leaseLoops, cacheLoops))
+            .toList();
+
+    AtomicLong least = new AtomicLong(Long.MAX_VALUE);
+    Runnable watch =
+        () -> agents.forEach(agent -> least.accumulateAndGet(agent.lease().nanosLeft(), Math::min));
+    leaseLoops.next().every(LEASE_WATCH_PAUSE, watch);
+    while (IO.readln() != null) {
+      IO.println(least.getAndSet(Long.MAX_VALUE));
+    }
+    System.exit(0);
+  }
+
+  private static Ownership start(
+      LocalCluster cluster, String name, int port, Loops leaseLoops, Loops cacheLoops) {
+    Identity identity = new Identity(cluster.name(), name, Role.CACHE);
+    Address address = Address.loopback(port);
+    Network network = new NettyNetwork(identity, Security.none());
+    Server server = NettyServer.bind(address, identity, Security.none(), cacheLoops);
+    Store.Opener stores = Backing.opener(cluster, network);
+    Loop loop = leaseLoops.next();
+    List<Address> controllers = cluster.addresses(Role.CONTROLLER);
+    Ownership agent =
+        new OwnerAgent(name, address, controllers, network, server, loop, stores.open(loop));
+    CacheSettings settings = CacheSettings.defaults().withLoops(1).withMemoryBytes(4 << 20);
+    List<Loop> loops = List.of(cacheLoops.next());
+    Cache.start(settings, agent, stores, loops, network, server, new CompositeMeterRegistry());
+    return agent;
+  }
+}
