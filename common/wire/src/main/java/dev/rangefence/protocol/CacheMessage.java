@@ -10,5 +10,5 @@ import dev.rangefence.core.link.Role;
 public sealed interface CacheMessage permits Request, Reply {
   Protocol<CacheMessage> PROTOCOL =
       Protocol.of(
-          "cache", 2, CacheMessage.class, Role.CLIENT, Role.GATEWAY, Role.CACHE, Role.CONTROLLER);
+          "cache", 3, CacheMessage.class, Role.CLIENT, Role.GATEWAY, Role.CACHE, Role.CONTROLLER);
 }

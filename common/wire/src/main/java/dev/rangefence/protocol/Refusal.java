@@ -10,7 +10,9 @@ public enum Refusal {
   OVERLOADED("the server is shedding load"),
   /** Storage takes no writes. Retrying soon will not help. */
   STORAGE_FULL("storage is out of space"),
-  FORBIDDEN("the client's credentials do not allow it");
+  FORBIDDEN("the client's credentials do not allow it"),
+  /** Storage answered with an error. Retrying soon will not help. */
+  STORAGE_ERROR("storage refuses it");
 
   private final String description;
 

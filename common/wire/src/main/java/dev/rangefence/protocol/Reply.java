@@ -65,9 +65,17 @@ public sealed interface Reply extends CacheMessage
   @Tag(67)
   record Conflict(Version current) implements Reply {}
 
-  /** The request was not carried out, and never will be. */
+  /**
+   * The request was not carried out, and never will be.
+   *
+   * @param cause in storage's own words, or empty
+   */
   @Tag(68)
-  record Refused(Refusal why, long mapEpoch) implements Reply {}
+  record Refused(Refusal why, long mapEpoch, String cause) implements Reply {
+    public Refused(Refusal why, long mapEpoch) {
+      this(why, mapEpoch, "");
+    }
+  }
 
   /** The write may have been applied. */
   @Tag(69)

@@ -12,9 +12,14 @@ record Failure(Reason reason, String detail) {
         switch (refusal) {
           case OVERLOADED -> Reason.OVERLOADED;
           case FORBIDDEN -> Reason.DENIED;
-          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL -> Reason.UNAVAILABLE;
+          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;
         };
     return new Failure(reason, server + ": " + refusal.description());
+  }
+
+  /** Adds what storage gave as the cause, unless that is empty. */
+  Failure causedBy(String cause) {
+    return cause.isEmpty() ? this : new Failure(reason, detail + ": " + cause);
   }
 
   ReadException toReadException() {

@@ -102,7 +102,7 @@ final class PendingWrite extends Operation<WriteOutcome> {
     }
 
     private void onRefused(Reply.Refused refused) {
-      Failure failure = Failure.of(connection.address(), refused.why());
+      Failure failure = Failure.of(connection.address(), refused.why()).causedBy(refused.cause());
       inDoubt = false;
       obstacle = failure;
       switch (refused.why()) {
@@ -112,7 +112,7 @@ final class PendingWrite extends Operation<WriteOutcome> {
         }
         case OVERLOADED, UNAVAILABLE ->
             context.retries.backOff(refusals++, PendingWrite.this::start);
-        case FORBIDDEN, STORAGE_FULL -> fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR -> fail(failure);
       }
     }
 

@@ -212,7 +212,7 @@ final class Reads {
           retries.backOff(
               want.refusals, () -> route(want.query, want.index, want.refusals + 1, avoidOwner));
         }
-        case FORBIDDEN, STORAGE_FULL -> want.query.fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR -> want.query.fail(failure);
       }
     }
 

@@ -133,12 +133,16 @@ final class Shard {
   }
 
   void refuse(PendingWrite write, Refusal why) {
+    refuse(write, why, "");
+  }
+
+  void refuse(PendingWrite write, Refusal why, String cause) {
     if (why == Refusal.OVERLOADED) {
       counters().add(Count.SHED);
     }
     REFUSALS.log(
         Level.DEBUG, () -> "refused write key=" + write.request().key() + " reason=" + why);
-    write.reply(new Reply.Refused(why, ownership().map().epoch()));
+    write.reply(new Reply.Refused(why, ownership().map().epoch(), cause));
   }
 
   private void timeUp(PendingWrite write) {
