@@ -36,6 +36,15 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
   private static final byte[] EMPTY = {};
   private static final Pattern SPACES = Pattern.compile("\\s+");
 
+  /**
+   * A request line or its Host header. A web page can make a browser post lines of its choice to a
+   * port on loopback, but only after these. So they end the connection before any other check.
+   */
+  private static final Pattern HTTP =
+      Pattern.compile(
+          "POST\\s|Host:|(GET|HEAD|PUT|PATCH|DELETE|OPTIONS|CONNECT|TRACE|PRI) \\S+ HTTP/",
+          Pattern.CASE_INSENSITIVE);
+
   private final MemoryPool.Account memory;
   private final BooleanSupplier loggedIn;
 
@@ -79,6 +88,10 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
   /** The form for people and health checks. Guessing at quotes could store the wrong value. */
   private void readInline(ChannelHandlerContext context, String line) {
     if (line.isBlank()) {
+      return;
+    }
+    if (HTTP.matcher(line).lookingAt()) {
+      context.fireUserEventTriggered(RedisSession.Event.HTTP_SEEN);
       return;
     }
     List<String> parts = SPACES.splitAsStream(line.strip()).toList();

@@ -23,6 +23,7 @@ final class Conversation {
   private int failedLogins;
   private boolean resp3;
   private boolean inRefusedTransaction;
+  private boolean wantsOtherDatabase;
   private boolean over;
 
   Conversation(LoopContext shard, MemoryPool.Account memory, long id) {
@@ -54,6 +55,28 @@ final class Conversation {
 
   boolean inRefusedTransaction() {
     return inRefusedTransaction;
+  }
+
+  boolean wantsOtherDatabase() {
+    return wantsOtherDatabase;
+  }
+
+  /**
+   * Hears of each command before any check can turn it down. Some commands change the meaning of
+   * those after them, and clients send those on without waiting for the reply, or despite it.
+   */
+  void expect(Command command) {
+    switch (command.keyword(0)) {
+      case "SELECT" -> wantsOtherDatabase = command.size() != 2 || !command.keyword(1).equals("0");
+      case "MULTI" -> inRefusedTransaction = true;
+      default -> {}
+    }
+  }
+
+  Resp select() {
+    return wantsOtherDatabase
+        ? new Resp.Problem("ERR DB index is out of range: there is only database 0")
+        : Resp.Status.OK;
   }
 
   /** Whether the connection is to close after the replies so far. */
@@ -127,6 +150,7 @@ final class Conversation {
     rights = rightsWithNoLogin(shard);
     name = null;
     resp3 = false;
+    wantsOtherDatabase = false;
     inRefusedTransaction = false;
     return new Resp.Status("RESET");
   }
@@ -162,7 +186,6 @@ final class Conversation {
    * one, the application would be told of a failure and find them applied. So they are refused.
    */
   Resp multi() {
-    inRefusedTransaction = true;
     return new Resp.Problem("ERR MULTI is not supported: " + NO_TRANSACTIONS);
   }
 

@@ -34,9 +34,10 @@ import org.jspecify.annotations.Nullable;
  * only while it moves: once it is held up, the rest of the pipeline is read, as memory allows.
  */
 final class RedisSession extends ChannelInboundHandlerAdapter {
-  /** What the node tells its sessions. */
+  /** What the node and the {@link CommandReader} tell a session. */
   enum Event {
-    DRAIN
+    DRAIN,
+    HTTP_SEEN
   }
 
   /** The shortest default timeout among stock clients is Jedis's 2 s. */
@@ -243,7 +244,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
+    if (event == Event.HTTP_SEEN) {
+      finishWith(new Resp.Problem("ERR this port speaks the Redis protocol, not HTTP"));
+    } else if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
       finishing = true;
       advance();
     }

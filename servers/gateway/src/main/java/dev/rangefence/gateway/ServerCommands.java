@@ -16,12 +16,6 @@ final class ServerCommands {
     return command.size() == 1 ? PONG : new Resp.Bulk(command.bytes(1));
   }
 
-  static Resp select(Command command) {
-    return command.keyword(1).equals("0")
-        ? Resp.Status.OK
-        : new Resp.Problem("ERR DB index is out of range: there is only database 0");
-  }
-
   /** Gives every section whichever is asked for. Only an administrator sees the counts. */
   static Resp info(Conversation conversation) {
     String info =

@@ -49,15 +49,12 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     add("AUTH", local(Kind.OPEN, 2, 3, Conversation::auth));
     add("RESET", local(Kind.OPEN, 1, 1, (conversation, _) -> conversation.reset()));
     add("QUIT", local(Kind.OPEN, 1, MANY, (conversation, _) -> conversation.end(Resp.Status.OK)));
-    // A web page can make a browser post lines of its choice to a port on loopback.
-    Resp notHttp = new Resp.Problem("ERR this port speaks the Redis protocol, not HTTP");
-    add("POST HOST:", local(Kind.OPEN, 1, MANY, (conversation, _) -> conversation.end(notHttp)));
     add("CLIENT", local(Kind.LOCAL, 2, MANY, Conversation::client));
     add("MULTI", local(Kind.LOCAL, 1, MANY, (conversation, _) -> conversation.multi()));
     add("EXEC DISCARD", local(Kind.LOCAL, 1, MANY, Conversation::endTransaction));
     add("PING", local(Kind.LOCAL, 1, 2, (_, command) -> ServerCommands.ping(command)));
     add("ECHO", local(Kind.LOCAL, 2, 2, (_, command) -> new Resp.Bulk(command.bytes(1))));
-    add("SELECT", local(Kind.LOCAL, 2, 2, (_, command) -> ServerCommands.select(command)));
+    add("SELECT", local(Kind.LOCAL, 2, 2, (conversation, _) -> conversation.select()));
     add("INFO", local(Kind.LOCAL, 1, MANY, (conversation, _) -> ServerCommands.info(conversation)));
 
     lacking(
@@ -100,6 +97,7 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
 
   /** Checks rights and arguments, and starts the command. The future never fails. */
   CompletableFuture<Resp> start(Conversation conversation, Command command, Duration timeout) {
+    conversation.expect(command);
     try {
       check(conversation, command);
       return action.start(conversation, command, timeout);
@@ -120,6 +118,9 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     } else if (command.size() < minWords || command.size() > maxWords) {
       throw new BadCommand(
           "ERR wrong number of arguments for '" + command.keyword(0) + "' command");
+    } else if ((kind == Kind.READ || kind == Kind.WRITE) && conversation.wantsOtherDatabase()) {
+      throw new BadCommand(
+          turnDown("this connection's SELECT failed, and there is only database 0").text());
     } else if (kind == Kind.WRITE && conversation.inRefusedTransaction()) {
       throw new BadCommand("REFUSED it follows MULTI, which is not supported; send DISCARD first");
     }

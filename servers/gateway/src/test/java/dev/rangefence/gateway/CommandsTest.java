@@ -123,9 +123,34 @@ class CommandsTest {
     assertThat(rig.ask("SET k v", "DEL k no")).startsWith("+OK|-UNKNOWN only some");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "SELECT", "SELECT 1 0", "select one"})
+  void afterAFailedSelectNoCommandReachesDatabaseZero(String select) {
+    rig.ask("SET k theirs");
+
+    assertThat(rig.ask(select, "SET k mine", "DEL k", "GET k", "SELECT 0", "GET k"))
+        .matches("-ERR[^|]+\\|(-REFUSED[^|]+\\|){2}-ERR[^|]+\\|\\+OK\\|\\$6\\|theirs\\|");
+  }
+
   @Test
-  void aWebPageCannotPostCommands() {
-    rig.send("POST / HTTP/1.1\r\nHost: localhost\r\n\r\nSET k v\r\n");
+  void aSelectThatCameBeforeTheLoginCountsToo() {
+    assertThat(secured.ask("SELECT 1", "AUTH w", "SET k v"))
+        .matches("-NOAUTH[^|]+\\|\\+OK\\|-REFUSED[^|]+\\|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "POST / HTTP/1.1\r\nHost: localhost",
+        "POST /' HTTP/1.1\r\nHost: a'b.localhost",
+        "POST /\"é HTTP/1.1",
+        "PUT /' HTTP/1.1",
+        "GET /?\" HTTP/1.0",
+        "BREW / HTTP/1.1\r\nhost:'"
+      })
+  void aWebPageCannotPostCommands(String head) {
+    assertThat(rig.send(head + "\r\n\r\nSET k v\r\n" + Rig.encode("SET", "k", "v")))
+        .contains("not HTTP");
 
     assertThat(rig.client.table).isEmpty();
     assertThat(rig.channel.isOpen()).isFalse();
