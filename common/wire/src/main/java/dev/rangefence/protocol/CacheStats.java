@@ -68,4 +68,10 @@ public record CacheStats(
   public long count(Count which) {
     return which.ordinal() < counts.length ? counts[which.ordinal()] : 0;
   }
+
+  /** For a user who may run the cluster, but not read it. */
+  public CacheStats withoutKeys() {
+    return new CacheStats(
+        counts, entries, memoryBytes, memoryLimitBytes, readLeases, List.of(), reads, writes);
+  }
 }

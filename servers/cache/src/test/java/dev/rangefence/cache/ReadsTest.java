@@ -298,7 +298,7 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void statisticsNameTheHottestKey() {
+  void statisticsNameTheHottestKeyOnlyToThoseWhoMayRead() {
     seed("hot", "v");
     for (int i = 0; i < 2000; i++) {
       seed("cold" + i, "v");
@@ -310,6 +310,11 @@ final class ReadsTest extends Story {
     assertThat(stats.count(Count.READS)).isEqualTo(4000);
     assertThat(stats.count(Count.STORAGE_READS)).isEqualTo(2001);
     assertThat(stats.reads().p50Micros()).isPositive();
+
+    client.process.appearAs(new Peer("simulated", "operator", Role.CLIENT, Set.of(Right.ADMIN)));
+    CacheStats forOperator = (CacheStats) await(client.call(new Request.Stats()));
+    assertThat(forOperator.hotKeys()).isEmpty();
+    assertThat(forOperator.count(Count.READS)).isEqualTo(4000);
   }
 
   @Test

@@ -94,7 +94,8 @@ public final class ClientSession implements Receiver<CacheMessage> {
       }
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
-      case Request.Stats _ -> link.send(call, stats.get());
+      case Request.Stats _ ->
+          link.send(call, link.peer().may(Right.READ) ? stats.get() : stats.get().withoutKeys());
     }
   }
 
