@@ -9,6 +9,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Utf8;
 import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -51,10 +52,7 @@ record Line(
 
   private static byte[] bytesOf(String field, @Nullable String text, @Nullable String base64) {
     if (text != null && base64 == null) {
-      if (!UTF_8.newEncoder().canEncode(text)) {
-        throw new IllegalArgumentException("\"" + field + "\" has half of a surrogate pair");
-      }
-      return text.getBytes(UTF_8);
+      return Utf8.encode(text);
     } else if (text == null && base64 != null) {
       return Base64.getDecoder().decode(base64);
     }

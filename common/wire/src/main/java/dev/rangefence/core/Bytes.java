@@ -3,6 +3,7 @@ package dev.rangefence.core;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -29,9 +30,13 @@ public final class Bytes implements Payload {
     return new Bytes(array);
   }
 
-  /** Encodes {@code text} as UTF-8. */
+  /**
+   * Encodes {@code text} as UTF-8.
+   *
+   * @throws IllegalArgumentException if it has half of a surrogate pair
+   */
   public static Bytes utf8(String text) {
-    return new Bytes(text.getBytes(UTF_8));
+    return new Bytes(Utf8.encode(text));
   }
 
   @Override

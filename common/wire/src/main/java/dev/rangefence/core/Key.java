@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Utf8;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +39,13 @@ public final class Key implements Payload, Comparable<Key> {
     this.hash = Long.hashCode(whole);
   }
 
-  /** Encodes {@code text} as UTF-8. */
+  /**
+   * Encodes {@code text} as UTF-8.
+   *
+   * @throws IllegalArgumentException if it is too long, or has half of a surrogate pair
+   */
   public static Key of(String text) {
-    return new Key(text.getBytes(UTF_8));
+    return new Key(Utf8.encode(text));
   }
 
   /** Copies {@code array}. */

@@ -60,4 +60,16 @@ class ValuesTest {
   void aMistypedAddressIsRefused(String text) {
     assertThatIllegalArgumentException().isThrownBy(() -> Address.parse(text));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\ud800", "\ud800a", "a\udc00", "\udc00\ud800", "\ud83d\ude00\ud83d"})
+  void halfASurrogatePairIsRefusedAndNotTurnedIntoAnotherKey(String text) {
+    assertThatIllegalArgumentException().isThrownBy(() -> Key.of(text));
+    assertThatIllegalArgumentException().isThrownBy(() -> Bytes.utf8(text));
+  }
+
+  @Test
+  void aWholeSurrogatePairIsKept() {
+    assertThat(Key.of("?\ud83d\ude00?").toUtf8()).isEqualTo("?\ud83d\ude00?");
+  }
 }

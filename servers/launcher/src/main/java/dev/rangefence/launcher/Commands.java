@@ -20,6 +20,11 @@ import picocli.CommandLine.Model.OptionSpec;
       "4:outcome unknown"
     })
 public final class Commands {
+  /**
+   * What Java makes of any bytes in an argument that are not UTF-8, so that two keys become one.
+   */
+  private static final char UNDECODABLE = 0xFFFD;
+
   private final List<Class<?>> commands;
 
   public Commands(List<Class<?>> commands) {
@@ -29,7 +34,12 @@ public final class Commands {
   /** Runs the command that {@code given} names, and returns its exit code. */
   public int run(List<String> given) {
     List<String> words = new ArrayList<>(given);
-    if (words.equals(List.of("--version"))) {
+    if (words.stream().anyMatch(word -> word.indexOf(UNDECODABLE) >= 0)) {
+      return Failures.report(
+          new IllegalArgumentException(
+              "an argument is not valid UTF-8: give a binary value with --file, and a binary key"
+                  + " through 'import'"));
+    } else if (words.equals(List.of("--version"))) {
       String version = Commands.class.getPackage().getImplementationVersion();
       System.out.println("rangefence " + Objects.requireNonNullElse(version, "(unpackaged)"));
       return 0;
