@@ -115,7 +115,8 @@ class JavaClientIT {
     String classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .filter(entry ->
-                entry.matches(".*/((core|net|protocol|client)/target|io/netty|hash4j|jspecify)/.*"))
+                entry.matches(
+                    ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
             .collect(joining(File.pathSeparator));
     Process example =
         new ProcessBuilder(
