@@ -1,0 +1,24 @@
+package dev.rangefence.store;
+
+import dev.rangefence.core.link.ClusterId;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Storage that is not reached through Rangefence's handshake, and so keeps and checks the cluster's
+ * id by itself (I1). The id is drawn when the tables are made, and the controllers take it from
+ * there. Any thread may call these methods.
+ */
+public interface ExternalStorage extends Store.Opener {
+  /**
+   * Reads the id that storage has now, whatever {@link #belongTo} was told. The future completes on
+   * any thread within a few seconds, and fails only with {@link StoreUnavailable}.
+   */
+  CompletableFuture<ClusterId> clusterId();
+
+  /**
+   * Ties the stores that are opened from now on to {@code cluster}. While storage has another id
+   * they answer no read and apply no write or install, as if it were unavailable. Until the first
+   * call, they are tied to the id that storage had when this process connected.
+   */
+  void belongTo(ClusterId cluster);
+}
