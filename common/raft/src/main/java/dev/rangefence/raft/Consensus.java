@@ -21,10 +21,21 @@ public interface Consensus extends AutoCloseable {
    * {@linkplain Replica#add join} a group, or that reopens a stored one, may pass an empty list.
    *
    * @param loop where {@code machine} is called and where the replica is to be used
+   * @param witnesses whom the replica asks when its peers cannot vouch for it
    * @throws IllegalStateException if the group is open here already
    */
   <C, R> Replica<C, R> open(
-      String group, List<Member> members, StateMachine<C, R> machine, Loop loop);
+      String group,
+      List<Member> members,
+      StateMachine<C, R> machine,
+      Loop loop,
+      Witnesses witnesses);
+
+  /** Opens a group that has no witnesses. */
+  default <C, R> Replica<C, R> open(
+      String group, List<Member> members, StateMachine<C, R> machine, Loop loop) {
+    return open(group, members, machine, loop, Witnesses.NONE);
+  }
 
   /**
    * Closes this node's replica of {@code group}, if it is open, and deletes its data. Call it once

@@ -1,5 +1,6 @@
 package dev.rangefence.raft;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -38,8 +39,18 @@ public interface Replica<C, R> {
    */
   CompletableFuture<Boolean> barrier();
 
+  /**
+   * The last entry that this replica has applied. Read after an applied outcome or a passed
+   * barrier, it covers whatever the machine then shows, and is what {@link Witnesses} must
+   * remember. Any thread may ask.
+   */
+  LogPosition position();
+
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();
+
+  /** Says where peers may be found now. It counts for those that do not answer. Any thread. */
+  void locate(List<Member> peers);
 
   /**
    * Adds {@code member} as a learner, waits until it has caught up, and makes it a voter. The

@@ -1,5 +1,6 @@
 package dev.rangefence.simulation;
 
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
@@ -7,6 +8,7 @@ import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.Witnesses;
 import dev.rangefence.storage.tablet.Command;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,8 +29,12 @@ record WatchedConsensus(Consensus real, Oracle oracle) implements Consensus {
 
   @Override
   public <C, R> Replica<C, R> open(
-      String group, List<Member> members, StateMachine<C, R> machine, Loop loop) {
-    return real.open(group, members, new Watched<>(group, machine, oracle), loop);
+      String group,
+      List<Member> members,
+      StateMachine<C, R> machine,
+      Loop loop,
+      Witnesses witnesses) {
+    return real.open(group, members, new Watched<>(group, machine, oracle), loop, witnesses);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.LogPosition;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.admission;
 
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import java.util.Comparator;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.raft.LogPosition;
 import java.time.Duration;
 
 /**

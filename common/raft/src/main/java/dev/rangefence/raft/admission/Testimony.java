@@ -1,5 +1,6 @@
 package dev.rangefence.raft.admission;
 
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.admission;
 
+import dev.rangefence.raft.LogPosition;
 import java.util.List;
 
 /**

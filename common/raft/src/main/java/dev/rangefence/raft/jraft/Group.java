@@ -2,6 +2,7 @@ package dev.rangefence.raft.jraft;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.Witnesses;
 import java.nio.file.Path;
 
 /**
@@ -10,7 +11,12 @@ import java.nio.file.Path;
  * @param loop the machine's loop
  */
 record Group<C, R>(
-    String name, Path folder, StateMachine<C, R> machine, Loop loop, Surroundings around) {
+    String name,
+    Path folder,
+    StateMachine<C, R> machine,
+    Loop loop,
+    Witnesses witnesses,
+    Surroundings around) {
 
   /** All that peers can replace: the vote, the log, the snapshots and the machine's files. */
   Path data() {

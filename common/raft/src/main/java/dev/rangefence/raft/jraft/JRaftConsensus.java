@@ -11,6 +11,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Names;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.LedgerFile;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
@@ -102,9 +103,13 @@ public final class JRaftConsensus implements Consensus {
 
   @Override
   public synchronized <C, R> Replica<C, R> open(
-      String name, List<Member> members, StateMachine<C, R> machine, Loop loop) {
+      String name,
+      List<Member> members,
+      StateMachine<C, R> machine,
+      Loop loop,
+      Witnesses witnesses) {
     Names.check("group", name);
-    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, around);
+    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, witnesses, around);
     Supervisor<C, R> supervisor = new Supervisor<>(group);
     if (open.putIfAbsent(name, supervisor) != null) {
       throw new IllegalStateException("group " + name + " is open already");

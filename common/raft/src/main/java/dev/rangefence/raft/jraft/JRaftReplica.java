@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
@@ -51,6 +52,16 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
     return run != null && run.leadership.leading() && run.vitals.responsive()
         ? run.leadership.barrier()
         : LeaderTerm.later(group.loop(), false);
+  }
+
+  @Override
+  public LogPosition position() {
+    return run().map(run -> run.driver.position()).orElse(LogPosition.START);
+  }
+
+  @Override
+  public void locate(List<Member> peers) {
+    supervisor.locate(peers);
   }
 
   @Override

@@ -15,9 +15,9 @@ import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.StateMachine;
-import dev.rangefence.raft.admission.LogPosition;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.io.IOException;
@@ -64,6 +64,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   private CompletableFuture<Boolean> lastBatch = CompletableFuture.completedFuture(true);
   private boolean broken;
   private volatile long appliedIndex;
+  private volatile LogPosition position = LogPosition.START;
   private volatile boolean cutsLog;
   private volatile @Nullable String followed;
 
@@ -98,6 +99,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     return appliedIndex;
   }
 
+  LogPosition position() {
+    return position;
+  }
+
   /** A running total of the log that has passed through here. */
   long logBytes() {
     return logBytes.get();
@@ -127,13 +132,15 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     List<LeaderTerm<C, R>.@Nullable Submission> submissions = new ArrayList<>();
     List<Runnable> markers = new ArrayList<>(0);
     long bytes = 0;
+    LogPosition last = LogPosition.START;
     // A marker ends its batch, so that it is seen to be applied before anything after it is.
     for (; log.hasNext() && bytes < MAX_BATCH_BYTES && markers.isEmpty(); log.next()) {
       ByteBuffer data = log.getData();
       bytes += data.remaining() + ENTRY_OVERHEAD_BYTES;
+      LogPosition here = new LogPosition(log.getTerm(), log.getIndex());
+      last = here;
       if (log.done() instanceof LeaderTerm<?, ?>.Marker marker) {
-        LogPosition position = new LogPosition(log.getTerm(), log.getIndex());
-        markers.add(() -> marker.applied.accept(Optional.of(position)));
+        markers.add(() -> marker.applied.accept(Optional.of(here)));
       } else if (!Commands.isMarker(data) && log.getIndex() > appliedIndex) {
         LeaderTerm<C, R>.Submission own = (LeaderTerm<C, R>.Submission) log.done();
         C command = own == null ? Commands.decode(machine.codec(), data) : own.command;
@@ -144,8 +151,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     logBytes.addAndGet(bytes);
     lastBatch.join();
     applying.start();
+    LogPosition end = last;
     lastBatch =
         post(() -> {
+          position = end;
           if (!entries.isEmpty()) {
             apply(entries, submissions);
           }
@@ -171,15 +180,15 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   @Override
   public void onSnapshotSave(SnapshotWriter jraft, Closure done) {
     SnapshotMeta meta = jraft.getCurrentMeta();
-    LogPosition position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+    LogPosition end = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
     post(
             () -> {
               StateMachine.SnapshotWriter writer = machine.snapshot();
-              long commandIndex = Math.min(appliedIndex, position.index());
+              long commandIndex = Math.min(appliedIndex, end.index());
               workers.execute(() -> {
                 try {
                   writer.writeTo(shelf.newDraft());
-                  shelf.publish(position, commandIndex, Bytes.wrap(meta.toByteArray()));
+                  shelf.publish(end, commandIndex, Bytes.wrap(meta.toByteArray()));
                   done.run(
                       cutsLog
                           ? Status.OK()
@@ -202,6 +211,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     Manifest snapshot = ((SnapshotAdapter.Reader) jraft).manifest;
     return post(
             () -> {
+              position = snapshot.position();
               if (appliedIndex < snapshot.commandIndex()) {
                 machine.restore(shelf.filesOf(snapshot));
                 appliedIndex = Math.max(snapshot.commandIndex(), machine.appliedIndex());

@@ -104,6 +104,13 @@ final class Supervisor<C, R> {
     return Optional.ofNullable(records).flatMap(known -> known.find(name));
   }
 
+  void locate(List<Member> peers) {
+    Records known = records;
+    if (known != null) {
+      around.loop().execute(() -> peers.forEach(known::meet));
+    }
+  }
+
   /** A node stops when one of its loops throws, which beats running on without this replica. */
   private void stopNode(Throwable bug) {
     around

@@ -2,7 +2,7 @@ package dev.rangefence.raft.log;
 
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.admission.LogPosition;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.Directory.Place;
 import java.io.Closeable;

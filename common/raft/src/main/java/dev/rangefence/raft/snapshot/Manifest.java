@@ -1,8 +1,8 @@
 package dev.rangefence.raft.snapshot;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Names;
-import dev.rangefence.raft.admission.LogPosition;
 import java.util.List;
 
 /**

@@ -3,7 +3,7 @@ package dev.rangefence.raft.snapshot;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.admission.LogPosition;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.snapshot.Manifest.Part;

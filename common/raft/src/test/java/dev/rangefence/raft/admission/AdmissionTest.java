@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;

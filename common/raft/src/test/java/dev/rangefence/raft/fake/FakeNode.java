@@ -6,6 +6,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.Witnesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -40,7 +41,11 @@ final class FakeNode implements Consensus {
 
   @Override
   public <C, R> Replica<C, R> open(
-      String group, List<Member> members, StateMachine<C, R> machine, Loop loop) {
+      String group,
+      List<Member> members,
+      StateMachine<C, R> machine,
+      Loop loop,
+      Witnesses witnesses) {
     if (open.containsKey(group)) {
       throw new IllegalStateException("group " + group + " is open already");
     }

@@ -4,6 +4,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
@@ -97,6 +98,18 @@ final class FakeReplica<C, R> implements Replica<C, R> {
           }));
     });
     return barrier.result();
+  }
+
+  @Override
+  public LogPosition position() {
+    return position == 0
+        ? LogPosition.START
+        : new LogPosition(group.log.get((int) position - 1).term(), position);
+  }
+
+  @Override
+  public void locate(List<Member> peers) {
+    // Replicas here need no addresses.
   }
 
   @Override

@@ -4,7 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.raft.admission.LogPosition;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Manifest.Part;

@@ -1,8 +1,8 @@
-package dev.rangefence.raft.admission;
+package dev.rangefence.raft;
 
 import java.util.Comparator;
 
-/** The end of a log, ordered as Raft orders candidates: by term, then by index. */
+/** An entry of a log, ordered as Raft orders candidates: by term, then by index. */
 public record LogPosition(long term, long index) implements Comparable<LogPosition> {
   public static final LogPosition START = new LogPosition(0, 0);
 
