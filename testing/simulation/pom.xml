@@ -28,6 +28,11 @@
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-storage-client</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-storage-node</artifactId>
       <type>test-jar</type>
     </dependency>

@@ -1,6 +1,5 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
@@ -10,11 +9,14 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
 import dev.rangefence.postgres.Changes.Write;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Together;
 import dev.rangefence.store.WriteResult;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -65,10 +67,14 @@ final class PostgresStore implements Store {
   }
 
   @Override
-  public CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
+  public CompletableFuture<WriteResult> write(dev.rangefence.store.Write write) {
+    if (write.changes().size() > 1) {
+      throw new UnsupportedOperationException("batches on PostgreSQL");
+    }
     return call(
         storage.writes,
-        new Write(key, version, value),
+        new Write(
+            write.changes().getFirst().key(), write.version(), write.changes().getFirst().value()),
         failure ->
             CompletableFuture.completedFuture(
                 switch (failure) {
@@ -79,7 +85,7 @@ final class PostgresStore implements Store {
   }
 
   @Override
-  public CompletableFuture<InstallResult> install(Interval interval, Token token) {
+  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
     CompletableFuture<InstallResult> result =
         call(
             storage.installs,
@@ -91,6 +97,21 @@ final class PostgresStore implements Store {
       }
     });
     return result;
+  }
+
+  @Override
+  public CompletableFuture<Together> readTogether(List<Key> keys) {
+    throw new UnsupportedOperationException("readTogether on PostgreSQL");
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+    throw new UnsupportedOperationException("list on PostgreSQL");
+  }
+
+  @Override
+  public CompletableFuture<Token> highestToken() {
+    throw new UnsupportedOperationException("highestToken on PostgreSQL");
   }
 
   @Override

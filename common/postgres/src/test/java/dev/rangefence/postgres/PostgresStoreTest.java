@@ -11,6 +11,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.net.Loops;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreContract;
@@ -100,14 +101,15 @@ class PostgresStoreTest extends StoreContract {
   void noWriteLandsAfterTheInstallThatFencesIt() {
     AtomicInteger sequence = new AtomicInteger();
     List<Key> keys = IntStream.range(0, 64).mapToObj(i -> Key.of("key-" + i)).toList();
-    await(s -> s.install(Interval.ALL, new Token(1)));
+    await(s -> s.install(Interval.ALL, new Token(1), HolderId.NOBODY));
     for (int token = 1; token < 30; token++) {
       Token old = new Token(token);
       List<CompletableFuture<Void>> writers = new ArrayList<>();
       for (Key key : keys) {
         writers.add(start(s -> writeUntilFenced(s, key, old, sequence)));
       }
-      assertThat(this.<InstallResult>await(s -> s.install(Interval.ALL, old.next())))
+      assertThat(
+              this.<InstallResult>await(s -> s.install(Interval.ALL, old.next(), HolderId.NOBODY)))
           .isEqualTo(new InstallResult.Covered(Interval.ALL));
       List<Version> atTheFence = await(s -> s.versions(keys));
       writers.forEach(CompletableFuture::join);
@@ -125,7 +127,7 @@ class PostgresStoreTest extends StoreContract {
       long first = random.nextInt(60);
       Interval interval = new Interval(first, first + random.nextInt(20));
       long token = 1L + i / 10 + random.nextInt(4);
-      InstallResult result = await(s -> s.install(interval, new Token(token)));
+      InstallResult result = await(s -> s.install(interval, new Token(token), HolderId.NOBODY));
       if (model.get(first) > token) {
         assertThat(result).isInstanceOf(InstallResult.Outranked.class);
       } else {
@@ -145,7 +147,7 @@ class PostgresStoreTest extends StoreContract {
     grant();
     await(s -> s.write(KEY, Version.of(new Token(5), 2), null));
     assertThat(sql("select count(*) from rangefence.objects")).isEqualTo("1");
-    await(s -> s.install(Interval.ALL, new Token(6)));
+    await(s -> s.install(Interval.ALL, new Token(6), HolderId.NOBODY));
     while (!sql("select count(*) from rangefence.objects").equals("0")) {
       Thread.sleep(10);
     }
@@ -233,7 +235,7 @@ class PostgresStoreTest extends StoreContract {
   }
 
   private void grant() {
-    await(s -> s.install(Interval.ALL, new Token(5)));
+    await(s -> s.install(Interval.ALL, new Token(5), HolderId.NOBODY));
     assertThat(write(KEY, Version.of(new Token(5), 1), YES)).isEqualTo(APPLIED);
   }
 

@@ -11,6 +11,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.net.Loops;
 import dev.rangefence.postgres.Changes.Install;
 import dev.rangefence.postgres.Changes.Write;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
@@ -59,7 +60,7 @@ class SurroundingsTest {
   void createSchemaAndInstall() throws IOException {
     server = Servers.start(folder.resolve("first"));
     try (var _ = open(server.url())) {
-      await(s -> s.install(Interval.ALL, TOKEN));
+      await(s -> s.install(Interval.ALL, TOKEN, HolderId.NOBODY));
     }
   }
 
@@ -145,7 +146,8 @@ class SurroundingsTest {
       for (Token token = TOKEN; token.value() < 15; token = token.next()) {
         Token current = token;
         Version version = Version.of(token, 1);
-        assertThat(this.<InstallResult>await(s -> s.install(Interval.ALL, current)))
+        assertThat(
+                this.<InstallResult>await(s -> s.install(Interval.ALL, current, HolderId.NOBODY)))
             .isEqualTo(new InstallResult.Covered(Interval.ALL));
         List<CompletableFuture<Stored>> answers = new ArrayList<>();
         for (Key key : keys) {

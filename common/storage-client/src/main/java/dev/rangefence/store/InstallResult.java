@@ -13,7 +13,10 @@ public sealed interface InstallResult {
   @Tag(0)
   record Covered(Interval interval) implements InstallResult {}
 
-  /** A later grant got there first. {@code interval} starts where the request did. */
+  /**
+   * A higher token got there first, or the same token for another holder (G10). {@code interval}
+   * starts where the request did.
+   */
   @Tag(1)
   record Outranked(Interval interval, Token guard) implements InstallResult {}
 

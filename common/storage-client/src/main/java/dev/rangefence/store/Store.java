@@ -32,22 +32,53 @@ public interface Store extends AutoCloseable {
   /** Reads a state that was current at some moment after this call (G8). */
   CompletableFuture<Stored> read(Key key);
 
-  /** Like {@link #read} for each key, in the order given, but leaves the values behind (L9). */
+  /**
+   * Like {@link #read} for 1 to 1,024 keys at one position, in the order given and all as of one
+   * instant.
+   */
+  CompletableFuture<Together> readTogether(List<Key> keys);
+
+  /**
+   * Like {@link #read} for each key, in the order given, but leaves the values behind (L9). In a
+   * call of up to 1,024 keys, those at one position are read as of one instant.
+   */
   CompletableFuture<List<Version>> versions(List<Key> keys);
 
   /**
-   * Makes one attempt to set the key's value, or to delete it if {@code value} is null. The
-   * version's token must already be installed at the key's position (G4). The store may follow
-   * redirects, but never repeats a request that could have been applied: the caller resends, with
-   * the same version and value (G5, C6).
+   * Like {@link #read} for the first {@code limit} keys at the prefix's position that begin with
+   * {@code prefix} and whose bytes sort above those of {@code after}. The cost follows the page,
+   * not the number of keys at the position.
    */
-  CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value);
+  CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit);
 
   /**
-   * Raises the guard to {@code token} wherever in {@code interval} it is lower (G2). The result
-   * speaks for the start of the interval, and the caller repeats the call for the rest (G3).
+   * Makes one attempt at {@code write}, whose token must already be installed at its position (G4).
+   * The store may follow redirects, but never repeats a request that could have been applied: the
+   * caller resends the same write (G5, C6). Storage decides in this order:
+   *
+   * <ol>
+   *   <li>every key already has this version and this value: it is a resend, and was applied;
+   *   <li>the guard is not the write's token: it is refused;
+   *   <li>some key has this version or a higher one: it is fenced;
+   *   <li>otherwise all of its changes are made in one step.
+   * </ol>
    */
-  CompletableFuture<InstallResult> install(Interval interval, Token token);
+  CompletableFuture<WriteResult> write(Write write);
+
+  /** Sets one key's value, or deletes the key if {@code value} is null. */
+  default CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
+    return write(Write.of(key, version, value));
+  }
+
+  /**
+   * Raises the guard to {@code token} wherever in {@code interval} it is lower (G2). An equal guard
+   * that was installed for another holder outranks it (G10). The result speaks for the start of the
+   * interval, and the caller repeats the call for the rest (G3).
+   */
+  CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder);
+
+  /** Like a read, of a token at least as high as any installed, or set as a floor, anywhere. */
+  CompletableFuture<Token> highestToken();
 
   /** Reads the next few records, in the order of their keys. A whole scan is not a snapshot. */
   CompletableFuture<Page> scan(Cursor cursor);

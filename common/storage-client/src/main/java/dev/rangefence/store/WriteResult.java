@@ -9,13 +9,13 @@ import dev.rangefence.core.codec.Tag;
  * doubtful attempt was applied.
  */
 public sealed interface WriteResult {
-  /** This attempt or an earlier one is durable, and is the key's latest write. */
+  /** This attempt or an earlier one is durable, and is the latest write of each of its keys. */
   @Tag(0)
   record Applied() implements WriteResult {}
 
   /**
    * This attempt was not applied, and none can be from now on. The guard is above the write's
-   * token, or equal to it if the same owner has since written the key again.
+   * token, or equal to it if another write has given one of its keys this version or a higher one.
    */
   @Tag(1)
   record Fenced(Token guard) implements WriteResult {}

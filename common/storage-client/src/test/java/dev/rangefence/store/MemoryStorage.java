@@ -5,13 +5,15 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -25,7 +27,7 @@ public final class MemoryStorage implements Store.Opener {
   private record Row(Version version, @Nullable Bytes value) {}
 
   private final NavigableMap<Key, Row> rows = new TreeMap<>();
-  private final IntervalMap<Token> guards = new IntervalMap<>();
+  private final IntervalMap<Guard> guards = new IntervalMap<>();
   private final List<Runnable> held = new ArrayList<>();
   private Token highest = Token.NONE;
   private Token floor = Token.NONE;
@@ -68,7 +70,8 @@ public final class MemoryStorage implements Store.Opener {
   }
 
   public synchronized Token guard(long position) {
-    return Objects.requireNonNullElse(guards.get(position), Token.NONE);
+    Guard guard = guards.get(position);
+    return guard == null ? Token.NONE : guard.token();
   }
 
   /** How many times a value has been asked for. */
@@ -81,20 +84,21 @@ public final class MemoryStorage implements Store.Opener {
     return peek(key);
   }
 
-  private WriteResult send(Key key, Version version, @Nullable Bytes value) {
+  private WriteResult send(Write write) {
     if (down) {
       return new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE);
     } else if (holdingWrites) {
-      held.add(() -> write(key, version, value));
+      held.add(() -> write(write));
       return new WriteResult.Doubtful();
     }
-    return write(key, version, value);
+    return write(write);
   }
 
-  private WriteResult write(Key key, Version version, @Nullable Bytes value) {
-    Version current = rows.getOrDefault(key, new Row(Version.ABSENT, null)).version();
-    Token guard = guard(key.position());
-    if (version.equals(current) && !version.isAbsent()) {
+  private WriteResult write(Write write) {
+    Version version = write.version();
+    List<Change> changes = write.changes();
+    Token guard = guard(write.position());
+    if (changes.stream().allMatch(c -> new Row(version, c.value()).equals(rows.get(c.key())))) {
       return new WriteResult.Applied();
     } else if (guard.isAbove(version.token())) {
       return new WriteResult.Fenced(guard);
@@ -102,26 +106,49 @@ public final class MemoryStorage implements Store.Opener {
       return new WriteResult.GuardsLost(Interval.ALL, floor);
     } else if (guard.equals(Token.NONE) || !guard.equals(version.token())) {
       return new WriteResult.Refused(WriteResult.Reason.NOT_INSTALLED);
-    } else if (current.isAbove(version)) {
+    } else if (changes.stream()
+        .map(change -> rows.get(change.key()))
+        .anyMatch(row -> row != null && !version.isAbove(row.version()))) {
       return new WriteResult.Fenced(guard);
     }
-    rows.put(key, new Row(version, value));
+    changes.forEach(change -> rows.put(change.key(), new Row(version, change.value())));
     return new WriteResult.Applied();
   }
 
-  private InstallResult install(Interval interval, Token token) {
+  private InstallResult install(Interval interval, Guard guard) {
     if (down) {
       return new InstallResult.Retry();
-    } else if (isLost(token)) {
+    } else if (isLost(guard.token())) {
       return new InstallResult.GuardsLost(Interval.ALL, floor);
     }
-    highest = highest.max(token);
-    guards.gaps(interval).forEach(gap -> guards.put(gap, token));
-    guards.update(interval, token::max);
-    IntervalMap.Span<Token> first = guards.spans(interval).getFirst();
-    return first.value().equals(token)
+    highest = highest.max(guard.token());
+    guards.gaps(interval).forEach(gap -> guards.put(gap, guard));
+    guards.update(interval, old -> old.raisedTo(guard));
+    IntervalMap.Span<Guard> first = guards.spans(interval).getFirst();
+    return first.value().equals(guard)
         ? new InstallResult.Covered(first.interval())
-        : new InstallResult.Outranked(first.interval(), first.value());
+        : new InstallResult.Outranked(first.interval(), first.value().token());
+  }
+
+  private KeyPage list(Key prefix, @Nullable Key after, int limit) {
+    byte[] start = prefix.bytes().unsafeArray();
+    return KeyPage.of(
+        rows.tailMap(prefix, true).keySet().stream()
+            .takeWhile(key ->
+                key.position() == prefix.position()
+                    && key.length() >= start.length
+                    && Arrays.equals(
+                        start, 0, start.length, key.bytes().unsafeArray(), 0, start.length))
+            .filter(key ->
+                after == null
+                    || Arrays.compareUnsigned(
+                            key.bytes().unsafeArray(), after.bytes().unsafeArray())
+                        > 0)
+            .map(key -> new KeyPage.Entry(key, peek(key).version()))
+            .filter(entry -> !entry.version().isAbsent())
+            .limit(limit + 1L)
+            .toList(),
+        limit);
   }
 
   private boolean isLost(Token token) {
@@ -162,13 +189,31 @@ public final class MemoryStorage implements Store.Opener {
     }
 
     @Override
-    public CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
-      return call(() -> send(key, version, value));
+    public CompletableFuture<Together> readTogether(List<Key> keys) {
+      Together.checkKeys(keys, Limits.MAX_KEYS_PER_READ);
+      return query(() -> Together.of(keys, MemoryStorage.this::read, key -> peek(key).version()));
     }
 
     @Override
-    public CompletableFuture<InstallResult> install(Interval interval, Token token) {
-      return call(() -> MemoryStorage.this.install(interval, token));
+    public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+      KeyPage.checkLimit(limit);
+      return query(() -> MemoryStorage.this.list(prefix, after, limit));
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> write(Write write) {
+      return call(() -> send(write));
+    }
+
+    @Override
+    public CompletableFuture<InstallResult> install(
+        Interval interval, Token token, HolderId holder) {
+      return call(() -> MemoryStorage.this.install(interval, new Guard(token, holder)));
+    }
+
+    @Override
+    public CompletableFuture<Token> highestToken() {
+      return query(() -> highest);
     }
 
     @Override

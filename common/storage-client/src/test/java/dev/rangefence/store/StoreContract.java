@@ -7,6 +7,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,10 @@ public abstract class StoreContract {
   private static final Key KEY = Key.of("door");
   private static final Bytes OPEN = Bytes.utf8("open");
   private static final Bytes SHUT = Bytes.utf8("shut");
+  private static final HolderId HOLDER = new HolderId(-41);
+  private static final Key A = Key.of("{house}a");
+  private static final Key B = Key.of("{house}b");
+  private static final Key C = Key.of("{house}c");
   private static final WriteResult APPLIED = new WriteResult.Applied();
   private static final WriteResult NOT_INSTALLED =
       new WriteResult.Refused(WriteResult.Reason.NOT_INSTALLED);
@@ -190,6 +196,130 @@ public abstract class StoreContract {
     assertThat(found).containsExactlyElementsOf(live.entrySet());
   }
 
+  @Test
+  void aTokenThatIsIssuedAgainIsRefusedToItsSecondHolder() {
+    cover(new Interval(110, 119), 7);
+    Function<Interval, InstallResult> installForAnother =
+        interval -> await(store -> store.install(interval, new Token(7), new HolderId(42)));
+
+    assertThat(installForAnother.apply(new Interval(100, 130)))
+        .isEqualTo(new InstallResult.Covered(new Interval(100, 109)));
+    assertThat(installForAnother.apply(new Interval(110, 130)))
+        .isEqualTo(new InstallResult.Outranked(new Interval(110, 119), new Token(7)));
+    assertThat(install(new Interval(110, 119), 7))
+        .isEqualTo(new InstallResult.Covered(new Interval(110, 119)));
+    assertThat(install(new Interval(100, 119), 7))
+        .isEqualTo(new InstallResult.Outranked(new Interval(100, 109), new Token(7)));
+  }
+
+  @Test
+  void anotherWriteUnderTheSameVersionIsNoResend() {
+    WriteResult fenced = new WriteResult.Fenced(new Token(5));
+    cover(Interval.ALL, 5);
+    write(A, version(5, 1), OPEN);
+    write(B, version(5, 2), null);
+
+    assertThat(write(A, version(5, 1), SHUT)).isEqualTo(fenced);
+    assertThat(write(A, version(5, 1), null)).isEqualTo(fenced);
+    assertThat(write(B, version(5, 2), Bytes.EMPTY)).isEqualTo(fenced);
+    assertThat(write(version(5, 1), new Change(A, OPEN), new Change(C, OPEN))).isEqualTo(fenced);
+    assertThat(readTogether(A, B, C))
+        .containsExactly(new Stored(version(5, 1), OPEN), Stored.ABSENT, Stored.ABSENT);
+  }
+
+  @Test
+  void aBatchIsAppliedWholeAndMayBeResent() {
+    cover(Interval.ALL, 5);
+    write(A, version(5, 1), OPEN);
+    Change[] rename = {new Change(A, null), new Change(B, OPEN), new Change(C, SHUT)};
+
+    assertThat(write(version(5, 2), rename)).isEqualTo(APPLIED);
+    cover(Interval.ALL, 6);
+    assertThat(write(version(5, 2), rename)).isEqualTo(APPLIED);
+    assertThat(readTogether(C, A, B))
+        .containsExactly(
+            new Stored(version(5, 2), SHUT), Stored.ABSENT, new Stored(version(5, 2), OPEN));
+  }
+
+  @Test
+  void aLateBatchChangesNoKeyIfItMayNotChangeAll() {
+    cover(Interval.ALL, 5);
+    write(B, version(5, 2), SHUT);
+    Change[] late = {new Change(A, OPEN), new Change(B, OPEN), new Change(C, OPEN)};
+
+    assertThat(write(version(5, 1), late)).isEqualTo(new WriteResult.Fenced(new Token(5)));
+    cover(Interval.ALL, 6);
+    assertThat(write(version(5, 3), late)).isEqualTo(new WriteResult.Fenced(new Token(6)));
+    assertThat(readTogether(A, B, C))
+        .containsExactly(Stored.ABSENT, new Stored(version(5, 2), SHUT), Stored.ABSENT);
+  }
+
+  @Test
+  void theLargestBatchSurvivesAndItsValuesAreReadAsFarAsTheyFit() {
+    int valueBytes = Limits.MAX_BATCH_BYTES / Limits.MAX_BATCH_KEYS - "{house}00000".length();
+    Change[] changes = changes(0, Limits.MAX_BATCH_KEYS, Bytes.wrap(new byte[valueBytes]));
+    cover(Interval.ALL, 5);
+
+    assertThat(write(version(5, 1), changes)).isEqualTo(APPLIED);
+    Together together =
+        await(store -> store.readTogether(Arrays.stream(changes).map(Change::key).toList()));
+    int fit = Math.ceilDiv(Together.TARGET_BYTES, valueBytes);
+    assertThat(together.found())
+        .hasSize(fit)
+        .containsOnly(new Stored(version(5, 1), changes[0].value()));
+    assertThat(together.rest()).hasSize(changes.length - fit).containsOnly(version(5, 1));
+  }
+
+  @Test
+  void aListingGivesTheLiveKeysOfItsPrefixInUnsignedOrder() {
+    cover(Interval.ALL, 5);
+    Key high = Key.copyOf(new byte[] {'{', 'h', '}', '/', (byte) 0xff, (byte) 0xff});
+    List<Key> inside = List.of(Key.of("{h}/"), Key.of("{h}/%_"), Key.of("{h}/a"), high);
+    inside.forEach(key -> write(key, version(5, 1), OPEN));
+    List.of("{h}", "{h}.", "{h}0", "a{h}/", "{i}/a")
+        .forEach(outside -> write(Key.of(outside), version(5, 2), OPEN));
+    write(Key.of("{h}/b"), version(5, 3), null);
+    List<KeyPage.Entry> all =
+        inside.stream().map(key -> new KeyPage.Entry(key, version(5, 1))).toList();
+
+    assertThat(list("{h}/", null, 4)).isEqualTo(new KeyPage(all, false));
+    assertThat(list("{h}/", null, 3)).isEqualTo(new KeyPage(all.subList(0, 3), true));
+    assertThat(list("{h}/", inside.get(2), 3)).isEqualTo(new KeyPage(all.subList(3, 4), false));
+    assertThat(list("{h}/", high, 3)).isEqualTo(new KeyPage(List.of(), false));
+    assertThat(list("{h}/", Key.of("a"), 4)).isEqualTo(new KeyPage(all, false));
+    assertThat(list("{h}/", Key.of("~"), 4)).isEqualTo(new KeyPage(List.of(), false));
+    assertThat(list("{h}/%", null, 4)).isEqualTo(new KeyPage(all.subList(1, 2), false));
+    KeyPage last = await(store -> store.list(high, null, 4));
+    assertThat(last).isEqualTo(new KeyPage(all.subList(3, 4), false));
+  }
+
+  @Test
+  void aPageIsFullHoweverManyDeletedKeysLieInItsWay() {
+    cover(Interval.ALL, 5);
+    write(version(5, 1), changes(0, 1000, null));
+    write(version(5, 2), changes(1000, 1002, OPEN));
+    write(version(5, 3), changes(1002, 2000, null));
+    write(version(5, 4), changes(2000, 2002, OPEN));
+    write(version(5, 5), changes(2002, 3000, null));
+
+    KeyPage page = list("{house}", null, 3);
+    assertThat(page.entries())
+        .extracting(entry -> entry.key().toUtf8())
+        .containsExactly("{house}01000", "{house}01001", "{house}02000");
+    assertThat(page.more()).isTrue();
+    assertThat(list("{house}", null, 4).more()).isFalse();
+  }
+
+  @Test
+  void theHighestTokenIsKnownWhereverItWasInstalledAndOutlastsTheGuards() {
+    assertThat(await(Store::highestToken)).isEqualTo(Token.NONE);
+    cover(Interval.ALL, 5);
+    cover(Interval.at(Long.MAX_VALUE), 9);
+    assertThat(await(Store::highestToken)).isEqualTo(new Token(9));
+    dropGuards();
+    assertThat(await(Store::highestToken)).isGreaterThanOrEqualTo(new Token(9));
+  }
+
   private List<Key> scan(Interval interval) {
     List<Page> pages = pages(interval, Store::scan);
     assertThat(pages).allMatch(page -> page.entries().size() <= 8);
@@ -219,7 +349,27 @@ public abstract class StoreContract {
   }
 
   private InstallResult install(Interval interval, long token) {
-    return await(store -> store.install(interval, new Token(token)));
+    return await(store -> store.install(interval, new Token(token), HOLDER));
+  }
+
+  private WriteResult write(Version version, Change... changes) {
+    return await(store -> store.write(new Write(version, List.of(changes))));
+  }
+
+  private List<Stored> readTogether(Key... keys) {
+    Together together = await(store -> store.readTogether(List.of(keys)));
+    assertThat(together.rest()).isEmpty();
+    return together.found();
+  }
+
+  private KeyPage list(String prefix, @Nullable Key after, int limit) {
+    return await(store -> store.list(Key.of(prefix), after, limit));
+  }
+
+  private static Change[] changes(int from, int to, @Nullable Bytes value) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> new Change(Key.of("{house}%05d".formatted(i)), value))
+        .toArray(Change[]::new);
   }
 
   private Stored read(Key key) {

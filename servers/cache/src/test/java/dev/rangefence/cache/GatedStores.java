@@ -1,16 +1,14 @@
 package dev.rangefence.cache;
 
-import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
-import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.ForwardingStore;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,7 +49,7 @@ final class GatedStores implements Store.Opener {
   @Override
   public Store open(Loop loop) {
     Store store = storage.open(loop);
-    return new Store() {
+    return new ForwardingStore(store) {
       @Override
       public CompletableFuture<Stored> read(Key key) {
         valuesRead++;
@@ -64,17 +62,12 @@ final class GatedStores implements Store.Opener {
       }
 
       @Override
-      public CompletableFuture<WriteResult> write(Key key, Version version, Bytes value) {
+      public CompletableFuture<WriteResult> write(Write write) {
         boolean lose = writeRepliesToLose > 0;
         writeRepliesToLose -= lose ? 1 : 0;
         return writes
-            .pass(store.write(key, version, value))
+            .pass(store.write(write))
             .thenApply(result -> lose ? new WriteResult.Doubtful() : result);
-      }
-
-      @Override
-      public CompletableFuture<InstallResult> install(Interval interval, Token token) {
-        return store.install(interval, token);
       }
 
       @Override
@@ -83,8 +76,8 @@ final class GatedStores implements Store.Opener {
       }
 
       @Override
-      public void close() {
-        store.close();
+      public CompletableFuture<Page> scanKeys(Cursor cursor) {
+        return scan(cursor);
       }
     };
   }

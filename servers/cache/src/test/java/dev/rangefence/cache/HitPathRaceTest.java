@@ -26,6 +26,7 @@ import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.testkit.SimWorld;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -125,7 +126,7 @@ final class HitPathRaceTest {
     Key key = Key.of("k");
     try (Loops loops = new Loops("race", READERS + 1)) {
       MemoryStorage storage = new MemoryStorage();
-      storage.open(loops.next()).install(Interval.ALL, new Token(1)).get();
+      storage.open(loops.next()).install(Interval.ALL, new Token(1), HolderId.NOBODY).get();
       ScriptedOwner owner = new ScriptedOwner(new CacheServer(1, "a", Address.loopback(1)));
       Acceptor server = new Acceptor();
       Cache cache =

@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
@@ -81,7 +82,7 @@ abstract class Story {
 
   final void freshToken(Node node) {
     token = token.next();
-    world.await(controller.install(Interval.ALL, token));
+    world.await(controller.install(Interval.ALL, token, HolderId.NOBODY));
     node.owner().serveUnder(token);
   }
 

@@ -55,6 +55,8 @@ final class DataLink implements Receiver<StorageMessage> {
 
   private static boolean isLarge(Reply reply) {
     return reply instanceof Scanned
+        || reply instanceof StorageMessage.FoundTogether
+        || reply instanceof StorageMessage.Listed
         || (reply instanceof Found(Stored(_, Bytes value))
             && value != null
             && value.length() > LARGE_BYTES);

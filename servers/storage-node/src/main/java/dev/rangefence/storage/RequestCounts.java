@@ -4,6 +4,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.RefusedWrite;
 import dev.rangefence.store.directory.RefusedWrite.Why;
@@ -17,7 +18,6 @@ import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -58,7 +58,7 @@ final class RequestCounts {
       shed.increment();
     }
     switch (request) {
-      case Write write -> noteWrite(sender, write, reply);
+      case StorageMessage.Apply(Write write) -> noteWrite(sender, write, reply);
       case Install install when reply instanceof Installed(InstallResult result) -> {
         installs.increment();
         if (result instanceof InstallResult.Covered(Interval part)
@@ -69,6 +69,10 @@ final class RequestCounts {
       case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
       case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Version> all) ->
           reads.increment(all.size());
+      case StorageMessage.ReadTogether read when reply instanceof StorageMessage.FoundTogether ->
+          reads.increment(read.keys().size());
+      case StorageMessage.ListKeys _ when reply instanceof StorageMessage.Listed ->
+          reads.increment();
       default -> {}
     }
   }
@@ -107,8 +111,9 @@ final class RequestCounts {
       refusals.remove();
     }
     refusals.add(
-        new RefusedWrite(
-            node, sender, write.key().position(), write.version(), why, clock.wallMillis()));
-    REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.key() + " reason=" + why);
+        new RefusedWrite(node, sender, write.position(), write.version(), why, clock.wallMillis()));
+    REFUSALS.log(
+        Level.DEBUG,
+        () -> "refused write key=" + write.changes().getFirst().key() + " reason=" + why);
   }
 }

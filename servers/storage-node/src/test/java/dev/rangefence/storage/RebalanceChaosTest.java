@@ -1,5 +1,6 @@
 package dev.rangefence.storage;
 
+import static dev.rangefence.storage.SimStorage.HOLDER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Bytes;
@@ -120,7 +121,7 @@ final class RebalanceChaosTest {
       Token old = token;
       token = storage.nextToken();
       then(
-          store -> store.install(Interval.at(key.position()), token),
+          store -> store.install(Interval.at(key.position()), token, HOLDER),
           result -> {
             if (result instanceof InstallResult.Covered) {
               tryOld(old);

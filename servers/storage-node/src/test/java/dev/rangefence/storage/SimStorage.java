@@ -18,6 +18,7 @@ import dev.rangefence.raft.fake.FakeRaft;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** The shipped storage nodes and placement in a simulated world, with tokens issued by the test. */
 final class SimStorage {
   static final Duration GONE_AFTER = Duration.ofSeconds(20);
+  static final HolderId HOLDER = new HolderId(1);
   static final List<String> CONTROLLERS = List.of("controller-1", "controller-2", "controller-3");
 
   final SimWorld world;
@@ -139,7 +141,7 @@ final class SimStorage {
     Token token = nextToken();
     for (List<Interval> rest = List.of(Interval.ALL); !rest.isEmpty(); ) {
       Interval next = rest.getFirst();
-      InstallResult result = await(s -> s.install(next, token));
+      InstallResult result = await(s -> s.install(next, token, HOLDER));
       assertThat(result).isInstanceOf(InstallResult.Covered.class);
       rest = next.minus(((InstallResult.Covered) result).interval());
     }

@@ -1,5 +1,6 @@
 package dev.rangefence.storage;
 
+import static dev.rangefence.storage.SimStorage.HOLDER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +67,7 @@ final class StorageStoriesTest {
     assertThat(
             world.await(
                 successor.call(
-                    () -> store.install(Interval.at(KEY.position()), storage.nextToken()))))
+                    () -> store.install(Interval.at(KEY.position()), storage.nextToken(), HOLDER))))
         .isInstanceOf(InstallResult.Covered.class);
     world.runFor(Duration.ofSeconds(90));
     world.wires().heal();
@@ -86,7 +87,7 @@ final class StorageStoriesTest {
     world.await(storage.admin.split(KEY.position()));
     Token token = storage.nextToken();
 
-    InstallResult result = storage.await(store -> store.install(whole, token));
+    InstallResult result = storage.await(store -> store.install(whole, token, HOLDER));
 
     assertThat(result)
         .isEqualTo(
@@ -119,7 +120,7 @@ final class StorageStoriesTest {
     List<Interval> ranges = storage.tabletOf(KEY).bounds().divide(600);
     for (Interval range : ranges) {
       Token token = storage.nextToken();
-      storage.await(store -> store.install(range, token));
+      storage.await(store -> store.install(range, token, HOLDER));
     }
     world.runFor(Duration.ofSeconds(2));
 
@@ -137,7 +138,7 @@ final class StorageStoriesTest {
 
     assertThat(storage.write(KEY, Version.of(token, 2), SHUT))
         .isInstanceOf(WriteResult.Refused.class);
-    InstallResult install = storage.await(store -> store.install(Interval.ALL, token));
+    InstallResult install = storage.await(store -> store.install(Interval.ALL, token, HOLDER));
     assertThat(install).isEqualTo(new InstallResult.Retry());
     assertThat(storage.read(KEY).value()).isEqualTo(OPEN);
 
@@ -252,7 +253,7 @@ final class StorageStoriesTest {
     CompletableFuture<WriteResult> late =
         storage.call(store -> store.write(KEY, Version.of(token, 1), OPEN));
     world.runFor(Duration.ofMillis(50));
-    storage.call(store -> store.install(Interval.at(KEY.position()), storage.nextToken()));
+    storage.call(store -> store.install(Interval.at(KEY.position()), storage.nextToken(), HOLDER));
     world.runFor(Duration.ofMillis(50));
     group.holdCommits(false);
 

@@ -260,6 +260,6 @@ final class Nemesis {
   private static boolean isWrite(Object message) {
     return message instanceof Request.Write
         || (message instanceof StorageMessage.ToGroup sent
-            && sent.request() instanceof StorageMessage.Write);
+            && sent.request() instanceof StorageMessage.Apply);
   }
 }

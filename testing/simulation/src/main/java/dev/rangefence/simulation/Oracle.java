@@ -7,15 +7,17 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.simulation.Violation.Check;
 import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -27,7 +29,7 @@ final class Oracle {
   private final Tally tally;
   private final Consumer<Key> onCommit;
   private final Map<String, Long> appliedByGroup = new HashMap<>();
-  private final Map<Key, Write> latest = new HashMap<>();
+  private final Map<Key, RecordCopy> latest = new HashMap<>();
   private final IntervalMap<Token> highest = new IntervalMap<>();
 
   Oracle(Tally tally, Consumer<Key> onCommit) {
@@ -38,8 +40,8 @@ final class Oracle {
 
   /** The version that a read must give right now. */
   Version current(Key key) {
-    Write write = latest.get(key);
-    return write == null || write.value() == null ? Version.ABSENT : write.version();
+    RecordCopy record = latest.get(key);
+    return record == null || record.value() == null ? Version.ABSENT : record.version();
   }
 
   void applied(String group, long index, Command command, Command.Result result) {
@@ -60,29 +62,34 @@ final class Oracle {
     if (!(reply instanceof Written(WriteResult result))) {
       return;
     }
-    Write before = latest.get(write.key());
-    boolean repeat = before != null && before.version().equals(write.version());
+    List<RecordCopy> records =
+        write.changes().stream()
+            .map(change -> new RecordCopy(change.key(), write.version(), change.value()))
+            .toList();
+    boolean repeat = records.stream().allMatch(record -> record.equals(latest.get(record.key())));
     tally.add("write " + (repeat ? "repeated" : result.getClass().getSimpleName()));
     if (repeat || !(result instanceof WriteResult.Applied)) {
       return;
     }
-    Token fence = highest.spans(Interval.at(write.key().position())).getFirst().value();
+    Token fence = highest.spans(Interval.at(write.position())).getFirst().value();
     if (fence.isAbove(write.version().token())) {
       throw new Violation(
           Check.NO_LATE_WRITE,
           "%s under token %s was applied after token %s was installed"
               .formatted(write, write.version().token(), fence));
     }
-    if (before != null && before.version().isAbove(write.version())) {
-      throw new Violation(Check.VERSIONS_RISE, write + " was applied over " + before);
+    for (RecordCopy record : records) {
+      RecordCopy before = latest.put(record.key(), record);
+      if (before != null && !record.version().isAbove(before.version())) {
+        throw new Violation(Check.VERSIONS_RISE, record + " was applied over " + before);
+      }
     }
-    latest.put(write.key(), write);
-    onCommit.accept(write.key());
+    records.forEach(record -> onCommit.accept(record.key()));
   }
 
   private void installed(Install install, Reply reply) {
     if (reply instanceof Installed(InstallResult.Covered(Interval covered))) {
-      highest.update(covered, install.token()::max);
+      highest.update(covered, install.guard().token()::max);
       tally.add(covered.equals(install.interval()) ? "install whole" : "install partial");
     }
   }

@@ -1,9 +1,10 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.store.Write;
+import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -29,12 +30,12 @@ final class PendingRequest {
   }
 
   boolean isWrite() {
-    return request instanceof Write;
+    return request instanceof Apply;
   }
 
   /** Nothing unless it is a write. */
   int writeBytes() {
-    return request instanceof Write write ? write.cost() : 0;
+    return request instanceof Apply(Write write) ? write.cost() : 0;
   }
 
   boolean isRead() {

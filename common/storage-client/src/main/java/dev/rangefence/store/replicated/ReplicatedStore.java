@@ -5,35 +5,46 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Gatherers.windowFixed;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Together;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.Directory;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.FoundTogether;
+import dev.rangefence.store.replicated.StorageMessage.HighestToken;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
+import dev.rangefence.store.replicated.StorageMessage.ListKeys;
+import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
+import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
 import dev.rangefence.store.replicated.StorageMessage.Scanned;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
 import dev.rangefence.store.replicated.StorageMessage.Versions;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -71,6 +82,21 @@ public final class ReplicatedStore implements Store {
     return router
         .send(key.position(), new Read(key))
         .thenApply(reply -> expect(Found.class, reply).stored());
+  }
+
+  @Override
+  public CompletableFuture<Together> readTogether(List<Key> keys) {
+    ReadTogether request = new ReadTogether(List.copyOf(keys));
+    return router
+        .send(keys.getFirst().position(), request)
+        .thenApply(reply -> expect(FoundTogether.class, reply).together());
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+    return router
+        .send(prefix.position(), new ListKeys(prefix, after, limit))
+        .thenApply(reply -> expect(Listed.class, reply).page());
   }
 
   @Override
@@ -114,9 +140,9 @@ public final class ReplicatedStore implements Store {
   }
 
   @Override
-  public CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
+  public CompletableFuture<WriteResult> write(Write write) {
     return router
-        .send(key.position(), new Write(key, version, value))
+        .send(write.position(), new Apply(write))
         .thenApply(reply ->
             switch (reply) {
               case Written(WriteResult result) -> result;
@@ -127,15 +153,16 @@ public final class ReplicatedStore implements Store {
 
   /** Goes to all the tablets under the interval at once, so a wide range costs one commit. */
   @Override
-  public CompletableFuture<InstallResult> install(Interval interval, Token token) {
+  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
+    Guard guard = new Guard(token, holder);
     Directory directory = router.routes.directory;
     List<Interval> parts =
         directory.gaps(interval).isEmpty()
             ? directory.routes(interval).stream().map(TabletRoute::bounds).toList()
             : List.of(interval);
-    CompletableFuture<InstallResult> result = installPart(parts.getFirst(), token);
+    CompletableFuture<InstallResult> result = installPart(parts.getFirst(), guard);
     for (Interval part : parts.subList(1, parts.size())) {
-      CompletableFuture<InstallResult> next = installPart(part, token);
+      CompletableFuture<InstallResult> next = installPart(part, guard);
       result =
           result.thenCompose(sofar ->
               sofar instanceof InstallResult.Covered(Interval covered) && covered.precedes(part)
@@ -145,9 +172,9 @@ public final class ReplicatedStore implements Store {
     return result;
   }
 
-  private CompletableFuture<InstallResult> installPart(Interval part, Token token) {
+  private CompletableFuture<InstallResult> installPart(Interval part, Guard guard) {
     return router
-        .send(part.first(), new Install(part, token))
+        .send(part.first(), new Install(part, guard))
         .thenApply(reply -> {
           if (!(reply instanceof Installed(InstallResult result))) {
             return new InstallResult.Retry();
@@ -164,6 +191,27 @@ public final class ReplicatedStore implements Store {
         next instanceof InstallResult.Covered(Interval more)
             ? new Interval(covered.first(), more.last())
             : covered);
+  }
+
+  @Override
+  public CompletableFuture<Token> highestToken() {
+    return highestToken(new IntervalMap<>(), Token.NONE);
+  }
+
+  /** A tablet takes its highest token along when it moves, so one answer for each is enough. */
+  private CompletableFuture<Token> highestToken(IntervalMap<Boolean> answered, Token sofar) {
+    List<Interval> rest = answered.gaps(Interval.ALL);
+    if (rest.isEmpty()) {
+      return completedFuture(sofar);
+    }
+    long position = rest.getFirst().first();
+    return router
+        .send(position, new ReadHighestToken(position))
+        .thenCompose(reply -> {
+          HighestToken highest = expect(HighestToken.class, reply);
+          highest.tablets().forEach(tablet -> answered.put(tablet, true));
+          return highestToken(answered, sofar.max(highest.token()));
+        });
   }
 
   @Override

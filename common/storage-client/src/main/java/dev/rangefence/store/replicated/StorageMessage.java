@@ -1,7 +1,6 @@
 package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
@@ -12,9 +11,13 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Guard;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Together;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.TabletRoute;
 import java.util.List;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The data path between a store and a storage node. */
 public sealed interface StorageMessage {
   Protocol<StorageMessage> PROTOCOL =
-      Protocol.of("storage", 1, StorageMessage.class, Role.CACHE, Role.CONTROLLER);
+      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER);
 
   @Tag(0)
   record ToGroup(int group, Request request) implements StorageMessage {}
@@ -44,24 +47,30 @@ public sealed interface StorageMessage {
   @Tag(3)
   record Scan(Cursor cursor, boolean values) implements Request {}
 
-  /** Writes and installs enter the Raft log in this same form. */
   @Tag(4)
-  record Write(Key key, Version version, @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes value)
-      implements Request {
-    private static final int OVERHEAD_BYTES = 256;
+  record Apply(Write write) implements Request {}
 
-    /** What the write counts for in a queue, so that tiny ones are bounded too. */
-    public int cost() {
-      return bytes() + OVERHEAD_BYTES;
-    }
+  /** It enters the Raft log in this same form. */
+  @Tag(5)
+  record Install(Interval interval, Guard guard) implements Request {}
 
-    public int bytes() {
-      return key.length() + (value == null ? 0 : value.length());
+  @Tag(6)
+  record ReadTogether(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys) implements Request {
+    public ReadTogether {
+      Together.checkKeys(keys, Limits.MAX_KEYS_PER_READ);
     }
   }
 
-  @Tag(5)
-  record Install(Interval interval, Token token) implements Request {}
+  @Tag(7)
+  record ListKeys(Key prefix, @Nullable Key after, int limit) implements Request {
+    public ListKeys {
+      KeyPage.checkLimit(limit);
+    }
+  }
+
+  /** Asks the group that has {@code position} about all of its tablets. */
+  @Tag(8)
+  record ReadHighestToken(long position) implements Request {}
 
   /** What a group answers. */
   sealed interface Reply extends StorageMessage {}
@@ -106,4 +115,14 @@ public sealed interface StorageMessage {
   /** It entered the log of a leader that was then deposed. */
   @Tag(10)
   record InDoubt() implements Reply {}
+
+  @Tag(11)
+  record FoundTogether(Together together) implements Reply {}
+
+  @Tag(12)
+  record Listed(KeyPage page) implements Reply {}
+
+  /** The highest token that {@code tablets} have seen. */
+  @Tag(13)
+  record HighestToken(Token token, List<Interval> tablets) implements Reply {}
 }

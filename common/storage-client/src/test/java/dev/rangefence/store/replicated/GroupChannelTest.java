@@ -8,13 +8,14 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
 import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
@@ -39,7 +40,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
         new GroupChannel(
             1, cache.loop(), new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()), this);
     PendingRequest read = errand(new Read(KEY));
-    PendingRequest write = errand(new Write(KEY, Version.of(new Token(1), 1), null));
+    PendingRequest write = errand(new Apply(Write.of(KEY, Version.of(new Token(1), 1), null)));
     cache.run(() -> {
       channel.suggest(List.of(node.address()));
       channel.submit(read);

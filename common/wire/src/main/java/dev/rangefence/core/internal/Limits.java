@@ -5,6 +5,10 @@ public final class Limits {
   public static final int MAX_KEY_BYTES = 4 << 10;
   public static final int MAX_VALUE_BYTES = 16 << 20;
   public static final int MAX_KEYS_PER_READ = 1024;
+  public static final int MAX_BATCH_KEYS = 1024;
+
+  /** The keys and values of one batch together. */
+  public static final int MAX_BATCH_BYTES = MAX_VALUE_BYTES + (1 << 20);
 
   /** Room for the largest value and whatever travels with it. */
   public static final int MAX_FRAME_BYTES = MAX_VALUE_BYTES + (8 << 20);

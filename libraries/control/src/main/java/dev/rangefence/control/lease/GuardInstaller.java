@@ -3,6 +3,7 @@ package dev.rangefence.control.lease;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import java.time.Duration;
@@ -45,12 +46,13 @@ public final class GuardInstaller {
   /** Whether storage commits at {@code position}. It installs no token, which changes nothing. */
   public static CompletableFuture<Boolean> probe(Store store, long position) {
     return store
-        .install(Interval.at(position), Token.NONE)
+        .install(Interval.at(position), Token.NONE, HolderId.NOBODY)
         .thenApply(result -> !(result instanceof InstallResult.Retry));
   }
 
-  public Install install(Claim claim) {
-    Install install = new Install(claim);
+  /** {@code holder} names the lease that the claim was granted to (G10). */
+  public Install install(Claim claim, HolderId holder) {
+    Install install = new Install(claim, holder);
     enqueue(install);
     return install;
   }
@@ -66,7 +68,7 @@ public final class GuardInstaller {
       if (!install.cancelled) {
         inFlight++;
         store
-            .install(install.rest, install.claim.token())
+            .install(install.rest, install.claim.token(), install.holder)
             .thenAccept(result -> loop.execute(() -> onResult(install, result)));
       }
     }
@@ -101,10 +103,12 @@ public final class GuardInstaller {
   /** One install in progress. */
   public static final class Install {
     private final Claim claim;
+    private final HolderId holder;
     private Interval rest;
     private boolean cancelled;
 
-    private Install(Claim claim) {
+    private Install(Claim claim, HolderId holder) {
+      this.holder = holder;
       this.claim = claim;
       this.rest = claim.interval();
     }

@@ -11,6 +11,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.PositionTable;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,7 @@ final class Holdings implements GuardInstaller.Listener {
   private static final long SEQUENCE_TO_RENEW_AT = Version.MAX_SEQUENCE - (1 << 20);
 
   private final Loop loop;
+  private final Supplier<HolderId> holder;
   private final Supplier<DataPath> dataPath;
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
@@ -48,10 +50,12 @@ final class Holdings implements GuardInstaller.Listener {
   Holdings(
       Loop loop,
       Store store,
+      Supplier<HolderId> holder,
       Supplier<DataPath> dataPath,
       Confirmations confirmations,
       StorageWatch storageWatch) {
     this.loop = loop;
+    this.holder = holder;
     this.dataPath = dataPath;
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
@@ -159,7 +163,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      range.install = installer.install(claim);
+      range.install = installer.install(claim, holder.get());
     }
   }
 

@@ -18,6 +18,7 @@ import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -109,6 +110,11 @@ final class LeaseKeeper {
   @Nullable CacheServer self() {
     CacheServer current = self;
     return current.id() == CacheServer.NOBODY ? null : current;
+  }
+
+  /** The name under which storage knows the current lease (G10). */
+  HolderId holder() {
+    return new HolderId(nonce);
   }
 
   /** Drops the message if there is no session, since the next one starts from whole state. */

@@ -75,7 +75,8 @@ public final class OwnerAgent implements Ownership {
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
-    this.holdings = new Holdings(loop, store, this::dataPath, confirmations, storageWatch);
+    this.holdings =
+        new Holdings(loop, store, keeper::holder, this::dataPath, confirmations, storageWatch);
   }
 
   @Override

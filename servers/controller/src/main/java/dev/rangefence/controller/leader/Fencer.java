@@ -7,10 +7,12 @@ import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
+import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.Map;
@@ -24,6 +26,7 @@ final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private final LeaderTerm reign;
+  private final ControllerState state;
   private final Leases leases;
   private final GuardInstaller installer;
   private final Batch<Claim> fenced;
@@ -33,7 +36,8 @@ final class Fencer implements GuardInstaller.Listener {
   /** For each unfenced range, by its first position: what calls off the wait or the install. */
   private final Map<Long, Timer> pending = new TreeMap<>();
 
-  Fencer(LeaderTerm reign, ControllerState ledger, Leases leases, Store store) {
+  Fencer(LeaderTerm reign, ControllerState state, Leases leases, Store store) {
+    this.state = state;
     this.leases = leases;
     this.reign = reign;
     this.installer = new GuardInstaller(reign.loop(), store, this);
@@ -41,7 +45,7 @@ final class Fencer implements GuardInstaller.Listener {
     this.outranked =
         new Batch<>(
             reign.loop(), claims -> reign.commit(new Command.Refresh(claims, highestInStorage)));
-    ledger.ranges().unfenced().forEach(range -> watch(range, PATIENCE));
+    state.ranges().unfenced().forEach(range -> watch(range, PATIENCE));
   }
 
   void onApplied(Effects effects) {
@@ -60,7 +64,10 @@ final class Fencer implements GuardInstaller.Listener {
   }
 
   private void watch(Range range, Duration patience) {
-    Runnable install = () -> pending.put(range.first(), installer.install(range.claim())::cancel);
+    LeaseHolder owner = state.holder(range.owner());
+    HolderId holder = owner == null ? HolderId.NOBODY : new HolderId(owner.nonce());
+    Runnable install =
+        () -> pending.put(range.first(), installer.install(range.claim(), holder)::cancel);
     pending.put(range.first(), reign.after(patience, install));
   }
 

@@ -5,14 +5,23 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Records;
+import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Together;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.store.replicated.StorageMessage.Found;
+import dev.rangefence.store.replicated.StorageMessage.FoundTogether;
+import dev.rangefence.store.replicated.StorageMessage.HighestToken;
 import dev.rangefence.store.replicated.StorageMessage.Later;
+import dev.rangefence.store.replicated.StorageMessage.ListKeys;
+import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
+import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -74,6 +83,36 @@ final class QuorumReads {
         () -> records -> new Versions(read.keys().stream().map(records::version).toList()));
   }
 
+  CompletableFuture<Reply> together(ReadTogether read) {
+    return admit(
+        read.keys().stream().map(Key::position).toList(),
+        () ->
+            records ->
+                new FoundTogether(Together.of(read.keys(), records::read, records::version)));
+  }
+
+  CompletableFuture<Reply> list(ListKeys list) {
+    return admit(
+        List.of(list.prefix().position()),
+        () -> records -> new Listed(records.list(list.prefix(), list.after(), list.limit())));
+  }
+
+  CompletableFuture<Reply> highestToken(ReadHighestToken read) {
+    return admit(
+        List.of(read.position()),
+        () -> {
+          List<Tablet> owned =
+              term.tablets().all().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+          Reply reply =
+              owned.stream().anyMatch(Tablet::isFloorLost)
+                  ? new Later()
+                  : new HighestToken(
+                      owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
+                      owned.stream().map(Tablet::bounds).toList());
+          return _ -> reply;
+        });
+  }
+
   CompletableFuture<Reply> scan(Scan scan) {
     Cursor cursor = scan.cursor();
     long first = cursor.interval().first();
@@ -91,16 +130,16 @@ final class QuorumReads {
   private static Page page(Records records, Scan scan, long last) {
     Cursor cursor = scan.cursor();
     Cursor here = new Cursor(new Interval(cursor.interval().first(), last), cursor.after());
-    Records.Batch batch = scan.values() ? records.records(here) : records.keys(here);
+    Records.Slice slice = scan.values() ? records.records(here) : records.keys(here);
     List<Page.Entry> entries = new ArrayList<>();
-    for (StorageMessage.Write record : batch.records()) {
+    for (RecordCopy record : slice.records()) {
       if (record.value() != null) {
         entries.add(new Page.Entry(record.key(), record.version(), record.value()));
       }
     }
     return new Page(
         entries,
-        batch.next() == null ? cursor.beyond(last) : cursor.past(batch.records().getLast().key()));
+        slice.next() == null ? cursor.beyond(last) : cursor.past(slice.records().getLast().key()));
   }
 
   /** {@code plan} runs on the loop, once all of {@code positions} are known to be here. */

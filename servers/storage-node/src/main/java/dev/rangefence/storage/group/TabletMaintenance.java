@@ -10,6 +10,7 @@ import dev.rangefence.storage.tablet.Command.Abort;
 import dev.rangefence.storage.tablet.Command.ForgetTombstones;
 import dev.rangefence.storage.tablet.Command.SetFloor;
 import dev.rangefence.storage.tablet.Command.Split;
+import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.directory.GroupRoute;
@@ -18,7 +19,6 @@ import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -173,19 +173,19 @@ final class TabletMaintenance {
 
   private void sweep(Cursor cursor) {
     term.read(records -> records.tombstones(cursor))
-        .thenCompose(batch -> forget(batch.records()).thenApply(_ -> batch))
-        .whenComplete((batch, _) -> {
-          if (batch == null || batch.next() == null) {
+        .thenCompose(slice -> forget(slice.records()).thenApply(_ -> slice))
+        .whenComplete((slice, _) -> {
+          if (slice == null || slice.next() == null) {
             sweepLater();
           } else {
-            sweep(batch.next());
+            sweep(slice.next());
           }
         });
   }
 
-  private CompletableFuture<Void> forget(List<Write> tombstones) {
+  private CompletableFuture<Void> forget(List<RecordCopy> tombstones) {
     List<Key> keys = new ArrayList<>();
-    for (Write tombstone : tombstones) {
+    for (RecordCopy tombstone : tombstones) {
       long position = tombstone.key().position();
       Tablet tablet = term.tablets().owned(position);
       if (tablet != null && tablet.mayForget(position, tombstone.version())) {

@@ -12,11 +12,11 @@ import dev.rangefence.storage.tablet.Command.Freeze;
 import dev.rangefence.storage.tablet.Command.HandOver;
 import dev.rangefence.storage.tablet.Command.Import;
 import dev.rangefence.storage.tablet.Command.Open;
+import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -102,9 +102,9 @@ final class TabletSender {
       return completedFuture(null);
     }
     return term.read(records -> records.records(cursor))
-        .thenCompose(batch ->
-            send(arriving, batch.records(), PATIENCE)
-                .thenCompose(_ -> copy(arriving, batch.next())));
+        .thenCompose(slice ->
+            send(arriving, slice.records(), PATIENCE)
+                .thenCompose(_ -> copy(arriving, slice.next())));
   }
 
   private CompletableFuture<Void> catchUp(TabletRoute arriving, int rounds) {
@@ -126,12 +126,12 @@ final class TabletSender {
       return completedFuture(null);
     }
     return term.read(records -> records.records(keys))
-        .thenCompose(batch -> send(arriving, batch, patience))
+        .thenCompose(slice -> send(arriving, slice, patience))
         .thenCompose(_ -> copyChanged(arriving, keys, patience));
   }
 
   private CompletableFuture<Void> send(
-      TabletRoute arriving, List<Write> records, Duration patience) {
+      TabletRoute arriving, List<RecordCopy> records, Duration patience) {
     return courier.deliver(new Import(arriving, records), patience);
   }
 }

@@ -4,23 +4,23 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.util.List;
 
 /**
  * An entry of a group's log. Those that name a tablet by its route apply only to that very
- * generation, so a late or repeated one changes nothing.
+ * generation, so a late or repeated one changes nothing. Tags 0 and 22 belong to {@link Format1}.
  */
 public sealed interface Command {
   /** What applying a command yields: whether it took effect, and for {@link Changes}, replies. */
   record Result(boolean accepted, List<Reply> replies) {}
 
   /** The writes in order, and then the installs. Replies come in that order too. */
-  @Tag(0)
+  @Tag(7)
   record Changes(List<Write> writes, List<Install> installs) implements Command {}
 
   @Tag(1)
@@ -69,9 +69,9 @@ public sealed interface Command {
   record Open(TabletRoute tablet) implements Arrival {}
 
   @Tag(21)
-  record Import(TabletRoute tablet, List<Write> records) implements Arrival {}
+  record Import(TabletRoute tablet, List<RecordCopy> records) implements Arrival {}
 
-  @Tag(22)
+  @Tag(23)
   record Activate(TabletRoute tablet, Guards.Image guards) implements Arrival {
     public static Activate of(TabletRoute arriving, Tablet handedOver) {
       return new Activate(arriving, handedOver.guards.image());

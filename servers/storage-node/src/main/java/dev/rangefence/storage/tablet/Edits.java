@@ -3,10 +3,12 @@ package dev.rangefence.storage.tablet;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ final class Edits {
   private final Engine engine;
   private final List<Engine.Edit> edits = new ArrayList<>();
   private final Map<Key, Optional<Head>> heads = new HashMap<>();
+  private final Map<Key, Bytes> values = new HashMap<>();
 
   Edits(Engine engine) {
     this.engine = engine;
@@ -31,17 +34,31 @@ final class Edits {
         .orElse(null);
   }
 
+  /** Whether the record is just what {@code change} makes it. Only then is its value read. */
+  boolean holds(Change change, Version version) {
+    Head head = head(change.key());
+    Bytes value = change.value();
+    if (head == null || !head.equals(new Head(version, value == null ? -1 : value.length()))) {
+      return false;
+    } else if (value == null) {
+      return true;
+    }
+    Bytes pending = values.get(change.key());
+    return pending == null
+        ? Arrays.equals(value.unsafeArray(), engine.get(Rows.row(Rows.VALUE, change.key())))
+        : pending.equals(value);
+  }
+
   /** Replaces a record, and returns by how many bytes that grows its tablet. */
-  long put(Write write) {
-    Key key = write.key();
-    Bytes value = write.value();
+  long put(Key key, Version version, @Nullable Bytes value) {
     Head old = head(key);
-    Head head = new Head(write.version(), value == null ? -1 : value.length());
+    Head head = new Head(version, value == null ? -1 : value.length());
     heads.put(key, Optional.of(head));
     put(Rows.row(Rows.HEAD, key), head.encode());
     if (value == null) {
       put(Rows.row(Rows.TOMBSTONE, key), head.encode());
     } else {
+      values.put(key, value);
       put(Rows.row(Rows.VALUE, key), value.unsafeArray());
     }
     if (old != null && old.isTombstone() != head.isTombstone()) {

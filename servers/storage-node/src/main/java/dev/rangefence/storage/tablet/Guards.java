@@ -7,10 +7,10 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.IntervalMap.Span;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.store.Guard;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.WriteResult;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * One tablet's guards: for each position, the only token that may write there.
@@ -22,15 +22,15 @@ import java.util.Objects;
  */
 public final class Guards {
   /** The form in which guards are stored, and travel with their tablet. */
-  public record Image(List<Guard> guards, Token highest, Token floor, boolean floorLost) {
+  public record Image(List<Run> runs, Token highest, Token floor, boolean floorLost) {
     static final Image NONE = new Image(List.of(), Token.NONE, Token.NONE, false);
   }
 
-  /** One run of positions with one token. */
-  public record Guard(Interval interval, Token token) {}
+  /** One run of positions with one guard. */
+  public record Run(Interval interval, Guard guard) {}
 
   private final Interval bounds;
-  private final IntervalMap<Token> tokens = new IntervalMap<>();
+  private final IntervalMap<Guard> guards = new IntervalMap<>();
   private Token highest;
   private Token floor;
   private boolean floorLost;
@@ -38,10 +38,10 @@ public final class Guards {
   /** Takes the part of {@code image} that lies inside {@code bounds}. */
   Guards(Interval bounds, Image image) {
     this.bounds = bounds;
-    for (Guard guard : image.guards()) {
-      Interval part = guard.interval().intersection(bounds);
+    for (Run run : image.runs()) {
+      Interval part = run.interval().intersection(bounds);
       if (part != null) {
-        tokens.put(part, guard.token());
+        guards.put(part, run.guard());
       }
     }
     highest = image.highest();
@@ -51,7 +51,7 @@ public final class Guards {
 
   /** G4: a write's token must equal the guard. */
   boolean admits(long position, Token token) {
-    return token.equals(tokens.get(position));
+    return token.isAbove(Token.NONE) && token.equals(at(position));
   }
 
   /** Says why a write with {@code token} was not admitted. */
@@ -66,11 +66,13 @@ public final class Guards {
   }
 
   Token at(long position) {
-    return Objects.requireNonNullElse(tokens.get(position), Token.NONE);
+    Guard guard = guards.get(position);
+    return guard == null ? Token.NONE : guard.token();
   }
 
-  /** G2, G3. {@code interval} must start inside the tablet, and may reach past its end. */
-  InstallResult install(Interval interval, Token token) {
+  /** G2, G3, G10. {@code interval} must start inside the tablet, and may reach past its end. */
+  InstallResult install(Interval interval, Guard guard) {
+    Token token = guard.token();
     Invariant.check(!floorLost, "nothing is installed while the floor is lost");
     Interval here = requireNonNull(interval.intersection(bounds));
     if (isUnderFloor(token)) {
@@ -78,21 +80,21 @@ public final class Guards {
     }
     if (token.isAbove(Token.NONE)) {
       highest = highest.max(token);
-      tokens.gaps(here).forEach(gap -> tokens.put(gap, token));
-      tokens.update(here, token::max);
+      guards.gaps(here).forEach(gap -> guards.put(gap, guard));
+      guards.update(here, old -> old.raisedTo(guard));
     }
-    Span<Token> first = tokens.spanAt(here.first());
+    Span<Guard> first = guards.spanAt(here.first());
     if (first == null) {
-      return new InstallResult.Covered(tokens.gaps(here).getFirst());
+      return new InstallResult.Covered(guards.gaps(here).getFirst());
     }
     Interval prefix = requireNonNull(first.interval().intersection(here));
-    return first.value().equals(token)
+    return isOwnGuard(first.value(), guard)
         ? new InstallResult.Covered(prefix)
-        : new InstallResult.Outranked(prefix, first.value());
+        : new InstallResult.Outranked(prefix, first.value().token());
   }
 
   void lose(boolean floorToo) {
-    tokens.clear();
+    guards.clear();
     highest = floorToo ? Token.NONE : highest;
     floor = highest;
     floorLost |= floorToo;
@@ -109,14 +111,23 @@ public final class Guards {
     floorLost = false;
   }
 
+  /** At least every token that was ever installed here, unless the floor is lost. */
+  Token highest() {
+    return highest;
+  }
+
   int fragments() {
-    return tokens.size();
+    return guards.size();
   }
 
   Image image() {
-    List<Guard> guards =
-        tokens.spans().stream().map(s -> new Guard(s.interval(), s.value())).toList();
-    return new Image(guards, highest, floor, floorLost);
+    List<Run> runs = guards.spans().stream().map(s -> new Run(s.interval(), s.value())).toList();
+    return new Image(runs, highest, floor, floorLost);
+  }
+
+  /** G10: an equal token is not enough, since restored controllers may have issued it twice. */
+  private static boolean isOwnGuard(Guard standing, Guard offered) {
+    return standing.equals(offered);
   }
 
   private boolean isUnderFloor(Token token) {

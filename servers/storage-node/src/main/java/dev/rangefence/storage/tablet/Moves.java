@@ -16,7 +16,6 @@ import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Forward;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * has committed, and from that entry on the sender answers nothing and cannot abort. Begin, Abort
  * and Activate each raise the generation, so each attempt has one of its own, and no step of an
  * earlier attempt matches anything.
+ *
+ * <p>Records are copied one by one, so the receiver may hold half of a batch for a while. Nobody
+ * sees that, since it answers nothing until it has every record as of the Freeze.
  */
 final class Moves {
   private Moves() {}
@@ -84,7 +86,8 @@ final class Moves {
         yield true;
       }
       case Open(TabletRoute route) -> open(route, tablets, edits);
-      case Import(TabletRoute route, List<Write> records) -> take(route, records, tablets, edits);
+      case Import(TabletRoute route, List<RecordCopy> records) ->
+          take(route, records, tablets, edits);
       case Activate(TabletRoute route, Guards.Image guards) -> activate(route, guards, tablets);
     };
   }
@@ -115,16 +118,16 @@ final class Moves {
 
   /** The higher version wins, so imports may be repeated and may overtake each other. */
   private static boolean take(
-      TabletRoute route, List<Write> records, Tablets tablets, Edits edits) {
+      TabletRoute route, List<RecordCopy> records, Tablets tablets, Edits edits) {
     Tablet tablet = tablets.find(route, TabletPhase.INCOMING);
     if (tablet == null
         || !records.stream().allMatch(r -> route.bounds().contains(r.key().position()))) {
       return false;
     }
-    for (Write record : records) {
+    for (RecordCopy record : records) {
       Rows.Head head = edits.head(record.key());
       if (head == null || record.version().isAbove(head.version())) {
-        tablets.grow(tablet, edits.put(record));
+        tablets.grow(tablet, edits.put(record.key(), record.version(), record.value()));
       }
     }
     return true;

@@ -9,12 +9,13 @@ import dev.rangefence.core.Version;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -22,11 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A group's records as they were at one moment. It may be handed to another thread. */
 public final class Records implements AutoCloseable {
-  /** Some records, each as the write that would make it, and where to go on. */
-  public record Batch(List<Write> records, @Nullable Cursor next) {}
+  /** Some records, and where to go on. */
+  public record Slice(List<RecordCopy> records, @Nullable Cursor next) {}
 
   /** Where to split a tablet: the lower half ends at {@code last}. */
   public record Cut(long last, long lowerBytes, long upperBytes) {}
+
+  /** A listing steps over this many tombstones in a row before it seeks past the rest. */
+  private static final int MAX_TOMBSTONE_RUN = 128;
 
   private final Engine.View view;
   private long valueBytesRead;
@@ -47,29 +51,76 @@ public final class Records implements AutoCloseable {
     return head == null || head.isTombstone() ? Version.ABSENT : head.version();
   }
 
+  /** See {@link dev.rangefence.store.Store#list}. */
+  public KeyPage list(Key prefix, @Nullable Key after, int limit) {
+    List<KeyPage.Entry> found = new ArrayList<>();
+    byte[] from = Rows.start(Rows.HEAD, prefix, after);
+    while (from != null) {
+      Key stuckAt = listHeads(from, Rows.end(Rows.HEAD, prefix), found, limit + 1);
+      Key next = stuckAt == null ? null : firstWithValue(prefix, stuckAt);
+      from = next == null ? null : Rows.row(Rows.HEAD, next);
+    }
+    return KeyPage.of(found, limit);
+  }
+
+  /** Fills {@code found}. If it stops at a long run of tombstones, it returns the last one seen. */
+  private @Nullable Key listHeads(byte[] from, byte[] to, List<KeyPage.Entry> found, int wanted) {
+    List<Key> run = new ArrayList<>();
+    scan(
+        from,
+        to,
+        (row, encoded) -> {
+          Head head = Head.decode(encoded);
+          if (head.isTombstone()) {
+            run.add(Rows.keyOf(row));
+          } else {
+            run.clear();
+            found.add(new KeyPage.Entry(Rows.keyOf(row), head.version()));
+          }
+          return found.size() < wanted && run.size() < MAX_TOMBSTONE_RUN;
+        });
+    return run.size() < MAX_TOMBSTONE_RUN ? null : run.getLast();
+  }
+
+  /** Tombstones have no value row, so this skips any number of them at the cost of one value. */
+  private @Nullable Key firstWithValue(Key prefix, Key after) {
+    List<Key> first = new ArrayList<>();
+    scan(
+        Rows.start(Rows.VALUE, prefix, after),
+        Rows.end(Rows.VALUE, prefix),
+        (row, _) -> !first.add(Rows.keyOf(row)));
+    return first.isEmpty() ? null : first.getFirst();
+  }
+
+  private void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+    if (Arrays.compareUnsigned(from, to) < 0) {
+      view.scan(from, to, visitor);
+    }
+  }
+
   /** The records or tombstones of the next few {@code keys}, each of which must have one. */
-  public List<Write> records(Iterator<Key> keys) {
-    Filling batch = new Filling();
-    while (keys.hasNext() && !batch.isFull()) {
+  public List<RecordCopy> records(Iterator<Key> keys) {
+    Filling slice = new Filling();
+    while (keys.hasNext() && !slice.isFull()) {
       Key key = keys.next();
       Head head = requireNonNull(head(key));
-      batch.add(new Write(key, head.version(), value(key, head)));
+      slice.add(new RecordCopy(key, head.version(), value(key, head)));
     }
-    return batch.records;
+    return slice.records;
   }
 
   /** The next records and tombstones. */
-  public Batch records(Cursor cursor) {
-    return batch(Rows.HEAD, cursor, true);
+  public Slice records(Cursor cursor) {
+    return slice(Rows.HEAD, cursor, true);
   }
 
   /** The same, with every value left empty. */
-  public Batch keys(Cursor cursor) {
-    return batch(Rows.HEAD, cursor, false);
+  public Slice keys(Cursor cursor) {
+    return slice(Rows.HEAD, cursor, false);
   }
 
-  public Batch tombstones(Cursor cursor) {
-    return batch(Rows.TOMBSTONE, cursor, false);
+  public Slice tombstones(Cursor cursor) {
+    return slice(Rows.TOMBSTONE, cursor, false);
   }
 
   /**
@@ -114,21 +165,21 @@ public final class Records implements AutoCloseable {
     return total[0];
   }
 
-  private Batch batch(byte kind, Cursor cursor, boolean values) {
-    Filling batch = new Filling();
+  private Slice slice(byte kind, Cursor cursor, boolean values) {
+    Filling slice = new Filling();
     heads(
         kind,
         cursor,
         (key, head) -> {
-          batch.add(
-              new Write(
+          slice.add(
+              new RecordCopy(
                   key,
                   head.version(),
                   values || head.isTombstone() ? value(key, head) : Bytes.EMPTY));
-          return !batch.isFull();
+          return !slice.isFull();
         });
-    return new Batch(
-        batch.records, batch.isFull() ? cursor.past(batch.records.getLast().key()) : null);
+    return new Slice(
+        slice.records, slice.isFull() ? cursor.past(slice.records.getLast().key()) : null);
   }
 
   private void heads(byte kind, Cursor cursor, BiPredicate<Key, Head> visitor) {
@@ -155,10 +206,10 @@ public final class Records implements AutoCloseable {
   }
 
   private static final class Filling {
-    final List<Write> records = new ArrayList<>();
+    final List<RecordCopy> records = new ArrayList<>();
     private long bytes;
 
-    void add(Write record) {
+    void add(RecordCopy record) {
       records.add(record);
       bytes += record.bytes();
     }

@@ -82,6 +82,30 @@ final class Rows {
     return Arrays.copyOf(passed, passed.length + 1);
   }
 
+  /** The lowest row at the position of {@code prefix} that may have it, above {@code after}. */
+  static byte[] start(byte kind, Key prefix, @Nullable Key after) {
+    byte[] first = row(kind, prefix);
+    if (after == null) {
+      return first;
+    }
+    byte[] next =
+        prefix(kind, prefix.position(), after.length() + 1)
+            .put(after.bytes().unsafeArray())
+            .array();
+    return Arrays.compareUnsigned(next, first) > 0 ? next : first;
+  }
+
+  /** The lowest row above all those at the position of {@code prefix} that have it. */
+  static byte[] end(byte kind, Key prefix) {
+    byte[] row = row(kind, prefix);
+    int last = row.length - 1;
+    while (row[last] == (byte) 0xff) {
+      last--; // The kind is a letter, so this stops there at the latest.
+    }
+    row[last]++;
+    return Arrays.copyOf(row, last + 1);
+  }
+
   static byte[] start(byte kind, Interval interval) {
     return prefix(kind, interval.first(), 0).array();
   }

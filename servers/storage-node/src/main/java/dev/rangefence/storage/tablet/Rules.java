@@ -4,6 +4,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.storage.tablet.Command.Changes;
 import dev.rangefence.storage.tablet.Command.ForgetTombstones;
 import dev.rangefence.storage.tablet.Command.LoseGuards;
@@ -13,6 +14,7 @@ import dev.rangefence.storage.tablet.Command.Retire;
 import dev.rangefence.storage.tablet.Command.Seed;
 import dev.rangefence.storage.tablet.Command.SetFloor;
 import dev.rangefence.storage.tablet.Command.Split;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.TabletPhase;
@@ -20,7 +22,6 @@ import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,24 +65,36 @@ final class Rules {
   }
 
   private Reply write(Write write) {
-    long position = write.key().position();
+    long position = write.position();
     Tablet tablet = tablets.owned(position);
     if (tablet == null || !tablet.takesChanges()) {
       return tablets.turnAway(position);
     }
     Version version = write.version();
-    Rows.Head current = edits.head(write.key());
     // G5: a resent write learns that it was applied, even if it would be fenced by now.
-    if (current != null && current.version().equals(version)) {
+    if (isResend(write)) {
       return new Written(new WriteResult.Applied());
     } else if (!tablet.guards.admits(position, version.token())) {
       return new Written(tablet.guards.refusal(position, version.token()));
-    } else if (current != null && current.version().isAbove(version)) {
+    } else if (isOvertaken(write)) {
       return new Written(new WriteResult.Fenced(tablet.guards.at(position)));
     }
-    tablets.grow(tablet, edits.put(write));
-    tablet.noteChange(write.key());
+    for (Change change : write.changes()) {
+      tablets.grow(tablet, edits.put(change.key(), version, change.value()));
+      tablet.noteChange(change.key());
+    }
     return new Written(new WriteResult.Applied());
+  }
+
+  /** G10: an equal version is not enough, since restored controllers can make versions repeat. */
+  private boolean isResend(Write write) {
+    return write.changes().stream().allMatch(change -> edits.holds(change, write.version()));
+  }
+
+  private boolean isOvertaken(Write write) {
+    return write.changes().stream()
+        .map(change -> edits.head(change.key()))
+        .anyMatch(head -> head != null && !write.version().isAbove(head.version()));
   }
 
   private Reply install(Install install) {
@@ -90,10 +103,10 @@ final class Rules {
     if (tablet == null || !tablet.takesChanges()) {
       return tablets.turnAway(position);
     }
-    if (install.token().isAbove(Token.NONE)) {
+    if (install.guard().token().isAbove(Token.NONE)) {
       tablets.put(tablet);
     }
-    return new Installed(tablet.guards.install(install.interval(), install.token()));
+    return new Installed(tablet.guards.install(install.interval(), install.guard()));
   }
 
   private boolean seed(List<Interval> bounds) {

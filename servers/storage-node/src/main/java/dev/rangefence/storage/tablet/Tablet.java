@@ -2,6 +2,7 @@ package dev.rangefence.storage.tablet;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletInfo;
@@ -61,6 +62,10 @@ public final class Tablet {
 
   public boolean isFloorLost() {
     return guards.isFloorLost();
+  }
+
+  public Token highestToken() {
+    return guards.highest();
   }
 
   /** G5: a tombstone is needed only as long as an older write under its token could be admitted. */

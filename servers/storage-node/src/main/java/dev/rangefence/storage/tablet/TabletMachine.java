@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * and says after which, so it needs no log of its own and a snapshot can be taken at leisure.
  */
 public final class TabletMachine implements StateMachine<Command, Result> {
-  private static final Codec<Command> CODEC = Codec.of(Command.class);
+  private static final Codec<Command> CODEC = Format1.orOlder(Codec.of(Command.class));
 
   private final int group;
   private final Engine.Opener engines;

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tablets {
   /** Covers the layout of rows and the form of commands. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int MAX_TABLETS = 4096;
 
@@ -67,11 +67,12 @@ public final class Tablets {
       return tablets;
     }
     int format = ByteBuffer.wrap(row).getInt();
-    if (format != FORMAT_VERSION) {
+    boolean outdated = format == Format1.VERSION;
+    if (format != FORMAT_VERSION && !outdated) {
       throw new IOException(
           "the tablets are in format "
               + format
-              + ", and this program reads only "
+              + ", and this program reads up to "
               + FORMAT_VERSION);
     }
     Header header = HEADER.decode(row);
@@ -82,7 +83,7 @@ public final class Tablets {
         Rows.start(Rows.TABLET, Interval.ALL),
         Rows.end(Rows.TABLET, Interval.ALL),
         (_, image) -> {
-          Tablet tablet = new Tablet(TABLET.decode(image));
+          Tablet tablet = new Tablet(outdated ? Format1.tablet(image) : TABLET.decode(image));
           tablet.bytes =
               SIZE.decode(requireNonNull(view.get(Rows.start(Rows.SIZE, tablet.bounds()))));
           tablets.byFirst.put(tablet.bounds().first(), tablet);
@@ -91,6 +92,10 @@ public final class Tablets {
     if (tablets.byFirst.size() != header.tablets()) {
       throw new IOException(
           "the guards of " + (header.tablets() - tablets.byFirst.size()) + " tablets are missing");
+    }
+    if (outdated) {
+      // The next atomic write, which stores the header in the new format, converts every row too.
+      tablets.changed.addAll(tablets.byFirst.keySet());
     }
     byte[] forwarded = view.get(Rows.FORWARDS);
     if (forwarded != null) {

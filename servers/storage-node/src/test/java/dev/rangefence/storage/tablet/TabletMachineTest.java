@@ -28,8 +28,11 @@ import dev.rangefence.storage.tablet.Command.Seed;
 import dev.rangefence.storage.tablet.Command.SetFloor;
 import dev.rangefence.storage.tablet.Command.Split;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletInfo;
@@ -39,7 +42,6 @@ import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
-import dev.rangefence.store.replicated.StorageMessage.Write;
 import dev.rangefence.store.replicated.StorageMessage.Written;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -120,9 +122,9 @@ final class TabletMachineTest {
   void anUnknownFormatIsRefused() throws IOException {
     one.close();
     try (Engine engine = engines.open(folder.resolve("one"))) {
-      engine.write(List.of(new Engine.Put(Rows.HEADER, new byte[] {0, 0, 0, 2})));
+      engine.write(List.of(new Engine.Put(Rows.HEADER, new byte[] {0, 0, 0, 3})));
     }
-    assertThatThrownBy(() -> one.open(folder.resolve("one"))).hasMessageContaining("format 2");
+    assertThatThrownBy(() -> one.open(folder.resolve("one"))).hasMessageContaining("format 3");
   }
 
   @Test
@@ -163,7 +165,8 @@ final class TabletMachineTest {
   void recordsOfAnAbortedMoveDoNotSurviveIntoTheNext() {
     apply(one, new Begin(route(one), new GroupRoute(2, List.of())));
     TabletRoute aborted = new TabletRoute(Interval.ALL, route(one).generation(), 2);
-    Import stale = new Import(aborted, List.of(new Write(KEY, Version.of(new Token(5), 1), LARGE)));
+    Import stale =
+        new Import(aborted, List.of(new RecordCopy(KEY, Version.of(new Token(5), 1), LARGE)));
     apply(two, new Open(aborted));
     apply(two, stale);
     apply(one, new Abort(route(one)));
@@ -227,13 +230,14 @@ final class TabletMachineTest {
   }
 
   private static Reply install(TabletMachine machine, long token) {
-    Install install = new Install(Interval.at(KEY.position()), new Token(token));
+    Install install =
+        new Install(Interval.at(KEY.position()), new Guard(new Token(token), new HolderId(1)));
     return apply(machine, new Changes(List.of(), List.of(install))).replies().getFirst();
   }
 
   private static Reply write(
       TabletMachine machine, long token, int sequence, @Nullable Bytes value) {
-    Write write = new Write(KEY, Version.of(new Token(token), sequence), value);
+    Write write = Write.of(KEY, Version.of(new Token(token), sequence), value);
     return apply(machine, new Changes(List.of(write), List.of())).replies().getFirst();
   }
 

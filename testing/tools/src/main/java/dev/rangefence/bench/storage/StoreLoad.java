@@ -10,6 +10,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
@@ -85,7 +86,7 @@ final class StoreLoad {
 
   private CompletableFuture<Void> cover(Interval interval) {
     return store
-        .install(interval, OWNER)
+        .install(interval, OWNER, HolderId.NOBODY)
         .thenCompose(result -> {
           List<Interval> rest =
               result instanceof InstallResult.Covered(Interval part)
@@ -202,7 +203,10 @@ final class StoreLoad {
         // On a single position, which no key is likely to have.
         lastInstalled = lastInstalled.next();
         time(
-            store.install(Interval.at(loop.random().nextLong(-500, 500) << 54), lastInstalled),
+            store.install(
+                Interval.at(loop.random().nextLong(-500, 500) << 54),
+                lastInstalled,
+                HolderId.NOBODY),
             installDueNanos,
             timings.installs());
       }

@@ -6,6 +6,7 @@ import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.WriteResult;
@@ -53,7 +54,7 @@ final class FormerOwner implements AutoCloseable {
   private CompletableFuture<?> attempt(Store store) {
     Version late = Version.of(tenure.token(), Version.MAX_SEQUENCE);
     return store
-        .install(tenure.interval(), tenure.token())
+        .install(tenure.interval(), tenure.token(), HolderId.NOBODY)
         .thenAccept(result -> installs.merge(result.getClass().getSimpleName(), 1, Integer::sum))
         .thenCompose(_ -> store.write(key, late, Bytes.utf8("from a former owner")))
         .thenAccept(result -> writes.merge(result.getClass().getSimpleName(), 1, Integer::sum));

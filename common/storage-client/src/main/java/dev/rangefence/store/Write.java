@@ -1,0 +1,52 @@
+package dev.rangefence.store;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Limits;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes to distinct keys at one position, which storage applies whole or not at all. Every key
+ * gets the same version.
+ */
+public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change> changes) {
+  private static final int OVERHEAD_BYTES = 256;
+
+  public Write {
+    changes = List.copyOf(changes);
+    List<Key> keys = changes.stream().map(Change::key).toList();
+    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
+    if (keys.size() > 1 && keys.stream().distinct().count() < keys.size()) {
+      throw new IllegalArgumentException("a write changes each key at most once");
+    } else if (bytesOf(changes) > Limits.MAX_BATCH_BYTES) {
+      throw new IllegalArgumentException(
+          "a write holds at most " + Limits.MAX_BATCH_BYTES + " bytes of keys and values");
+    }
+  }
+
+  /** A write of one key, which it deletes if {@code value} is null. */
+  public static Write of(Key key, Version version, @Nullable Bytes value) {
+    return new Write(version, List.of(new Change(key, value)));
+  }
+
+  public long position() {
+    return changes.getFirst().key().position();
+  }
+
+  /** What the write counts for in a queue: its bytes, and some for each key, however small. */
+  public int cost() {
+    return (int) bytesOf(changes) + OVERHEAD_BYTES * changes.size();
+  }
+
+  private static long bytesOf(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += change.bytes();
+    }
+    return bytes;
+  }
+}

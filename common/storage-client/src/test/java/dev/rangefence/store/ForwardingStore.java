@@ -1,0 +1,68 @@
+package dev.rangefence.store;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Passes every call on, for tests that interfere with some of them. */
+public class ForwardingStore implements Store {
+  private final Store real;
+
+  protected ForwardingStore(Store real) {
+    this.real = real;
+  }
+
+  @Override
+  public CompletableFuture<Stored> read(Key key) {
+    return real.read(key);
+  }
+
+  @Override
+  public CompletableFuture<Together> readTogether(List<Key> keys) {
+    return real.readTogether(keys);
+  }
+
+  @Override
+  public CompletableFuture<List<Version>> versions(List<Key> keys) {
+    return real.versions(keys);
+  }
+
+  @Override
+  public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+    return real.list(prefix, after, limit);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> write(Write write) {
+    return real.write(write);
+  }
+
+  @Override
+  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
+    return real.install(interval, token, holder);
+  }
+
+  @Override
+  public CompletableFuture<Token> highestToken() {
+    return real.highestToken();
+  }
+
+  @Override
+  public CompletableFuture<Page> scan(Cursor cursor) {
+    return real.scan(cursor);
+  }
+
+  @Override
+  public CompletableFuture<Page> scanKeys(Cursor cursor) {
+    return real.scanKeys(cursor);
+  }
+
+  @Override
+  public void close() {
+    real.close();
+  }
+}
