@@ -9,6 +9,7 @@ import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ public final class CacheNode implements RunningNode {
   public static CacheNode start(Host host, CacheSettings settings, Store.Opener stores) {
     // The lease has a thread of its own, so that no amount of traffic can make it lapse.
     Loop leaseLoop = host.newLoop("lease");
+    Store leaseStore = stores.open(leaseLoop);
     Ownership ownership =
         new OwnerAgent(
             host.name(),
@@ -37,7 +39,7 @@ public final class CacheNode implements RunningNode {
             host.network(),
             host.server(),
             leaseLoop,
-            stores.open(leaseLoop));
+            leaseStore);
     List<Loop> loops = host.newLoops("cache", settings.loops());
     Cache cache =
         Cache.start(
@@ -48,6 +50,9 @@ public final class CacheNode implements RunningNode {
             ownership.lease().isValid()
                 ? Optional.empty()
                 : Optional.of("no lease from the controllers"));
+    if (leaseStore instanceof RestorableStore database) {
+      host.addHealthCheck("database", () -> database.gate().problem());
+    }
     host.advertiseCacheServers(
         () -> ownership.map().servers().stream().map(CacheServer::address).toList());
     return new CacheNode(cache, stores);

@@ -13,6 +13,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -84,6 +85,9 @@ public final class ControllerNode implements RunningNode {
     ControllerNode node =
         new ControllerNode(host, openConsensus(host, folder), settings, placement, storage);
     host.addHealthCheck("controller", node.controller::trouble);
+    if (node.store instanceof RestorableStore database) {
+      host.addHealthCheck("database", () -> database.gate().problem());
+    }
     if (node.placement != null) {
       host.addHealthCheck("placement", node.placement::trouble);
     }

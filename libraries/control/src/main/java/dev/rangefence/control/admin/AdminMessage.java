@@ -58,6 +58,14 @@ public sealed interface AdminMessage {
   @Tag(10)
   record SetController(Address address, boolean member) implements AdminMessage {}
 
+  /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
+  @Tag(30)
+  record AcceptLoss(long instance) implements AdminMessage {}
+
+  /** The database is refused, since it lacks at least so many acknowledged commits (H3). */
+  @Tag(60)
+  record Loss(long instance, long commits) implements AdminMessage {}
+
   @Tag(32)
   record Done() implements AdminMessage {}
 

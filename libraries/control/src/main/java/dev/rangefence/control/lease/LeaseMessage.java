@@ -8,6 +8,8 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * server's in the confirmations that it then repeats.
  */
 public sealed interface LeaseMessage {
-  Protocol<LeaseMessage> PROTOCOL = Protocol.of("lease", 1, LeaseMessage.class, Role.CACHE);
+  Protocol<LeaseMessage> PROTOCOL = Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE);
 
   /**
    * Opens a session, and counts as a renewal.
@@ -57,6 +59,17 @@ public sealed interface LeaseMessage {
   /** The server is alive, and ready to be granted {@code interval}. */
   @Tag(6)
   record Prefetched(Interval interval) implements LeaseMessage {}
+
+  /**
+   * All that the server has acknowledged on the database, sent as it grows and in answer to each
+   * {@link Ruled}. After a ruling that closed the database it is final (H2).
+   */
+  @Tag(20)
+  record Acknowledged(long round, CommitMark mark) implements LeaseMessage {}
+
+  /** Which instance of the database to use, if any. It follows the welcome, and each change. */
+  @Tag(50)
+  record Ruled(long round, Ruling ruling) implements LeaseMessage {}
 
   /**
    * Answers {@link Hello} with a term, and all of the lease's ranges as of change {@code number}.

@@ -219,6 +219,12 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
+  /** Ends every tenure at once, and then gives up the ranges as if it had been asked to (H4). */
+  void releaseAll() {
+    endTenures(Interval.ALL);
+    ranges.values(Interval.ALL).forEach(range -> release(range.claim));
+  }
+
   private void recall(HeldRange range) {
     range.stage = Stage.RECALLING;
     range.cancelInstall();

@@ -23,6 +23,7 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,7 @@ public final class OwnerAgent implements Ownership {
   private final StorageWatch storageWatch;
   private final LeaseKeeper keeper;
   private final Holdings holdings;
+  private final @Nullable HistoryFollower history;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
   private Timer sweeper = Timer.NONE;
@@ -77,6 +79,10 @@ public final class OwnerAgent implements Ownership {
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
         new Holdings(loop, store, keeper::holder, this::dataPath, confirmations, storageWatch);
+    this.history =
+        store instanceof RestorableStore database
+            ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
+            : null;
   }
 
   @Override
@@ -84,6 +90,9 @@ public final class OwnerAgent implements Ownership {
     dataPath = path;
     loop.execute(() -> {
       keeper.start();
+      if (history != null) {
+        history.start(loop);
+      }
       sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
     });
   }
@@ -171,6 +180,9 @@ public final class OwnerAgent implements Ownership {
     sweeper.cancel();
     holdings.revoke(Interval.ALL);
     storageWatch.close();
+    if (history != null) {
+      history.close();
+    }
     relay.close();
     left.complete(null);
   }
@@ -214,6 +226,7 @@ public final class OwnerAgent implements Ownership {
                   applyMap(update);
                   keeper.renewNow();
                 });
+        case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }
     }

@@ -61,6 +61,11 @@ final class AdminRequests {
               .reign
               .commit(new Command.TakeFloor())
               .thenApply(token -> new AdminMessage.Floor(new Token(token)));
+      case AdminMessage.AcceptLoss accept ->
+          reply(
+              leader.history == null
+                  ? new Refused("this cluster does not keep its data in PostgreSQL")
+                  : leader.history.acceptLoss(accept));
       default -> reply(new Refused("that is not a request"));
     };
   }

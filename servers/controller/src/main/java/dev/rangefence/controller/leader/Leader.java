@@ -16,11 +16,13 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.history.RestorableStore;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leading controller, for one reign. It joins the parts, each of which reads the ledger, acts
@@ -40,6 +42,10 @@ public final class Leader {
   final PinnedRanges pins;
   final Spreader spreader;
   final Reports reports;
+
+  /** Null on Rangefence's own storage. */
+  final @Nullable HistoryJudge history;
+
   private final AdminRequests desk;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
 
@@ -70,6 +76,10 @@ public final class Leader {
     this.pins = new PinnedRanges(reign);
     this.spreader = new Spreader(this);
     this.reports = new Reports(this);
+    this.history =
+        store instanceof RestorableStore database
+            ? new HistoryJudge(reign, ledger, leases, database)
+            : null;
     this.desk = new AdminRequests(this, movedInNanos);
     reign.every(Sharder.ROUND, new Sharder(this)::round);
     if (ledger.targetRanges() == 0) {
@@ -130,6 +140,9 @@ public final class Leader {
   public void close() {
     reign.end();
     fencer.close();
+    if (history != null) {
+      history.close();
+    }
     List.copyOf(links).forEach(Link::close);
   }
 

@@ -58,6 +58,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Released released -> released.claims().forEach(leader.mover::onReleased);
       case Installed installed -> installed.claims().forEach(leader.fencer::installed);
       case WantTokens want -> leader.reign.commit(new Command.Refresh(want.claims(), want.above()));
+      case LeaseMessage.Acknowledged report when leader.history != null ->
+          leader.history.onAcknowledged(from, report);
       default -> link.close();
     }
   }
@@ -112,6 +114,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         call,
         new Welcome(
             known.id(), holder.term(), holder.changes(), grants, leader.reign.controllers()));
+    if (leader.history != null) {
+      leader.history.onWelcome(known);
+    }
   }
 
   private void onRenew(long call, ServerRecord from, Renew renew) {

@@ -4,6 +4,8 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.List;
 
@@ -55,6 +57,14 @@ public sealed interface Command {
   /** Yields a token that is granted to nobody. */
   @Tag(12)
   record TakeFloor() implements Command {}
+
+  /** Names the instance of the database that the cluster uses from now on (H2). */
+  @Tag(30)
+  record AdmitDatabase(Instance instance) implements Command {}
+
+  /** Notes commits that the database has acknowledged (H1). */
+  @Tag(31)
+  record RaiseMark(CommitMark mark) implements Command {}
 
   /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
   record Handover(Claim claim, long to) {}

@@ -5,6 +5,7 @@ import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Tag(1)
   record Version1(Image image) implements Stored {}
+
+  @Tag(2)
+  record Version2(Image image, Instance database) implements Stored {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
@@ -68,7 +72,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Stored stored = new Version1(ledger.image());
+    Stored stored = new Version2(ledger.image(), ledger.database());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -78,6 +82,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     ledger =
         switch (STORED.decode(bytes)) {
           case Version1(Image image) -> new ControllerState(image);
+          case Version2(Image image, Instance database) -> new ControllerState(image, database);
         };
   }
 

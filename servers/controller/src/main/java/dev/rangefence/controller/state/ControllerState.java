@@ -10,6 +10,8 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting.Instance;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,9 +55,15 @@ public final class ControllerState {
   private long expiredLeases;
   private int targetRanges;
   private boolean sharderOn;
+  private Instance database;
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
+    this(image, Instance.NONE);
+  }
+
+  ControllerState(Image image, Instance database) {
+    this.database = database;
     lastToken = image.lastToken();
     lastLease = image.lastLease();
     moves = image.moves();
@@ -129,6 +137,11 @@ public final class ControllerState {
     return sharderOn;
   }
 
+  /** The database's instance that was last admitted, and the mark of what is acknowledged (H1). */
+  public Instance database() {
+    return database;
+  }
+
   Effects apply(Command command) {
     effects = new Effects();
     switch (command) {
@@ -146,11 +159,17 @@ public final class ControllerState {
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
       case Command.TakeFloor _ -> effects.result = issueToken().value();
+      case Command.AdmitDatabase(Instance instance) -> admit(instance, instance.mark());
+      case Command.RaiseMark(CommitMark mark) -> admit(database, mark);
     }
     if (effects.joined.size() + effects.spans.size() + effects.left.size() > 0) {
       maps.apply(new MapUpdate(epoch(), epoch() + 1, effects.joined, effects.spans, effects.left));
     }
     return effects;
+  }
+
+  private void admit(Instance instance, CommitMark mark) {
+    database = new Instance(instance.id(), instance.lineage(), database.mark().max(mark));
   }
 
   private void begin(Command.Begin begin) {

@@ -1,0 +1,65 @@
+package dev.rangefence.store.history;
+
+import dev.rangefence.core.codec.AtMost;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How far a database has come (H1). Each commit takes one slot, holds it until it is durable, and
+ * raises its count. So a database whose count has reached a commit's has that commit. The counts
+ * are rows, which a dump and a restore keep along with the data.
+ *
+ * @param life rises when the controllers go on from a restored or promoted database. What an
+ *     earlier life lacks has been checked or given up by then.
+ * @param counts by slot, without trailing zeros
+ */
+public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
+  public static final int SLOTS = 32;
+  public static final CommitMark NONE = new CommitMark(0, List.of());
+
+  public CommitMark {
+    int used = counts.size();
+    while (used > 0 && counts.get(used - 1) == 0) {
+      used--;
+    }
+    counts = List.copyOf(counts.subList(0, used));
+  }
+
+  /** The mark of one commit, which is number {@code count} in {@code slot}. */
+  public static CommitMark of(long life, int slot, long count) {
+    return new CommitMark(
+        life, IntStream.rangeClosed(0, slot).mapToObj(i -> i == slot ? count : 0L).toList());
+  }
+
+  /** Whether a database at this mark has every commit of {@code other}. */
+  public boolean covers(CommitMark other) {
+    return life == other.life ? commitsBehind(other) == 0 : life > other.life;
+  }
+
+  /** How many of the commits that {@code other} counts are not counted here. */
+  public long commitsBehind(CommitMark other) {
+    long behind = 0;
+    for (int slot = 0; slot < other.counts.size(); slot++) {
+      behind += Math.max(0, other.count(slot) - count(slot));
+    }
+    return behind;
+  }
+
+  /** The lowest mark that covers both. */
+  public CommitMark max(CommitMark other) {
+    if (covers(other)) {
+      return this;
+    } else if (other.covers(this)) {
+      return other;
+    }
+    return new CommitMark(
+        life,
+        IntStream.range(0, Math.max(counts.size(), other.counts.size()))
+            .mapToObj(slot -> Math.max(count(slot), other.count(slot)))
+            .toList());
+  }
+
+  private long count(int slot) {
+    return slot < counts.size() ? counts.get(slot) : 0;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.rangefence.store.history;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a look at the database found. */
+public sealed interface Sighting {
+  /**
+   * Why a database that looks like this cannot be used by a cluster that has acknowledged {@code
+   * acknowledged}, and what to do. Null if it can be, or if nothing was seen.
+   */
+  default @Nullable String objection(CommitMark acknowledged) {
+    return switch (this) {
+      case Unreachable _ -> null;
+      case Unfit(String why) -> why;
+      case Instance found when found.mark().covers(acknowledged) -> null;
+      case Instance found ->
+          "the database lacks acknowledged commits (at least "
+              + Math.max(1, found.mark().commitsBehind(acknowledged))
+              + "): it was restored, or a standby that lagged was promoted. Bring back the"
+              + " database that has them, or give them up with 'rangefence accept-loss'";
+    };
+  }
+
+  /** No primary answered, which says nothing of the data. */
+  record Unreachable(String why) implements Sighting {}
+
+  /** The tables are missing, incomplete or another cluster's. */
+  record Unfit(String why) implements Sighting {}
+
+  /**
+   * One run of one server on one set of tables.
+   *
+   * @param id changes with every restart, fail-over, restore and new life
+   * @param lineage changes with the timeline, and when tables are loaded anew
+   */
+  record Instance(long id, long lineage, CommitMark mark) implements Sighting {
+    public static final Instance NONE = new Instance(0, 0, CommitMark.NONE);
+  }
+}
