@@ -12,7 +12,10 @@ public sealed interface About {
   int MOST_LISTED = 64;
 
   Protocol<About> PROTOCOL =
-      Protocol.of("about", 1, About.class, Role.values()).withMaxFrameBytes(64 << 10);
+      Protocol.of("about", 1, About.class, Role.values())
+          .servedBy(Role.CONTROLLER, Role.STORAGE, Role.CACHE)
+          .openTo(Protocol.Audience.NEWCOMERS)
+          .withMaxFrameBytes(64 << 10);
 
   @Tag(1)
   record Ask() implements About {}

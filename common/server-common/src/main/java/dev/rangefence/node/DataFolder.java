@@ -3,6 +3,8 @@ package dev.rangefence.node;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.net.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,18 +14,23 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's folder, held by one process at a time. It is labelled with its node and cluster at first
- * use, so a mistyped path is refused before anything in it is opened.
+ * use, so a mistyped path is refused before anything in it is opened. The label also keeps the
+ * cluster's id, from when the node first learns it (I1).
  */
 public final class DataFolder implements AutoCloseable {
   private static final String LABEL = "label";
   private static final String LOCK = "lock";
+  private static final String CLUSTER_ID = "cluster-id";
   private static final String FORMAT = "1";
 
   private final Path folder;
   private final FileChannel lock;
+  private final Map<String, String> label = new LinkedHashMap<>();
+  private @Nullable ClusterId cluster;
 
   private DataFolder(Path folder, FileChannel lock) {
     this.folder = folder;
@@ -65,7 +72,6 @@ public final class DataFolder implements AutoCloseable {
     if (lock.tryLock() == null) {
       throw new StartupException("another process is using the data folder " + folder);
     }
-    Map<String, String> label = new LinkedHashMap<>();
     label.put("format", FORMAT);
     label.put("cluster", node.cluster());
     label.put("role", node.role().label());
@@ -79,9 +85,36 @@ public final class DataFolder implements AutoCloseable {
                 .formatted(folder, what, setting.value(), wanted));
       }
     });
+    cluster = idIn(found.get(CLUSTER_ID));
+    if (cluster != null) {
+      label.put(CLUSTER_ID, cluster.toString());
+    }
     if (!found.keySet().containsAll(label.keySet())) {
       // New, or damaged. The role checks its own data, and refills it from its peers if need be.
       ConfigFile.write(folder.resolve(LABEL), label);
+    }
+  }
+
+  /** A damaged id counts as none: the node then learns it again, as one from before ids does. */
+  private static @Nullable ClusterId idIn(ConfigFile.@Nullable Setting setting) {
+    try {
+      return setting == null ? null : ClusterId.parse(setting.value());
+    } catch (IllegalArgumentException damaged) {
+      return null;
+    }
+  }
+
+  /** Gives {@code affiliation} this folder's cluster id, or stores the one that it joins. */
+  public void keepIdOf(Affiliation affiliation) {
+    affiliation.keepOn(this::store, cluster);
+  }
+
+  private void store(ClusterId id) {
+    label.put(CLUSTER_ID, id.toString());
+    try {
+      ConfigFile.write(folder.resolve(LABEL), label);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write to the data folder " + folder, e);
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.node;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterQuery;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -78,7 +79,9 @@ public final class NodeHost implements Host, AutoCloseable {
   @Override
   public synchronized Server server() {
     if (server == null) {
-      server = NettyServer.bind(settings.listen(), identity(), security(), own);
+      server =
+          NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), own);
+      ClusterQuery.serve(server, loop(), network.affiliation());
       server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
     }
     return server;

@@ -3,6 +3,8 @@ package dev.rangefence.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import java.io.IOException;
@@ -40,5 +42,21 @@ class DataFolderTest {
   void aLaterFormatIsRefusedWhateverElseItsLabelHolds() throws IOException {
     Files.writeString(folder.resolve("label"), "format = 2\n");
     assertThatThrownBy(() -> DataFolder.claim(folder, OWNER)).hasMessageContaining("format '2'");
+  }
+
+  @Test
+  void aFolderKeepsTheFirstClusterIdThatItsNodeLearns() {
+    ClusterId first = new ClusterId(1, -1);
+    try (DataFolder fresh = DataFolder.claim(folder, OWNER)) {
+      Affiliation affiliation = new Affiliation();
+      fresh.keepIdOf(affiliation);
+      assertThat(affiliation.join(first)).isTrue();
+    }
+    try (DataFolder reopened = DataFolder.claim(folder, OWNER)) {
+      Affiliation affiliation = new Affiliation();
+      reopened.keepIdOf(affiliation);
+      assertThat(affiliation.join(new ClusterId(2, 2))).isFalse();
+      assertThat(affiliation.id()).isEqualTo(first);
+    }
   }
 }

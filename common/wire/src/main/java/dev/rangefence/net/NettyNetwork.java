@@ -1,6 +1,7 @@
 package dev.rangefence.net;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Protocol;
@@ -24,6 +25,7 @@ public final class NettyNetwork implements Network {
       Executors.newCachedThreadPool(new DefaultThreadFactory("rangefence-lookup", true));
 
   private final AtomicReference<Identity> identity;
+  private final Affiliation affiliation = new Affiliation();
   private final Security security;
   private final ConcurrentMap<Address, CompletableFuture<InetSocketAddress>> lookups =
       new ConcurrentHashMap<>();
@@ -36,10 +38,15 @@ public final class NettyNetwork implements Network {
   @Override
   public <M> Link<M> connect(
       Address address, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
-    DialedLink<M> link = new DialedLink<>(protocol, loop, security, identity);
+    DialedLink<M> link = new DialedLink<>(protocol, loop, security, identity, affiliation);
     link.deliverTo(receiver);
     link.dial(resolve(address));
     return link;
+  }
+
+  @Override
+  public Affiliation affiliation() {
+    return affiliation;
   }
 
   /** Runs at most one look-up per address at a time, so that a dead resolver costs few threads. */

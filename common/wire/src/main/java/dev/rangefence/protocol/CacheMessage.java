@@ -10,5 +10,12 @@ import dev.rangefence.core.link.Role;
 public sealed interface CacheMessage permits Request, Reply {
   Protocol<CacheMessage> PROTOCOL =
       Protocol.of(
-          "cache", 3, CacheMessage.class, Role.CLIENT, Role.GATEWAY, Role.CACHE, Role.CONTROLLER);
+              "cache",
+              3,
+              CacheMessage.class,
+              Role.CLIENT,
+              Role.GATEWAY,
+              Role.CACHE,
+              Role.CONTROLLER)
+          .servedBy(Role.CACHE);
 }

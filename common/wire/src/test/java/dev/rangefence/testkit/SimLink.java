@@ -3,7 +3,9 @@ package dev.rangefence.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
@@ -32,6 +34,9 @@ final class SimLink<M> implements Link<M> {
   private Receiver<M> receiver = (call, message) -> {};
   private Timer handshake = Timer.NONE;
   private @Nullable SimLink<M> remote;
+  private @Nullable ClusterId cluster;
+  private @Nullable ClusterId remoteCluster;
+  private Timer clusterWatch = Timer.NONE;
   private long backlogBytes;
   private boolean open;
   private boolean closed;
@@ -49,13 +54,14 @@ final class SimLink<M> implements Link<M> {
 
   void dial(Address address, Receiver<M> receiver) {
     this.receiver = receiver;
+    cluster = process.affiliation().id();
     handshake = loop.schedule(HANDSHAKE_TIMEOUT, () -> end(Closure.lost("no handshake in time")));
     out.carry(() -> {
       SimProcess target = world.processAt(address);
       if (target == null) {
         turnDown(Closure.lost("connection refused"));
       } else {
-        target.accept(this, protocol, process.identity());
+        target.accept(this, protocol, process.identity().in(cluster));
       }
     });
   }
@@ -67,8 +73,11 @@ final class SimLink<M> implements Link<M> {
   void accept(SimLink<M> dialer, Function<Link<M>, Receiver<M>> accept) {
     remote = dialer;
     dialer.remote = this;
+    cluster = process.affiliation().id();
+    remoteCluster = dialer.cluster;
+    dialer.remoteCluster = cluster;
     arrive(() -> {
-      open = true;
+      markOpen();
       out.carry(() -> dialer.arrive(dialer::opened));
       receiver = accept.apply(this);
       receiver.onOpen();
@@ -77,10 +86,32 @@ final class SimLink<M> implements Link<M> {
 
   private void opened() {
     handshake.cancel();
-    open = true;
+    Closure refusal =
+        protocol.isServedBy(peer().role(), process.identity().role())
+            ? process.affiliation().checkWelcome(protocol, cluster, peer())
+            : Closure.rejected(peer().role() + " does not serve " + protocol.name());
+    if (refusal != null) {
+      end(refusal);
+      return;
+    }
+    cluster = process.affiliation().idOfLink(cluster, peer());
+    markOpen();
     beforeOpen.forEach(Runnable::run);
     beforeOpen.clear();
     receiver.onOpen();
+  }
+
+  private void markOpen() {
+    open = true;
+    clusterWatch = process.affiliation().watch(() -> loop.execute(this::isOver));
+    isOver();
+  }
+
+  private boolean isOver() {
+    if (open && !process.affiliation().permits(protocol, cluster)) {
+      end(Affiliation.changed());
+    }
+    return closed;
   }
 
   @Override
@@ -90,7 +121,7 @@ final class SimLink<M> implements Link<M> {
 
   @Override
   public Peer peer() {
-    return requireNonNull(remote, "the link is not open").process.identity();
+    return requireNonNull(remote, "the link is not open").process.identity().in(remoteCluster);
   }
 
   @Override
@@ -102,7 +133,7 @@ final class SimLink<M> implements Link<M> {
     if (bytes.length > protocol.maxFrameBytes()) {
       throw new IllegalArgumentException("a message of " + bytes.length + " bytes is too large");
     }
-    if (closed) {
+    if (isOver()) {
       return;
     }
     backlogBytes += bytes.length;
@@ -139,7 +170,7 @@ final class SimLink<M> implements Link<M> {
   }
 
   private void read() {
-    while (!closed && !readsPaused && !unread.isEmpty()) {
+    while (!isOver() && !readsPaused && !unread.isEmpty()) {
       unread.remove().run();
     }
   }
@@ -180,6 +211,7 @@ final class SimLink<M> implements Link<M> {
       return;
     }
     closed = true;
+    clusterWatch.cancel();
     process.closed(this);
     out.carry(() -> {
       SimLink<M> other = remote;

@@ -1,6 +1,7 @@
 package dev.rangefence.testkit;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -29,6 +30,7 @@ public final class SimProcess implements Network, Server {
   private final List<SimLoop> loops = new ArrayList<>();
   private final Map<String, Served<?>> served = new HashMap<>();
   private final Set<SimLink<?>> links = new LinkedHashSet<>();
+  private final Affiliation affiliation = new Affiliation();
   private Peer identity;
   private int accepted;
   private boolean crashed;
@@ -47,7 +49,12 @@ public final class SimProcess implements Network, Server {
   }
 
   public Peer identity() {
-    return identity;
+    return identity.in(affiliation.id());
+  }
+
+  @Override
+  public Affiliation affiliation() {
+    return affiliation;
   }
 
   /** Changes what later links learn about this process, such as its cluster or its rights. */
@@ -140,10 +147,13 @@ public final class SimProcess implements Network, Server {
   @SuppressWarnings("unchecked") // A protocol's name decides its type of message.
   <M> void accept(SimLink<M> dialer, Protocol<M> protocol, Peer caller) {
     Served<M> service = (Served<M>) served.get(protocol.name());
+    Closure mismatch = Affiliation.mismatch(protocol, caller.clusterId(), name(), affiliation.id());
     if (crashed || service == null) {
       dialer.turnDown(Closure.lost("connection refused"));
     } else if (!protocol.callers().contains(caller.role())) {
       dialer.turnDown(Closure.rejected(caller.role() + " may not speak " + protocol.name()));
+    } else if (mismatch != null) {
+      dialer.turnDown(mismatch);
     } else {
       Loop loop = service.loops().get(accepted++ % service.loops().size());
       new SimLink<>(world, this, caller.name(), protocol, loop).accept(dialer, service.accept());

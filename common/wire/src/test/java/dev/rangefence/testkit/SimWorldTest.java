@@ -17,7 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SimWorldTest {
-  private static final Protocol<String> TEXT = Protocol.of("text", 1, String.class, Role.CLIENT);
+  private static final Protocol<String> TEXT =
+      Protocol.of("text", 1, String.class, Role.CLIENT).servedBy(Role.values());
 
   private final SimWorld world = new SimWorld(1);
   private final SimProcess server = world.process("server", Role.CACHE);

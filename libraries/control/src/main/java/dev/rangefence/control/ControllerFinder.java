@@ -35,6 +35,11 @@ public final class ControllerFinder {
     return current;
   }
 
+  /** How many addresses there are to try. */
+  public int count() {
+    return known.size();
+  }
+
   /** Takes note of who the controllers are, so that replaced ones can be followed. */
   public void learn(List<Address> controllers) {
     Set<Address> all = new LinkedHashSet<>(controllers);

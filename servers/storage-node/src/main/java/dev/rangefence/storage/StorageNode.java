@@ -1,7 +1,6 @@
 package dev.rangefence.storage;
 
 import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -65,7 +64,7 @@ public final class StorageNode implements RunningNode {
             new StorageServer.Threads(links, host.newLoops("groups", GROUP_THREADS)),
             host.controllers(),
             host.meters());
-    host.server().answer(AdminMessage.PROTOCOL, first, AdminMessage.redirectTo(host::controllers));
+
     host.addHealthCheck("replicas", server::trouble);
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A tool's way into a cluster, near or far: one thread, an admin client and data clients. */
@@ -34,7 +35,7 @@ public final class ClusterAccess implements AutoCloseable {
   private final Network network;
   private final List<Address> nodes;
   private final Caller<About> abouts;
-  private final AdminClient admin;
+  private @Nullable AdminClient admin;
   private @Nullable StorageAdmin storage;
 
   /** Connects lazily. {@code nodes} may be of any role but the gateway. */
@@ -54,7 +55,6 @@ public final class ClusterAccess implements AutoCloseable {
     this.nodes = nodes;
     this.network = new NettyNetwork(new Identity(cluster, "admin", Role.CLIENT), security);
     this.abouts = new Caller<>(network, About.PROTOCOL, loop());
-    this.admin = new AdminClient(network, loop(), nodes);
   }
 
   /** The loop on which this object's futures complete. */
@@ -75,15 +75,29 @@ public final class ClusterAccess implements AutoCloseable {
     return nodes;
   }
 
-  public AdminClient admin() {
+  public synchronized AdminClient admin() {
+    if (admin == null) {
+      admin = new AdminClient(network, loop(), controllers());
+    }
     return admin;
+  }
+
+  /**
+   * Where to look for controllers. A node's own list may be out of date, so the given nodes count
+   * too.
+   */
+  public List<Address> controllers() {
+    if (!cluster.isEmpty()) {
+      return nodes;
+    }
+    About.Answer first = firstAnswer(nodes, _ -> true);
+    List<Address> given = first.role() == Role.CONTROLLER ? nodes : List.of();
+    return Stream.concat(given.stream(), first.controllers().stream()).distinct().toList();
   }
 
   public synchronized StorageAdmin storage() {
     if (storage == null) {
-      List<Address> controllers =
-          cluster.isEmpty() ? firstAnswer(nodes, _ -> true).controllers() : nodes;
-      storage = new StorageAdmin(network, loop(), controllers);
+      storage = new StorageAdmin(network, loop(), controllers());
     }
     return storage;
   }
@@ -138,7 +152,9 @@ public final class ClusterAccess implements AutoCloseable {
 
   @Override
   public synchronized void close() {
-    admin.close();
+    if (admin != null) {
+      admin.close();
+    }
     abouts.close();
     if (storage != null) {
       storage.close();

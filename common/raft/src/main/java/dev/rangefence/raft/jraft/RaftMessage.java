@@ -14,6 +14,7 @@ sealed interface RaftMessage {
 
   Protocol<RaftMessage> PROTOCOL =
       Protocol.of("raft", 1, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
+          .openTo(Protocol.Audience.NEWCOMERS)
           .withMaxFrameBytes(Limits.MAX_FRAME_BYTES + 2 * APPEND_BYTES);
 
   /** It names its receiver, because an address may have passed to another node. */

@@ -8,7 +8,8 @@ import dev.rangefence.core.link.Role;
 /** Copying a snapshot. It has a connection of its own, so that no commit queues behind it. */
 public sealed interface SnapshotMessage {
   Protocol<SnapshotMessage> PROTOCOL =
-      Protocol.of("raft-snapshot", 1, SnapshotMessage.class, Role.STORAGE, Role.CONTROLLER);
+      Protocol.of("raft-snapshot", 1, SnapshotMessage.class, Role.STORAGE, Role.CONTROLLER)
+          .openTo(Protocol.Audience.NEWCOMERS);
 
   int CHUNK_BYTES = 1 << 20;
 

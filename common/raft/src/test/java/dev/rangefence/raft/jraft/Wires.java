@@ -1,6 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -19,6 +20,11 @@ final class Wires implements Network {
   Wires(Network real, BiPredicate<Address, Object> lost) {
     this.real = real;
     this.lost = lost;
+  }
+
+  @Override
+  public Affiliation affiliation() {
+    return real.affiliation();
   }
 
   @Override

@@ -8,7 +8,7 @@ import java.util.List;
 /** What placement asks of a storage node, and what the node answers. */
 public sealed interface NodeMessage {
   Protocol<NodeMessage> PROTOCOL =
-      Protocol.of("storage-node", 1, NodeMessage.class, Role.CONTROLLER);
+      Protocol.of("storage-node", 1, NodeMessage.class, Role.CONTROLLER).servedBy(Role.STORAGE);
 
   /** An order for the leader of {@code group}. */
   @Tag(0)

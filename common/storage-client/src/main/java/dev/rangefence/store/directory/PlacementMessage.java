@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** What placement is asked, on the controllers' port, and what it answers. */
 public sealed interface PlacementMessage {
   Protocol<PlacementMessage> PROTOCOL =
-      Protocol.of("placement", 1, PlacementMessage.class, Role.values()).withMaxFrameBytes(8 << 20);
+      Protocol.of("placement", 1, PlacementMessage.class, Role.values())
+          .servedBy(Role.CONTROLLER)
+          .openTo(Protocol.Audience.NEWCOMERS)
+          .withMaxFrameBytes(8 << 20);
 
   /** Asks any replica for the routes of some tablets, from the one at {@code position} on. */
   @Tag(0)

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The data path between a store and a storage node. */
 public sealed interface StorageMessage {
   Protocol<StorageMessage> PROTOCOL =
-      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER);
+      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER)
+          .servedBy(Role.STORAGE);
 
   @Tag(0)
   record ToGroup(int group, Request request) implements StorageMessage {}

@@ -1,17 +1,27 @@
 package dev.rangefence.core.link;
 
-/**
- * Why a link ended.
- *
- * @param rejected whether the two ends cannot work together as they are set up: another cluster or
- *     version, or bad credentials. Trying again will not help, and the user should see the reason.
- */
-public record Closure(String reason, boolean rejected) {
+/** Why a link ended. */
+public record Closure(String reason, Kind kind) {
+  /** What a caller should make of it. */
+  public enum Kind {
+    /** Another attempt may work. */
+    LOST,
+    /** The ends cannot work together as they are set up: another version, or bad credentials. */
+    REJECTED,
+    /** The address belongs to a cluster with another id (I1). */
+    OTHER_CLUSTER
+  }
+
   public static Closure lost(String reason) {
-    return new Closure(reason, false);
+    return new Closure(reason, Kind.LOST);
   }
 
   public static Closure rejected(String reason) {
-    return new Closure(reason, true);
+    return new Closure(reason, Kind.REJECTED);
+  }
+
+  /** Whether trying again will not help, so that the user should see the reason. */
+  public boolean rejected() {
+    return kind != Kind.LOST;
   }
 }

@@ -10,4 +10,7 @@ public interface Network {
    * Within a few seconds the receiver hears either {@code onOpen} or {@code onClosed}.
    */
   <M> Link<M> connect(Address address, Protocol<M> protocol, Loop loop, Receiver<M> receiver);
+
+  /** The cluster that these links are confined to. */
+  Affiliation affiliation();
 }

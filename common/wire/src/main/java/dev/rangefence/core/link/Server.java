@@ -8,7 +8,8 @@ import java.util.function.Function;
 public interface Server {
   /**
    * Starts to accept {@code protocol}, from any thread. Each new link lives on one of {@code
-   * loops}, taken in turn, where {@code accept} makes its receiver.
+   * loops}, taken in turn, where {@code accept} makes its receiver. A later call for the same
+   * protocol takes over the links that open from then on.
    */
   <M> void serve(Protocol<M> protocol, List<Loop> loops, Function<Link<M>, Receiver<M>> accept);
 

@@ -16,14 +16,14 @@ import java.util.concurrent.TimeUnit;
 final class AcceptedHandshake extends FramedHandler {
   private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
 
-  private final AccessCheck admission;
+  private final AccessCheck access;
   private final Map<String, Offer<?>> offers;
   private final Future<?> deadline;
   private boolean admitted;
 
-  private AcceptedHandshake(Channel channel, AccessCheck admission, Map<String, Offer<?>> offers) {
+  private AcceptedHandshake(Channel channel, AccessCheck access, Map<String, Offer<?>> offers) {
     super(channel);
-    this.admission = admission;
+    this.access = access;
     this.offers = offers;
     this.deadline =
         channel
@@ -31,9 +31,9 @@ final class AcceptedHandshake extends FramedHandler {
             .schedule(() -> channel.close(), HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  static void receive(Channel channel, AccessCheck admission, Map<String, Offer<?>> offers) {
-    AcceptedHandshake reception = new AcceptedHandshake(channel, admission, offers);
-    channel.pipeline().addLast(reception.new PreambleReader(), reception);
+  static void receive(Channel channel, AccessCheck access, Map<String, Offer<?>> offers) {
+    AcceptedHandshake handshake = new AcceptedHandshake(channel, access, offers);
+    channel.pipeline().addLast(handshake.new PreambleReader(), handshake);
   }
 
   @Override
@@ -50,10 +50,9 @@ final class AcceptedHandshake extends FramedHandler {
       throw new MalformedException("a handshake out of turn");
     }
     Offer<?> offer = offers.get(hello.protocol());
-    boolean certified =
-        admission.security().enabled() && Certified.as(hello.caller().role(), channel);
+    boolean certified = access.security().enabled() && Certified.as(hello.caller().role(), channel);
     AccessCheck.Verdict verdict =
-        admission.judge(hello, offer == null ? null : offer.protocol(), certified);
+        access.judge(hello, offer == null ? null : offer.protocol(), certified);
     if (verdict instanceof AccessCheck.TurnedAway turnedAway) {
       dismiss(turnedAway.why());
     } else if (offer != null && verdict instanceof AccessCheck.Admitted admit) {
@@ -63,7 +62,7 @@ final class AcceptedHandshake extends FramedHandler {
           .eventLoop()
           .execute(() -> {
             if (!ended()) {
-              offer.adopt(channel, admit, admission.node());
+              offer.adopt(channel, admit, access);
             }
           });
     }
@@ -86,10 +85,10 @@ final class AcceptedHandshake extends FramedHandler {
       if (preamble == null) {
         return;
       }
-      SslContext tls = Tls.of(admission.security()).accepting();
+      SslContext tls = Tls.of(access.security()).accepting();
       if (preamble.tls() != (tls != null)) {
         String needs = tls == null ? " does not use TLS" : " requires TLS and credentials";
-        dismiss(Closure.rejected(admission.node().name() + needs));
+        dismiss(Closure.rejected(access.node().name() + needs));
       } else if (tls == null) {
         context.pipeline().remove(this);
       } else {

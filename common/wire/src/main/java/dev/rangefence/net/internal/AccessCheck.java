@@ -1,6 +1,8 @@
 package dev.rangefence.net.internal;
 
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Right;
@@ -11,11 +13,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides who may open a link to this node, and with what rights. */
-record AccessCheck(Identity node, Security security) {
+record AccessCheck(Identity node, Affiliation affiliation, Security security) {
   /** The decision. */
   sealed interface Verdict {}
 
-  record Admitted(Peer peer, FrameBudget budget) implements Verdict {}
+  /** The link opens under {@code cluster}, this node's id at the time of the decision. */
+  record Admitted(Peer peer, FrameBudget budget, @Nullable ClusterId cluster) implements Verdict {}
 
   record TurnedAway(Closure why) implements Verdict {}
 
@@ -51,8 +54,13 @@ record AccessCheck(Identity node, Security security) {
     if (!protocol.callers().contains(caller.role())) {
       return rejected("a " + caller.role().label() + " may not speak '" + protocol.name() + "'");
     }
-    return new Admitted(
-        new Peer(node.cluster(), caller.name(), caller.role(), rights), budgetOf(hello));
+    ClusterId cluster = affiliation.id();
+    Closure mismatch = Affiliation.mismatch(protocol, hello.cluster(), node.name(), cluster);
+    if (mismatch != null) {
+      return new TurnedAway(mismatch);
+    }
+    Peer peer = new Peer(node.cluster(), hello.cluster(), caller.name(), caller.role(), rights);
+    return new Admitted(peer, budgetOf(hello), cluster);
   }
 
   private FrameBudget budgetOf(Control.Hello hello) {

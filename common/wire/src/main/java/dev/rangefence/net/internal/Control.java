@@ -4,6 +4,7 @@ import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +20,16 @@ sealed interface Control {
 
   /** The dialer's first frame. It sends no other until it is welcome. */
   @Tag(1)
-  record Hello(Identity caller, @AtMost(64) String protocol, int version, @Nullable Login login)
+  record Hello(
+      Identity caller,
+      @Nullable ClusterId cluster,
+      @AtMost(64) String protocol,
+      int version,
+      @Nullable Login login)
       implements Control {}
 
   @Tag(2)
-  record Welcome(Identity node) implements Control {}
+  record Welcome(Identity node, @Nullable ClusterId cluster) implements Control {}
 
   /** Says why the sender is about to close. */
   @Tag(3)

@@ -1,33 +1,48 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.Security;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The dialing end's handshake: connect, preamble, TLS, hello, welcome. */
+/**
+ * The dialing end's handshake: connect, preamble, TLS, hello, welcome. The hello may hold a secret,
+ * so it waits until the server has shown a certificate for a role that serves the protocol.
+ */
 public final class DialedLink<M> extends NettyLink<M> {
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(5);
 
   private final Protocol<M> protocol;
   private final Security security;
   private final AtomicReference<Identity> identity;
+  private final Affiliation affiliation;
+  private @Nullable ClusterId claimed;
   private @Nullable Timer deadline;
 
   public DialedLink(
-      Protocol<M> protocol, Loop loop, Security security, AtomicReference<Identity> identity) {
-    super(Sockets.newChannel(), protocol, loop, false);
+      Protocol<M> protocol,
+      Loop loop,
+      Security security,
+      AtomicReference<Identity> identity,
+      Affiliation affiliation) {
+    super(Sockets.newChannel(), protocol, loop, affiliation, false);
+    this.affiliation = affiliation;
     this.protocol = protocol;
     this.security = security;
     this.identity = identity;
@@ -61,12 +76,41 @@ public final class DialedLink<M> extends NettyLink<M> {
     Preamble preamble = new Preamble(me.name(), me.role(), security.enabled());
     channel.writeAndFlush(preamble.writeTo(channel.alloc().buffer()), channel.voidPromise());
     SslContext tls = Tls.of(security).dialing();
-    if (tls != null) {
-      channel.pipeline().addFirst(tls.newHandler(channel.alloc()));
+    if (tls == null) {
+      sendHello();
+      return;
     }
+    SslHandler handler = tls.newHandler(channel.alloc());
+    channel.pipeline().addFirst(handler);
+    handler
+        .handshakeFuture()
+        .addListener(done -> {
+          if (done.isSuccess()) {
+            onSecured();
+          }
+        });
+  }
+
+  private void onSecured() {
+    Role own = identity.get().role();
+    if (Stream.of(Role.values())
+        .anyMatch(role -> protocol.isServedBy(role, own) && Certified.as(role, channel))) {
+      sendHello();
+    } else {
+      end(wrongRole("the server's certificate is for another role"));
+    }
+  }
+
+  private void sendHello() {
+    claimed = affiliation.id();
     FrameWriter.sendControl(
         channel,
-        new Control.Hello(me, protocol.name(), protocol.version(), Tls.of(security).login()));
+        new Control.Hello(
+            identity.get(),
+            claimed,
+            protocol.name(),
+            protocol.version(),
+            Tls.of(security).login()));
   }
 
   @Override
@@ -81,6 +125,10 @@ public final class DialedLink<M> extends NettyLink<M> {
       end(Closure.rejected(node.name() + " has no certificate for role " + node.role().label()));
       return;
     }
+    if (!protocol.isServedBy(node.role(), identity.get().role())) {
+      end(wrongRole(node.name() + " is a " + node.role().label() + " node"));
+      return;
+    }
     Identity me =
         identity.updateAndGet(was ->
             was.cluster().isEmpty() ? new Identity(node.cluster(), was.name(), was.role()) : was);
@@ -88,7 +136,17 @@ public final class DialedLink<M> extends NettyLink<M> {
       end(Closure.rejected(AccessCheck.otherCluster(me, node)));
       return;
     }
-    identify(Peer.trusted(node.cluster(), node.name(), node.role()));
+    Peer server = Peer.trusted(node.cluster(), node.name(), node.role()).in(welcome.cluster());
+    Closure mismatch = affiliation.checkWelcome(protocol, claimed, server);
+    if (mismatch != null) {
+      end(mismatch);
+      return;
+    }
+    identify(server, affiliation.idOfLink(claimed, server));
     announceOpen();
+  }
+
+  private Closure wrongRole(String found) {
+    return Closure.rejected(found + ", which does not serve '" + protocol.name() + "'");
   }
 }

@@ -56,10 +56,9 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
     if (closure == null) {
       String reason = why.reason().replaceAll("\\p{Cntrl}", "?");
       Closure said =
-          new Closure(
-              reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), why.rejected());
+          new Closure(reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)), why.kind());
       LOG.log(
-          why.rejected() ? Level.WARNING : Level.DEBUG,
+          why.kind() == Closure.Kind.REJECTED ? Level.WARNING : Level.DEBUG,
           () -> "closing the link with " + channel.remoteAddress() + ": " + said.reason());
       FrameWriter.sendControl(channel, new Control.Goodbye(said));
       end(said);

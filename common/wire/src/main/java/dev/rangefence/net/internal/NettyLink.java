@@ -3,12 +3,15 @@ package dev.rangefence.net.internal;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -26,19 +29,24 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
 
   private final Protocol<M> protocol;
   private final Loop loop;
+  private final Affiliation affiliation;
   private final boolean accepted;
   private final FrameWriter writer;
   private final Runnable queuedFlush = this::runQueuedFlush;
   private Receiver<M> receiver = (call, message) -> {};
   private @Nullable Peer peer;
+  private @Nullable ClusterId cluster;
+  private Timer clusterWatch = Timer.NONE;
   private FrameBudget budget = FrameBudget.UNLIMITED;
   private boolean flushQueued;
   private boolean readsPaused;
 
-  NettyLink(Channel channel, Protocol<M> protocol, Loop loop, boolean accepted) {
+  NettyLink(
+      Channel channel, Protocol<M> protocol, Loop loop, Affiliation affiliation, boolean accepted) {
     super(channel);
     this.protocol = protocol;
     this.loop = loop;
+    this.affiliation = affiliation;
     this.accepted = accepted;
     this.writer = new FrameWriter(channel);
   }
@@ -51,12 +59,29 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     this.budget = budget;
   }
 
-  /** Marks the handshake as done, which lets messages out. */
-  final void identify(Peer peer) {
+  /**
+   * Marks the handshake as done, which lets messages out while this process is in {@code cluster}.
+   */
+  final void identify(Peer peer, @Nullable ClusterId cluster) {
     this.peer = peer;
+    this.cluster = cluster;
+    clusterWatch = affiliation.watch(() -> loop.execute(this::isOver));
+  }
+
+  /**
+   * Ends the link if this process has changed clusters, which another thread may just have done.
+   */
+  private boolean isOver() {
+    if (peer != null && !affiliation.permits(protocol, cluster)) {
+      end(Affiliation.changed());
+    }
+    return ended();
   }
 
   final void announceOpen() {
+    if (isOver()) {
+      return;
+    }
     writer.flush();
     updateReading();
     receiver.onOpen();
@@ -87,7 +112,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     if (!loop.inLoop()) {
       throw new IllegalStateException("a link was used off its loop");
     }
-    if (ended()) {
+    if (isOver()) {
       return;
     }
     writer.append(call, protocol.codec(), message, protocol.maxFrameBytes());
@@ -163,7 +188,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
 
   @Override
   public final void onFrame(long call, ByteBuf body) {
-    if (ended()) {
+    if (isOver()) {
       return;
     }
     if (call != Control.CALL && peer != null) {
@@ -199,6 +224,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
   @Override
   final void onEnd(Closure why) {
     writer.discard();
+    clusterWatch.cancel();
     loop.execute(() -> receiver.onClosed(why));
   }
 }

@@ -1,6 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
@@ -24,14 +25,15 @@ public final class NettyServer implements Server, AutoCloseable {
 
   private final Map<String, Offer<?>> offers = new ConcurrentHashMap<>();
   private final Set<Channel> connections = ConcurrentHashMap.newKeySet();
-  private final AccessCheck admission;
+  private final AccessCheck access;
   private final Channel listener;
   private final Address address;
 
-  private NettyServer(Address requested, Identity identity, Security security, Loops loops) {
-    admission = new AccessCheck(identity, security);
+  private NettyServer(Address requested, AccessCheck access, Loops loops) {
+    this.access = access;
     listener =
-        Sockets.listen(requested, Tls.of(security).accepting() != null, loops, this::receive);
+        Sockets.listen(
+            requested, Tls.of(access.security()).accepting() != null, loops, this::receive);
     address =
         new Address(requested.host(), ((InetSocketAddress) listener.localAddress()).getPort());
   }
@@ -44,8 +46,14 @@ public final class NettyServer implements Server, AutoCloseable {
    * @throws java.io.UncheckedIOException if the port cannot be had
    */
   public static NettyServer bind(
+      Address address, Identity identity, Affiliation affiliation, Security security, Loops loops) {
+    return new NettyServer(address, new AccessCheck(identity, affiliation, security), loops);
+  }
+
+  /** Like the above, for a server that never belongs to a cluster. */
+  public static NettyServer bind(
       Address address, Identity identity, Security security, Loops loops) {
-    return new NettyServer(address, identity, security, loops);
+    return bind(address, identity, new Affiliation(), security, loops);
   }
 
   /** Where it listens. */
@@ -61,9 +69,7 @@ public final class NettyServer implements Server, AutoCloseable {
   @Override
   public <M> void serve(
       Protocol<M> protocol, List<Loop> loops, Function<Link<M>, Receiver<M>> accept) {
-    if (offers.putIfAbsent(protocol.name(), new Offer<>(protocol, loops, accept)) != null) {
-      throw new IllegalStateException("'" + protocol.name() + "' is served already");
-    }
+    offers.put(protocol.name(), new Offer<>(protocol, loops, accept));
   }
 
   private void receive(Channel channel) {
@@ -73,7 +79,7 @@ public final class NettyServer implements Server, AutoCloseable {
     }
     connections.add(channel);
     channel.closeFuture().addListener(closed -> connections.remove(channel));
-    AcceptedHandshake.receive(channel, admission, offers);
+    AcceptedHandshake.receive(channel, access, offers);
   }
 
   /** Frees the port, and closes every link that came in through it. */

@@ -4,7 +4,6 @@ import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
 import io.netty.channel.Channel;
 import java.util.List;
@@ -29,7 +28,7 @@ final class Offer<M> {
   }
 
   /** Moves an admitted socket to its loop. The dialer is silent until it is welcomed from there. */
-  void adopt(Channel channel, AccessCheck.Admitted caller, Identity node) {
+  void adopt(Channel channel, AccessCheck.Admitted caller, AccessCheck access) {
     Loop loop = loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
     channel.config().setAutoRead(false);
     channel
@@ -37,18 +36,18 @@ final class Offer<M> {
         .addListener(left ->
             Loops.eventLoop(loop)
                 .register(channel)
-                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, node))));
+                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, access))));
   }
 
-  private void open(Channel channel, Loop loop, AccessCheck.Admitted caller, Identity node) {
+  private void open(Channel channel, Loop loop, AccessCheck.Admitted caller, AccessCheck access) {
     if (!channel.isActive()) {
       return;
     }
-    NettyLink<M> link = new NettyLink<>(channel, protocol, loop, true);
+    NettyLink<M> link = new NettyLink<>(channel, protocol, loop, access.affiliation(), true);
     channel.pipeline().replace(AcceptedHandshake.class, "link", link);
-    FrameWriter.sendControl(channel, new Control.Welcome(node));
+    FrameWriter.sendControl(channel, new Control.Welcome(access.node(), caller.cluster()));
     link.chargeTo(caller.budget());
-    link.identify(caller.peer());
+    link.identify(caller.peer(), caller.cluster());
     link.deliverTo(accept.apply(link));
     link.announceOpen();
   }

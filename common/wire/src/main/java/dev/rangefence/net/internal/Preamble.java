@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Preamble(String name, Role role, boolean tls) {
   private static final int MAGIC = 0x52464e43;
-  private static final int WIRE_VERSION = 1;
+  private static final int WIRE_VERSION = 2;
   private static final int HEADER_BYTES = 6;
   private static final Codec<Preamble> FIELDS = Codec.of(Preamble.class);
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
@@ -21,7 +22,8 @@ import java.util.concurrent.CompletableFuture;
 final class Echoes implements AutoCloseable {
   record Echo(String text, Bytes body) {}
 
-  static final Protocol<Echo> ECHO = Protocol.of("echo", 1, Echo.class, Role.CLIENT, Role.CACHE);
+  static final Protocol<Echo> ECHO =
+      Protocol.of("echo", 1, Echo.class, Role.CLIENT, Role.CACHE).servedBy(Role.STORAGE);
   static final Identity NODE = new Identity("alpha", "storage-1", Role.STORAGE);
   static final Identity CLIENT = Identity.client("app");
   static final Duration PATIENCE = Duration.ofSeconds(60);
@@ -31,13 +33,21 @@ final class Echoes implements AutoCloseable {
   private final List<NettyServer> servers = new ArrayList<>();
 
   NettyServer bind(Identity node, Security security) {
-    NettyServer server = NettyServer.bind(Address.loopback(0), node, security, loops);
+    return bind(node, new Affiliation(), security);
+  }
+
+  private NettyServer bind(Identity node, Affiliation affiliation, Security security) {
+    NettyServer server = NettyServer.bind(Address.loopback(0), node, affiliation, security, loops);
     servers.add(server);
     return server;
   }
 
   Address start(Identity node, Security security) {
-    NettyServer server = bind(node, security);
+    return start(node, new Affiliation(), security);
+  }
+
+  Address start(Identity node, Affiliation affiliation, Security security) {
+    NettyServer server = bind(node, affiliation, security);
     server.answer(
         ECHO,
         loops.next(),

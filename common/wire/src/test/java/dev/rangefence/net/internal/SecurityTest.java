@@ -18,7 +18,9 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,31 @@ class SecurityTest {
     server = echoes.start(NODE, node(newAuthority(), Role.STORAGE));
     assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
         .hasMessageContaining("TLS failed");
+  }
+
+  @Test
+  void aServerOfTheWrongRoleIsNeitherBelievedNorSentTheSecret() throws Exception {
+    X509Bundle own =
+        new CertificateBuilder().subject("CN=node,OU=gateway").buildIssuedBy(authority);
+    List<Login> overheard = new CopyOnWriteArrayList<>();
+    Security gateway =
+        Tls.forNode(
+            trusted,
+            save(own.getCertificatePEM()),
+            save(own.getPrivateKeyPEM()),
+            login -> {
+              overheard.add(login);
+              return Set.of(Right.READ);
+            });
+
+    for (Role claimed : List.of(Role.GATEWAY, Role.STORAGE)) {
+      server = echoes.start(new Identity("alpha", "impostor", claimed), gateway);
+      assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
+          .hasMessageContaining("certificate is for another role");
+      assertThatThrownBy(() -> call(CACHE, node(authority, Role.CACHE)))
+          .hasMessageContaining("certificate is for another role");
+    }
+    assertThat(overheard).isEmpty();
   }
 
   @Test

@@ -27,7 +27,9 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,7 @@ public final class AdminClient implements AutoCloseable {
   private final ControllerFinder finder;
   private final Duration timeout;
 
-  /** Any of {@code nodes} may be of any role. */
+  /** At least one of {@code nodes} must be a controller. */
   public AdminClient(Network network, Loop loop, List<Address> nodes) {
     this(
         new Caller<>(network, AdminMessage.PROTOCOL, loop),
@@ -174,6 +176,7 @@ public final class AdminClient implements AutoCloseable {
     private final AdminMessage message;
     private final Class<R> replyType;
     private final long deadlineNanos = loop.clock().nanos() + timeout.toNanos();
+    private final Set<Address> rejecting = new HashSet<>();
     private boolean mayHaveEffect;
     private long pauseMillis = 1;
 
@@ -231,7 +234,11 @@ public final class AdminClient implements AutoCloseable {
       } else {
         finder.missed(to, null);
       }
-      if (call != null && call.kind() == CallFailure.Kind.REJECTED) {
+      // One address may have gone to another cluster, or to a node of another role.
+      if (call != null
+          && call.kind() == CallFailure.Kind.REJECTED
+          && rejecting.add(to)
+          && rejecting.size() >= finder.count()) {
         fail(Kind.REFUSED, reason);
       } else {
         retry(reason);

@@ -6,10 +6,7 @@ import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.core.link.Service;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +14,12 @@ import org.jspecify.annotations.Nullable;
  * that it wants rather than a step, so it can be repeated after any failure.
  */
 public sealed interface AdminMessage {
-  Protocol<AdminMessage> PROTOCOL = Protocol.of("admin", 1, AdminMessage.class, Role.values());
+  Protocol<AdminMessage> PROTOCOL =
+      Protocol.of("admin", 1, AdminMessage.class, Role.values())
+          .servedBy(Role.CONTROLLER)
+          .openTo(Protocol.Audience.NEWCOMERS);
 
   int MAX_NAME_BYTES = 256;
-
-  /** What a node that is not a controller serves, so that any address leads to the controllers. */
-  static Service<AdminMessage> redirectTo(Supplier<List<Address>> controllers) {
-    return (caller, request) ->
-        CompletableFuture.completedFuture(new NotLeader(null, controllers.get()));
-  }
 
   @Tag(1)
   record GetStatus() implements AdminMessage {}

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * server's in the confirmations that it then repeats.
  */
 public sealed interface LeaseMessage {
-  Protocol<LeaseMessage> PROTOCOL = Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE);
+  Protocol<LeaseMessage> PROTOCOL =
+      Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
   /**
    * Opens a session, and counts as a renewal.

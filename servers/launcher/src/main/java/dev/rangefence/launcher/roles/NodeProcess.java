@@ -2,7 +2,6 @@ package dev.rangefence.launcher.roles;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
@@ -59,6 +58,7 @@ final class NodeProcess {
   /** Locks {@code folder} for this process, and returns where in it the role keeps its data. */
   Path claim(Path folder) {
     folders.add(DataFolder.claim(folder, host.identity()));
+    folders.getLast().keepIdOf(host.network().affiliation());
     monitoring.watchDisk(folder);
     return folders.getLast().contents();
   }
@@ -69,10 +69,7 @@ final class NodeProcess {
     if (kind != Role.GATEWAY) {
       host.server();
     }
-    if (kind == Role.CACHE) {
-      host.server()
-          .answer(AdminMessage.PROTOCOL, host.loop(), AdminMessage.redirectTo(host::controllers));
-    }
+
     monitoring.serve(http, host);
     http.listen(httpAddress);
     if (Tls.of(host.security()).accounts() instanceof FileAccounts users) {

@@ -6,6 +6,7 @@ import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Protocol;
@@ -34,6 +35,11 @@ final class PausingClient {
   }
 
   private record Gated(Network real) implements Network {
+    @Override
+    public Affiliation affiliation() {
+      return real.affiliation();
+    }
+
     @Override
     public <M> Link<M> connect(Address to, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
       return Gate.before(

@@ -88,7 +88,8 @@ final class ServerHall implements AutoCloseable {
     Identity identity = new Identity(cluster.name(), name, Role.CACHE);
     Address address = Address.loopback(port);
     Network network = new NettyNetwork(identity, Security.none());
-    Server server = NettyServer.bind(address, identity, Security.none(), cacheLoops);
+    Server server =
+        NettyServer.bind(address, identity, network.affiliation(), Security.none(), cacheLoops);
     Store.Opener stores = Backing.opener(cluster, network);
     Loop loop = leaseLoops.next();
     List<Address> controllers = cluster.addresses(Role.CONTROLLER);

@@ -1,0 +1,175 @@
+package dev.rangefence.core.link;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.time.Timer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster that one process belongs to, and the checks that keep its links inside it (I1). Every
+ * link ends when the id changes, so no link carries messages of two clusters. For any thread.
+ *
+ * <p>A process starts with no id, and takes that of the first server that it dials. One that has a
+ * better source, such as its disk or a {@link ClusterTracker}, calls {@link #stopAdopting} first.
+ */
+public final class Affiliation {
+  private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private volatile @Nullable ClusterId id;
+  private volatile boolean adopting = true;
+  private volatile SignOfLife signOfLife = SignOfLife.NONE;
+  private Consumer<ClusterId> disk = unused -> {};
+  private boolean fixed;
+
+  /**
+   * The latest proof that a cluster was at work.
+   *
+   * @param wallMillis a time, by a controller's clock, at which the controllers had a leader
+   */
+  public record SignOfLife(
+      long wallMillis, @AtMost(SignOfLife.MAX_CONTROLLERS) List<Address> controllers) {
+    public static final int MAX_CONTROLLERS = 16;
+    static final SignOfLife NONE = new SignOfLife(0, List.of());
+  }
+
+  public @Nullable ClusterId id() {
+    return id;
+  }
+
+  public SignOfLife signOfLife() {
+    return signOfLife;
+  }
+
+  synchronized ClusterQuery.Member describe() {
+    return new ClusterQuery.Member(id, signOfLife);
+  }
+
+  /** Keeps {@code sign} if it is of this cluster and the newest yet, and says whether it was. */
+  public synchronized boolean note(ClusterId cluster, SignOfLife sign) {
+    boolean newer = cluster.equals(id) && sign.wallMillis() > signOfLife.wallMillis();
+    if (newer) {
+      signOfLife = sign;
+    }
+    return newer;
+  }
+
+  public void stopAdopting() {
+    adopting = false;
+  }
+
+  /**
+   * Makes the id last: it is {@code stored} if there is one, and otherwise goes to {@code disk}
+   * before any link uses it. Such an id never changes.
+   */
+  public synchronized void keepOn(Consumer<ClusterId> disk, @Nullable ClusterId stored) {
+    this.disk = disk;
+    this.id = stored;
+    this.fixed = true;
+    stopAdopting();
+  }
+
+  /** Belongs to {@code cluster} for good, whatever is created in its place. */
+  public void fix(ClusterId cluster) {
+    keepOn(unused -> {}, cluster);
+  }
+
+  synchronized boolean isFixed() {
+    return fixed;
+  }
+
+  /** Joins {@code cluster} unless this process has one, and says whether it now belongs there. */
+  public boolean join(ClusterId cluster) {
+    change(null, cluster);
+    return cluster.equals(id);
+  }
+
+  /** Replaces {@code from} by {@code to}. Does nothing if the id is no longer {@code from}. */
+  public void change(@Nullable ClusterId from, @Nullable ClusterId to) {
+    List<Runnable> told;
+    synchronized (this) {
+      if (!Objects.equals(id, from)) {
+        return;
+      }
+      Invariant.check(from == null || !fixed, "an id on disk never changes (I1)");
+      if (to != null) {
+        disk.accept(to);
+      }
+      id = to;
+      signOfLife = SignOfLife.NONE;
+      told = List.copyOf(watchers);
+    }
+    told.forEach(Runnable::run);
+  }
+
+  /** Runs {@code watcher} after each change, on the thread that made it, until it is cancelled. */
+  public synchronized Timer watch(Runnable watcher) {
+    watchers.add(watcher);
+    return () -> unwatch(watcher);
+  }
+
+  private synchronized void unwatch(Runnable watcher) {
+    watchers.remove(watcher);
+  }
+
+  /** Whether a link that opened while the id was {@code opened} may still carry messages. */
+  public boolean permits(Protocol<?> protocol, @Nullable ClusterId opened) {
+    return Objects.equals(id, opened) || protocol.audience() == Protocol.Audience.ANYONE;
+  }
+
+  /** The id that a dialed link stands under, once {@link #checkWelcome} has passed. */
+  public @Nullable ClusterId idOfLink(@Nullable ClusterId claimed, Peer server) {
+    return claimed == null && adopting ? server.clusterId() : claimed;
+  }
+
+  /** Why links end when {@link #permits} turns false. */
+  public static Closure changed() {
+    return Closure.lost("this process has joined a cluster since the link opened");
+  }
+
+  /**
+   * The check that both ends make. Returns why they must not talk, or null.
+   *
+   * @param node the name of the accepting end
+   */
+  public static @Nullable Closure mismatch(
+      Protocol<?> protocol, @Nullable ClusterId dialers, String node, @Nullable ClusterId nodes) {
+    if (dialers == null
+        || dialers.equals(nodes)
+        || protocol.audience() == Protocol.Audience.ANYONE) {
+      return null;
+    } else if (nodes != null) {
+      return new Closure(
+          "%s belongs to another cluster of the same name: its id is %s, not %s"
+              .formatted(node, nodes, dialers),
+          Closure.Kind.OTHER_CLUSTER);
+    }
+    return protocol.audience() == Protocol.Audience.NEWCOMERS
+        ? null
+        : Closure.lost(node + " does not belong to a cluster yet");
+  }
+
+  /**
+   * The dialer's check of a welcome, which may make it join the server's cluster. Returns why the
+   * link must not open, or null.
+   *
+   * @param claimed the id that the dialer's hello gave
+   */
+  public @Nullable Closure checkWelcome(
+      Protocol<?> protocol, @Nullable ClusterId claimed, Peer server) {
+    ClusterId theirs = server.clusterId();
+    if (adopting && theirs != null) {
+      join(theirs);
+    } else if (!permits(protocol, claimed)) {
+      return changed();
+    }
+    ClusterId ours = id;
+    return ours == null && theirs != null && protocol.audience() == Protocol.Audience.MEMBERS
+        ? Closure.lost("it is not yet clear which cluster the given addresses belong to")
+        : mismatch(protocol, ours, server.name(), theirs);
+  }
+}

@@ -1,0 +1,246 @@
+package dev.rangefence.core.link;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out which cluster a process's addresses lead to, and notices when it has been replaced.
+ *
+ * <pre>
+ * no id --most seeds name one--> member --its successor has taken its addresses--> member of that
+ * </pre>
+ *
+ * <p>One address proves nothing, since a node of another cluster may have taken it over. So the
+ * tracker counts answers. While its cluster shows new signs of life it asks one node a second, and
+ * otherwise all that it knows of. It moves on only to a <em>successor</em> (I3): a cluster that has
+ * more of those addresses than its own has, and that was founded after its own was last seen at
+ * work. Two clusters that ever ran side by side never pass for each other, whatever addresses they
+ * swap. A process whose id is on disk never moves, and only says what it has found. One loop only.
+ */
+public final class ClusterTracker implements AutoCloseable {
+  private static final Logger LOG = System.getLogger(ClusterTracker.class.getName());
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+  private static final Duration PAUSE_WITHOUT_ID = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** How long a silent node can hold up a count in which others have named a cluster. */
+  private static final Duration GRACE = Duration.ofMillis(500);
+
+  /** Signs of life are passed on from node to node, so an answer may well repeat the last. */
+  private static final int MAX_ANSWERS_WITHOUT_NEWS = 2;
+
+  /** The most addresses of each kind that one count asks. */
+  private static final int SAMPLE = 5;
+
+  /** What the process does about a successor. */
+  public interface Follower {
+    /** Some more addresses of the present cluster's cache servers. */
+    default List<Address> servers() {
+      return List.of();
+    }
+
+    /** How long the present cluster must have shown no sign of life before it is left. */
+    default Duration patience() {
+      return Duration.ZERO;
+    }
+
+    /** Must end with {@link Affiliation#change}, unless the process is closing. */
+    void follow(@Nullable ClusterId from, ClusterId to);
+  }
+
+  private final Affiliation affiliation;
+  private final Caller<ClusterQuery> caller;
+  private final Loop loop;
+  private final List<Address> seeds;
+  private final Follower follower;
+  private @Nullable Address contact;
+  private int answersWithoutNews;
+  private int firstSeed;
+  private long newsMillis;
+  private long newsNanos;
+  private Timer next = Timer.NONE;
+  private boolean closed;
+  private volatile @Nullable String trouble;
+
+  /** Starts to ask {@code seeds}, which are controllers or cache servers. From any thread. */
+  public ClusterTracker(Network network, Loop loop, List<Address> seeds, Follower follower) {
+    this.affiliation = network.affiliation();
+    this.caller = new Caller<>(network, ClusterQuery.PROTOCOL, loop);
+    this.loop = loop;
+    this.seeds = List.copyOf(seeds);
+    this.follower = follower;
+    this.newsNanos = loop.clock().nanos();
+    loop.execute(this::ask);
+  }
+
+  /** Why this process cannot work with what is at its addresses, if so. For any thread. */
+  public Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
+  }
+
+  @Override
+  public void close() {
+    loop.run(() -> {
+      closed = true;
+      next.cancel();
+      caller.close();
+    });
+  }
+
+  private void ask() {
+    if (closed) {
+      return;
+    }
+    Address only = contact;
+    new Count(only == null ? everyone() : List.of(only)).start();
+  }
+
+  private List<Address> everyone() {
+    Set<Address> all = new LinkedHashSet<>();
+    for (int i = 0; i < SAMPLE; i++) {
+      all.add(seeds.get((firstSeed + i) % seeds.size()));
+    }
+    firstSeed = (firstSeed + SAMPLE) % seeds.size();
+    affiliation.signOfLife().controllers().stream().limit(SAMPLE).forEach(all::add);
+    follower.servers().stream().limit(SAMPLE).forEach(all::add);
+    return List.copyOf(all);
+  }
+
+  /** Takes the signs of life in {@code answers}, and picks whom to ask next. */
+  private void hear(Map<Address, ClusterQuery.Member> answers) {
+    ClusterId ours = affiliation.id();
+    List<Address> members = new ArrayList<>();
+    answers.forEach((address, answer) -> {
+      if (ours != null && ours.equals(answer.cluster())) {
+        affiliation.note(ours, answer.alive());
+        members.add(address);
+      }
+    });
+    answersWithoutNews++;
+    if (affiliation.signOfLife().wallMillis() != newsMillis) {
+      newsMillis = affiliation.signOfLife().wallMillis();
+      newsNanos = loop.clock().nanos();
+      answersWithoutNews = 0;
+    }
+    members.removeIf(member -> requireNonNull(answers.get(member)).alive().wallMillis() == 0);
+    boolean calm = !members.isEmpty() && answersWithoutNews <= MAX_ANSWERS_WITHOUT_NEWS;
+    contact = calm ? members.get(0) : null;
+  }
+
+  /** Acts on a count of all known addresses. */
+  private void judge(Map<ClusterId, Integer> votes) {
+    ClusterId ours = affiliation.id();
+    int most = votes.values().stream().max(Integer::compare).orElse(0);
+    List<ClusterId> leading = votes.keySet().stream().filter(id -> votes.get(id) == most).toList();
+    if (leading.isEmpty() || leading.contains(ours)) {
+      report(null);
+    } else if (leading.size() > 1) {
+      report("the addresses " + seeds + " belong to different clusters: " + leading);
+    } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours))) {
+      report(strangers(leading.get(0), ours));
+    } else if (ours == null || loop.clock().nanos() - newsNanos >= follower.patience().toNanos()) {
+      report(null);
+      LOG.log(
+          ours == null ? Level.DEBUG : Level.WARNING,
+          "joining cluster "
+              + leading.get(0)
+              + (ours == null ? "" : ", which has replaced " + ours));
+      follower.follow(ours, leading.get(0));
+    }
+  }
+
+  private boolean succeeds(ClusterId theirs, ClusterId ours) {
+    return theirs.foundedMillis()
+        > Math.max(ours.foundedMillis(), affiliation.signOfLife().wallMillis());
+  }
+
+  private String strangers(ClusterId theirs, ClusterId ours) {
+    return "this process belongs to cluster %s, but its addresses lead to cluster %s. Correct them, or %s to join that one"
+        .formatted(ours, theirs, affiliation.isFixed() ? "wipe its data" : "restart it");
+  }
+
+  private void report(@Nullable String problem) {
+    if (problem != null && !problem.equals(trouble)) {
+      LOG.log(Level.WARNING, problem);
+    }
+    trouble = problem;
+  }
+
+  /** One question to some addresses, which ends early once most of them agree on a first id. */
+  private final class Count {
+    private final List<Address> asked;
+    private final boolean ofEveryone = contact == null;
+    private final Map<Address, ClusterQuery.Member> answers = new LinkedHashMap<>();
+    private final Map<ClusterId, Integer> votes = new LinkedHashMap<>();
+    private int open;
+    private boolean rejected;
+    private boolean over;
+
+    Count(List<Address> asked) {
+      this.asked = asked;
+      this.open = asked.size();
+    }
+
+    void start() {
+      for (Address address : asked) {
+        caller
+            .call(address, new ClusterQuery.Ask(), TIMEOUT)
+            .whenComplete((reply, failure) -> onReply(address, reply, failure));
+      }
+    }
+
+    private void onReply(Address from, @Nullable ClusterQuery reply, @Nullable Throwable failure) {
+      CallFailure call = failure == null ? null : CallFailure.in(failure);
+      rejected |= call != null && call.kind() == CallFailure.Kind.REJECTED;
+      if (reply instanceof ClusterQuery.Member member && member.cluster() != null) {
+        answers.put(from, member);
+        int agreeing = votes.merge(member.cluster(), 1, Integer::sum);
+        if (affiliation.id() == null && 2 * agreeing > asked.size()) {
+          end();
+        } else if (affiliation.id() == null && answers.size() == 1) {
+          loop.schedule(GRACE, this::end);
+        }
+      }
+      if (--open == 0) {
+        end();
+      }
+    }
+
+    private void end() {
+      if (over || closed) {
+        return;
+      }
+      over = true;
+      boolean first = affiliation.id() == null;
+      if (!first) {
+        hear(answers);
+      }
+      if (ofEveryone) {
+        judge(votes);
+      }
+      if (first) {
+        hear(answers);
+      }
+      if (contact != null) {
+        report(null);
+        asked.stream().filter(address -> !address.equals(contact)).forEach(caller::disconnect);
+      }
+      boolean hurry = affiliation.id() == null && !rejected;
+      next = loop.schedule(hurry ? PAUSE_WITHOUT_ID : PAUSE, ClusterTracker.this::ask);
+    }
+  }
+}
