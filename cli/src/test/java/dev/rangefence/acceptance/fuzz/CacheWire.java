@@ -6,15 +6,20 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.internal.Preamble;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
+import dev.rangefence.protocol.Fingerprint;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -57,12 +62,23 @@ record CacheWire(Address address) implements Wire {
     Key key = Key.of("fuzz:{tag}:a");
     Request.Ask plain = new Request.Ask(key, Version.ABSENT, false);
     Request.Ask leased = new Request.Ask(Key.of("fuzz:b"), Version.ABSENT, true);
+    Prefix prefix = Prefix.of("fuzz:{tag}:");
+    Key other = Key.of("fuzz:{tag}:b");
+    Transaction batch =
+        new Transaction(
+            List.of(
+                new Transaction.KeyCheck(key, Condition.IF_ABSENT),
+                new Transaction.KeyCheck(other, Condition.IF_PRESENT)),
+            List.of(new Transaction.PrefixCheck(prefix, Fingerprint.EMPTY)),
+            List.of(new Change(key, Bytes.EMPTY), new Change(other, null)),
+            true);
     return Stream.<CacheMessage>of(
             new Request.Read(1, false, List.of(plain, leased, plain)),
             new Request.Read(0, true, List.of(leased)),
-            new Request.Write(1, key, Bytes.utf8("value"), Condition.ALWAYS),
-            new Request.Write(1, key, Bytes.utf8(""), Condition.IF_ABSENT),
-            new Request.Write(1, key, null, Condition.IF_PRESENT),
+            new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
+            new Request.Write(1, Transaction.of(key, null)),
+            new Request.Write(1, batch),
+            new Request.ListKeys(1, false, new PageRequest(prefix, key, 10)),
             new Request.Ping(),
             new Request.Recalled(1),
             new Request.Scan(new Interval(Long.MIN_VALUE, Long.MAX_VALUE), key),

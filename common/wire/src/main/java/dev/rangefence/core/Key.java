@@ -32,10 +32,9 @@ public final class Key implements Payload, Comparable<Key> {
     }
     long whole = HASHER.hashBytesToLong(array);
     int tagStart = indexOf(array, '{', 0) + 1;
-    int tagLength = indexOf(array, '}', tagStart) - tagStart;
-    boolean tagged = tagLength > 0 && tagStart + tagLength < array.length;
+    int tagLength = tagLength(array, tagStart);
     this.array = array;
-    this.position = tagged ? HASHER.hashBytesToLong(array, tagStart, tagLength) : whole;
+    this.position = tagLength > 0 ? HASHER.hashBytesToLong(array, tagStart, tagLength) : whole;
     this.hash = Long.hashCode(whole);
   }
 
@@ -56,6 +55,21 @@ public final class Key implements Payload, Comparable<Key> {
   /** Takes {@code array} over without a copy. The caller must never change it again. */
   public static Key wrap(byte[] array) {
     return new Key(array);
+  }
+
+  /** Returns 0 unless a closing brace ends the text that begins at {@code start}. */
+  private static int tagLength(byte[] array, int start) {
+    int end = indexOf(array, '}', start);
+    return end < array.length ? end - start : 0;
+  }
+
+  boolean hasTag() {
+    return tagLength(array, indexOf(array, '{', 0) + 1) > 0;
+  }
+
+  boolean startsWith(Key start) {
+    int length = start.array.length;
+    return length <= array.length && Arrays.equals(array, 0, length, start.array, 0, length);
   }
 
   private static int indexOf(byte[] array, char wanted, int from) {

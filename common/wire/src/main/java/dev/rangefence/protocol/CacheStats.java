@@ -56,7 +56,11 @@ public record CacheStats(
     /** Entries taken over whose version storage was asked to confirm (L9). */
     HANDOVER_CHECKS,
     /** Keys that storage listed, so that others are known to be absent (C9). */
-    KEYS_LISTED
+    KEYS_LISTED,
+    /** Pages of listings that were answered from memory, those that batches check included. */
+    LISTING_HITS,
+    /** Pages of listings that were read from storage. */
+    STORAGE_LISTINGS
   }
 
   /** Of a sample of the last few seconds, from arrival to reply. Zero if there were none. */

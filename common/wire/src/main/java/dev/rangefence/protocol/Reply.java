@@ -29,6 +29,7 @@ public sealed interface Reply extends CacheMessage
         Reply.Pong,
         Reply.Recall,
         Reply.Page,
+        Reply.Listed,
         Reply.NewMap,
         CacheStats {
   /** Some of a read's answers. Hits come first, so that a miss never delays them. */
@@ -57,13 +58,23 @@ public sealed interface Reply extends CacheMessage
   /** The key at {@code index} of the read with the number {@code call}. */
   record Asker(long call, int index) {}
 
-  /** Storage has committed the write. A delete gets a version too, though reads never show it. */
+  /**
+   * Storage has committed the write. A delete gets a version too, though reads never show it.
+   *
+   * @param version {@link Version#ABSENT} if the write had only checks
+   * @param removed the deleted keys that had a value, if the write asked for them
+   */
   @Tag(66)
-  record Committed(Version version) implements Reply {}
+  record Committed(Version version, List<Key> removed) implements Reply {}
 
-  /** The condition did not hold, and nothing was written. */
+  /**
+   * A check did not hold, and nothing was written.
+   *
+   * @param key the checked key, or the checked prefix
+   * @param current {@link Version#ABSENT} for a prefix
+   */
   @Tag(67)
-  record Conflict(Version current) implements Reply {}
+  record Conflict(Key key, Version current) implements Reply {}
 
   /**
    * The request was not carried out, and never will be.
@@ -102,6 +113,18 @@ public sealed interface Reply extends CacheMessage
   record Page(List<Row> rows, boolean more) implements Reply {}
 
   record Row(Key key, Version version, Bytes value) {}
+
+  /**
+   * A page of a listing, as it was at some moment after the request arrived.
+   *
+   * @param ageNanos the page had been the same for at least this long
+   * @param more whether further keys had the prefix; if so, {@code keys} is not empty
+   */
+  @Tag(90)
+  record Listed(long mapEpoch, long ageNanos, List<ListedKey> keys, boolean more)
+      implements Reply {}
+
+  record ListedKey(Key key, Version version) {}
 
   @Tag(74)
   record NewMap(MapUpdate update) implements Reply {}

@@ -1,6 +1,5 @@
 package dev.rangefence.protocol;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -39,15 +38,18 @@ public sealed interface Request extends CacheMessage {
    * Reply.Unknown}. Resend it only after a refusal (C8).
    *
    * @param mapEpoch the epoch of the map that the client routed by
-   * @param value null to delete
    */
   @Tag(2)
-  record Write(
-      long mapEpoch,
-      Key key,
-      @AtMost(Limits.MAX_VALUE_BYTES) @Nullable Bytes value,
-      Condition condition)
-      implements Request {}
+  record Write(long mapEpoch, Transaction transaction) implements Request {}
+
+  /**
+   * Gets {@link Reply.Listed}.
+   *
+   * @param mapEpoch as in a {@link Read}
+   * @param backup as in a {@link Read}
+   */
+  @Tag(20)
+  record ListKeys(long mapEpoch, boolean backup, PageRequest page) implements Request {}
 
   /** Gets {@link Reply.Pong} at once. It probes a silent server, and keeps read leases alive. */
   @Tag(3)

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Version;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
 
 /** Turns futures of outcomes into the forms that wait or throw. */
 final class Blocking {
@@ -24,12 +25,16 @@ final class Blocking {
   }
 
   static WriteOutcome outcome(CompletableFuture<WriteOutcome> outcome) {
+    return outcome(outcome, WriteOutcome.Unknown::new);
+  }
+
+  static <T> T outcome(CompletableFuture<T> outcome, BiFunction<Reason, String, T> unknown) {
     try {
       return outcome.get();
     } catch (InterruptedException e) {
       outcome.cancel(false);
       Thread.currentThread().interrupt();
-      return new WriteOutcome.Unknown(Reason.INTERRUPTED, "the thread was interrupted");
+      return unknown.apply(Reason.INTERRUPTED, "the thread was interrupted");
     } catch (ExecutionException e) {
       throw new IllegalStateException("a write ended with no outcome", e);
     }
@@ -44,9 +49,14 @@ final class Blocking {
     }
   }
 
-  static CompletableFuture<Version> committedOrFailed(WriteOutcome outcome) {
+  /** The {@code orThrow} of an outcome. */
+  interface OrThrow {
+    Version get() throws WriteException;
+  }
+
+  static CompletableFuture<Version> committedOrFailed(OrThrow outcome) {
     try {
-      return CompletableFuture.completedFuture(outcome.orThrow());
+      return CompletableFuture.completedFuture(outcome.get());
     } catch (WriteException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -237,6 +237,8 @@ final class Connection implements Receiver<CacheMessage> {
     } else if (reply instanceof Reply.Pong pong) {
       leases.extend(call, pong.leaseNanos(), nowNanos);
       listener.onEpochSeen(this, pong.mapEpoch());
+    } else if (reply instanceof Reply.Listed listed) {
+      listener.onEpochSeen(this, listed.mapEpoch());
     } else if (reply instanceof Reply.Refused refused) {
       listener.onEpochSeen(this, refused.mapEpoch());
     }

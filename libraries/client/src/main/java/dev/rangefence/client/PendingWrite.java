@@ -1,42 +1,41 @@
 package dev.rangefence.client;
 
-import static dev.rangefence.protocol.Condition.ALWAYS;
-import static dev.rangefence.protocol.Condition.IF_PRESENT;
-
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.protocol.Condition.IfVersion;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 
 /**
- * One write, from its start to its outcome.
+ * One batch, from its start to its outcome. A write of one key is a batch too.
  *
  * <p>It is either <em>unsent</em> or <em>in doubt</em>. Sending puts it in doubt, and only the
  * server's refusal of that very attempt makes it unsent again. It is sent only while unsent, so at
  * most one attempt can ever be applied (C8). If it ends with no answer, it is refused if unsent and
  * unknown if in doubt. It is never sent to a silent owner: it waits for the next one instead.
  */
-final class PendingWrite extends Operation<WriteOutcome> {
+final class PendingWrite<T> extends Operation<T> {
   /** What all of a client's writes work with. */
   record Context(Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
 
   private final Context context;
   private final Key key;
-  private final @Nullable Bytes value;
-  private final Condition condition;
+  private final Transaction transaction;
+  private final Function<BatchOutcome, T> toResult;
   private boolean inDoubt;
   private int refusals;
 
   PendingWrite(
-      Context context, Key key, @Nullable Bytes value, Condition condition, long deadlineNanos) {
-    super(deadlineNanos, BASE_WEIGHT_BYTES + (value == null ? 0L : value.length()));
+      Context context,
+      Transaction transaction,
+      Function<BatchOutcome, T> toResult,
+      long deadlineNanos) {
+    super(deadlineNanos, (long) BASE_WEIGHT_BYTES * transaction.parts() + transaction.bytes());
     this.context = context;
-    this.key = key;
-    this.value = value;
-    this.condition = condition;
+    this.key = transaction.anyKey();
+    this.transaction = transaction;
+    this.toResult = toResult;
   }
 
   @Override
@@ -57,17 +56,14 @@ final class PendingWrite extends Operation<WriteOutcome> {
 
   @Override
   void fail(Failure failure) {
-    finish(
+    end(
         inDoubt
-            ? new WriteOutcome.Unknown(failure.reason(), failure.detail())
-            : new WriteOutcome.Refused(failure.reason(), failure.detail()));
+            ? new BatchOutcome.Unknown(failure.reason(), failure.detail())
+            : new BatchOutcome.Refused(failure.reason(), failure.detail()));
   }
 
-  private static dev.rangefence.protocol.Condition onWire(Condition condition) {
-    if (condition instanceof Condition.IfVersion exactly) {
-      return new IfVersion(exactly.version());
-    }
-    return condition instanceof Condition.IfPresent ? IF_PRESENT : ALWAYS;
+  private void end(BatchOutcome outcome) {
+    finish(toResult.apply(outcome));
   }
 
   private final class Attempt extends Call {
@@ -83,15 +79,15 @@ final class PendingWrite extends Operation<WriteOutcome> {
     Request send() {
       inDoubt = true;
       obstacle = null;
-      return new Request.Write(mapEpoch, key, value, onWire(condition));
+      return new Request.Write(mapEpoch, transaction);
     }
 
     @Override
     boolean onReply(Reply reply) {
       if (reply instanceof Reply.Committed committed) {
-        finish(new WriteOutcome.Committed(committed.version()));
+        end(new BatchOutcome.Committed(committed.version(), committed.removed()));
       } else if (reply instanceof Reply.Conflict conflict) {
-        finish(new WriteOutcome.Conflict(conflict.current()));
+        end(new BatchOutcome.Conflict(conflict.key(), conflict.current()));
       } else if (reply instanceof Reply.Refused refused) {
         onRefused(refused);
       } else {

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -119,7 +120,8 @@ public interface RangefenceClient extends AutoCloseable {
 
   /** As {@link #put(Key, Bytes, Condition)}. The future fails with a {@link WriteException}. */
   default CompletableFuture<Version> putAsync(Key key, Bytes value, Condition condition) {
-    return write(key, value, condition).thenCompose(Blocking::committedOrFailed);
+    return write(key, value, condition)
+        .thenCompose(end -> Blocking.committedOrFailed(end::orThrow));
   }
 
   /** Removes a key's value, if it has one, and returns the version of the removal. */
@@ -142,7 +144,7 @@ public interface RangefenceClient extends AutoCloseable {
 
   /** As {@link #delete(Key, Condition)}. The future fails only with a {@link WriteException}. */
   default CompletableFuture<Version> deleteAsync(Key key, Condition condition) {
-    return write(key, null, condition).thenCompose(Blocking::committedOrFailed);
+    return write(key, null, condition).thenCompose(end -> Blocking.committedOrFailed(end::orThrow));
   }
 
   /**
@@ -157,6 +159,58 @@ public interface RangefenceClient extends AutoCloseable {
   /** As {@link #write(Key, Bytes, Condition)}, with a timeout of its own. */
   CompletableFuture<WriteOutcome> write(
       Key key, @Nullable Bytes value, Condition condition, Duration timeout);
+
+  /**
+   * Applies a batch if all its checks hold, and returns the version of the keys that it put.
+   *
+   * @throws ConflictException if a check did not hold, in which case nothing changed
+   */
+  default Version commit(Batch batch)
+      throws ConflictException, RefusedException, UnknownOutcomeException {
+    requireMayBlock();
+    return Blocking.<BatchOutcome>outcome(write(batch), BatchOutcome.Unknown::new).orThrow();
+  }
+
+  /** As {@link #commit}. The future fails only with a {@link WriteException}. */
+  default CompletableFuture<Version> commitAsync(Batch batch) {
+    return write(batch).thenCompose(end -> Blocking.committedOrFailed(end::orThrow));
+  }
+
+  /** As {@link #commit}. The future never fails: it is for callers that switch on the outcome. */
+  default CompletableFuture<BatchOutcome> write(Batch batch) {
+    return write(batch, writeTimeout());
+  }
+
+  /** As {@link #write(Batch)}, with a timeout of its own. */
+  CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout);
+
+  /**
+   * Lists the first 1,000 keys under a prefix. The page is as fresh as any read.
+   *
+   * @throws ReadException if no fresh answer could be had
+   */
+  default Listing list(Prefix prefix) {
+    return list(ListCursor.of(prefix));
+  }
+
+  /** As {@link #list(Prefix)}, for any page. */
+  default Listing list(ListCursor cursor) {
+    requireMayBlock();
+    return Blocking.read(listAsync(cursor));
+  }
+
+  /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Listing> listAsync(Prefix prefix) {
+    return listAsync(ListCursor.of(prefix));
+  }
+
+  /** As {@link #list(ListCursor)}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Listing> listAsync(ListCursor cursor) {
+    return listAsync(cursor, readTimeout());
+  }
+
+  /** As {@link #listAsync(ListCursor)}, with a timeout of its own. */
+  CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout);
 
   /**
    * Reads the next page of all keys that have a value, from storage, in the order of {@link

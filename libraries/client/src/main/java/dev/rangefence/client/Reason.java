@@ -8,7 +8,7 @@ public enum Reason {
   UNAVAILABLE,
   /** The client or the cluster has too much to do. Back off. */
   OVERLOADED,
-  /** The value, or the number of keys, is past the limit. */
+  /** A value, a batch or the number of keys is past its limit. */
   TOO_LARGE,
   /** Wrong credentials, a missing right, another cluster or another version. */
   DENIED,

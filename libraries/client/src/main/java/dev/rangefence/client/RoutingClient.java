@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,14 +104,47 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public CompletableFuture<WriteOutcome> write(
       Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
-    Objects.requireNonNull(key, "the key is null");
-    Objects.requireNonNull(condition, "the condition is null");
-    if (value != null && value.length() > Limits.MAX_VALUE_BYTES) {
-      String detail =
-          "the value has " + value.length() + " bytes; the limit is " + Limits.MAX_VALUE_BYTES;
-      return CompletableFuture.completedFuture(new WriteOutcome.Refused(Reason.TOO_LARGE, detail));
+    Batch batch = new Batch().check(key, condition).change(key, value);
+    return write(batch, false, RoutingClient::ofOneKey, timeout);
+  }
+
+  @Override
+  public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
+    return write(batch, true, outcome -> outcome, timeout);
+  }
+
+  private <T> CompletableFuture<T> write(
+      Batch batch, boolean reportsRemovals, Function<BatchOutcome, T> toResult, Duration timeout) {
+    String excess = batch.excess();
+    if (excess != null || batch.isEmpty()) {
+      return CompletableFuture.completedFuture(
+          toResult.apply(
+              excess == null
+                  ? new BatchOutcome.Committed(Version.ABSENT, List.of())
+                  : new BatchOutcome.Refused(Reason.TOO_LARGE, excess)));
     }
-    return submit(new PendingWrite(writes, key, value, condition, after(clock.nanos(), timeout)));
+    return submit(
+        new PendingWrite<>(
+            writes, batch.toTransaction(reportsRemovals), toResult, after(clock.nanos(), timeout)));
+  }
+
+  private static WriteOutcome ofOneKey(BatchOutcome outcome) {
+    if (outcome instanceof BatchOutcome.Committed committed) {
+      return new WriteOutcome.Committed(committed.version());
+    } else if (outcome instanceof BatchOutcome.Conflict conflict) {
+      return new WriteOutcome.Conflict(conflict.current());
+    } else if (outcome instanceof BatchOutcome.Refused refused) {
+      return new WriteOutcome.Refused(refused.reason(), refused.detail());
+    }
+    BatchOutcome.Unknown unknown = (BatchOutcome.Unknown) outcome;
+    return new WriteOutcome.Unknown(unknown.reason(), unknown.detail());
+  }
+
+  @Override
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    Objects.requireNonNull(cursor, "the cursor is null");
+    return submit(
+        new PendingListing(router, retries, counters, cursor, after(clock.nanos(), timeout)));
   }
 
   @Override

@@ -4,15 +4,16 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.Answer;
 import dev.rangefence.protocol.CacheMessage;
-import dev.rangefence.protocol.Condition.IfVersion;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -176,13 +177,21 @@ final class FakeCluster {
     }
 
     private Reply write(Request.Write write) {
-      Version current = get(write.key()).version();
-      if (!owns(write.key())) {
+      Transaction transaction = write.transaction();
+      if (!owns(transaction.anyKey())) {
         return new Reply.Refused(Refusal.WRONG_OWNER, map.epoch());
-      } else if (write.condition() instanceof IfVersion only && !only.version().equals(current)) {
-        return new Reply.Conflict(current);
       }
-      return new Reply.Committed(set(write.key(), write.value()));
+      for (Transaction.KeyCheck check : transaction.keyChecks()) {
+        Version current = get(check.key()).version();
+        if (!check.condition().allows(current)) {
+          return new Reply.Conflict(check.key(), current);
+        }
+      }
+      Version version = Version.ABSENT;
+      for (Change change : transaction.changes()) {
+        version = set(change.key(), change.value());
+      }
+      return new Reply.Committed(version, List.of());
     }
 
     private Reply page(Map<Key, Versioned> rest) {

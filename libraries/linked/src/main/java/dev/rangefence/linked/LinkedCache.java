@@ -3,8 +3,12 @@ package dev.rangefence.linked;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.CacheNode;
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
@@ -115,6 +119,16 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<WriteOutcome> write(
       Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
     return remote.write(key, value, condition, timeout);
+  }
+
+  @Override
+  public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
+    return remote.write(batch, timeout);
+  }
+
+  @Override
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    return remote.listAsync(cursor, timeout);
   }
 
   @Override

@@ -70,7 +70,8 @@ public final class Cache {
             new ReadSamples(ownership, firstLoop.clock()),
             new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),
             new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
-    this.shards = new Shards(shared, loops, stores, settings.keySetBytes());
+    this.shards =
+        new Shards(shared, loops, stores, settings.keySetBytes(), settings.listingBytes());
     this.donor = new Donor(shared.entries());
     long handoverBytes = Math.min(settings.handoverBytes(), settings.memoryBytes() / 4);
     this.prefetcher =
@@ -110,6 +111,11 @@ public final class Cache {
 
   Shards shards() {
     return shards;
+  }
+
+  /** Throws if a structure is unsound. Call it only while none of the cache's loops is running. */
+  public void checkInvariants() {
+    shards.checkInvariants();
   }
 
   public long count(Count count) {

@@ -50,11 +50,11 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
   }
 
   /**
-   * A heap with room for the largest index, lease table and key sets, and for requests passing
-   * through.
+   * A heap with room for the largest index, lease table, key sets and listings, and for requests
+   * passing through.
    */
   public long heapBytes() {
-    return (96 << 20) + memoryBytes / 8 + leaseTableBytes() + keySetBytes();
+    return (96 << 20) + memoryBytes / 8 + leaseTableBytes() + keySetBytes() + listingBytes();
   }
 
   /** The heap that the table of read leases may take. */
@@ -64,6 +64,11 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
 
   /** The heap that the sets of existing keys may take (C9). */
   long keySetBytes() {
+    return memoryBytes / 32;
+  }
+
+  /** The heap that cached listings may take (B4). */
+  long listingBytes() {
     return memoryBytes / 32;
   }
 }

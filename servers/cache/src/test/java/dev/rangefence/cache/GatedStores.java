@@ -5,6 +5,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.ForwardingStore;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
@@ -37,6 +38,7 @@ final class GatedStores implements Store.Opener {
 
   final Gate reads = new Gate();
   final Gate scans = new Gate();
+  final Gate lists = new Gate();
   final Gate writes = new Gate();
   int writeRepliesToLose;
   int valuesRead;
@@ -68,6 +70,11 @@ final class GatedStores implements Store.Opener {
         return writes
             .pass(store.write(write))
             .thenApply(result -> lose ? new WriteResult.Doubtful() : result);
+      }
+
+      @Override
+      public CompletableFuture<KeyPage> list(Key prefix, Key after, int limit) {
+        return lists.pass(store.list(prefix, after, limit));
       }
 
       @Override

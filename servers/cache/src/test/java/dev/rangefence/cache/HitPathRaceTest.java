@@ -22,9 +22,9 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.protocol.Answer;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.MemoryStorage;
@@ -147,8 +147,8 @@ final class HitPathRaceTest {
           CompletableFuture<Reply> reply = new CompletableFuture<>();
           cache
               .shards()
-              .write(new Request.Write(1, key, Bytes.EMPTY, Condition.ALWAYS), reply::complete);
-          if (reply.get() instanceof Reply.Committed(Version written)) {
+              .write(new Request.Write(1, Transaction.of(key, Bytes.EMPTY)), reply::complete);
+          if (reply.get() instanceof Reply.Committed(Version written, _)) {
             assertThat(holders).noneMatch(holder -> holder.holdsBelow(written));
           }
         }

@@ -11,6 +11,7 @@ import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.util.ArrayList;
@@ -47,13 +48,15 @@ final class RawClient implements Receiver<CacheMessage> {
   }
 
   CompletableFuture<CacheMessage> put(String key, String value) {
-    return put(key, value, Condition.ALWAYS);
+    return write(Transaction.of(Key.of(key), value == null ? null : Bytes.utf8(value)));
   }
 
   CompletableFuture<CacheMessage> put(String key, String value, Condition condition) {
-    return call(
-        new Request.Write(
-            mapEpoch, Key.of(key), value == null ? null : Bytes.utf8(value), condition));
+    return write(new Draft().check(key, condition).put(key, value).done());
+  }
+
+  CompletableFuture<CacheMessage> write(Transaction transaction) {
+    return call(new Request.Write(mapEpoch, transaction));
   }
 
   /** The value, "absent", or the name of the refusal. */

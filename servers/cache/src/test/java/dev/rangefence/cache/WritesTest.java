@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -21,7 +22,7 @@ final class WritesTest extends Story {
     assertThat(await(client.put("k", "second", Condition.IF_ABSENT)))
         .isInstanceOf(Reply.Conflict.class);
     assertThat(await(client.put("none", "v", Condition.IF_PRESENT)))
-        .isEqualTo(new Reply.Conflict(Version.ABSENT));
+        .isEqualTo(new Reply.Conflict(Key.of("none"), Version.ABSENT));
 
     Version version = committed(client.put("k", "second", Condition.IF_PRESENT));
     committed(client.put("k", null, new Condition.IfVersion(version)));
@@ -38,7 +39,8 @@ final class WritesTest extends Story {
 
     Version winner = committed(racers.getFirst());
 
-    assertThat(racers.stream().skip(1).map(this::await)).containsOnly(new Reply.Conflict(winner));
+    assertThat(racers.stream().skip(1).map(this::await))
+        .containsOnly(new Reply.Conflict(Key.of("k"), winner));
   }
 
   @Test
@@ -49,7 +51,7 @@ final class WritesTest extends Story {
     Version after = committed(client.put("k", "new", new Condition.IfVersion(before)));
 
     assertThat(await(client.put("k", "again", new Condition.IfVersion(before))))
-        .isEqualTo(new Reply.Conflict(after));
+        .isEqualTo(new Reply.Conflict(Key.of("k"), after));
     assertThat(a.cache().count(Count.STORAGE_WRITES)).isEqualTo(2);
   }
 

@@ -1,7 +1,11 @@
 package dev.rangefence.gateway;
 
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
@@ -65,6 +69,16 @@ final class ScriptedClient implements RangefenceClient {
     CompletableFuture<T> result = new CompletableFuture<>();
     held.add(new Held(timeout, () -> result.complete(effect.get())));
     return result;
+  }
+
+  @Override
+  public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
+    throw new AssertionError("the gateway sends no batch");
+  }
+
+  @Override
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    throw new AssertionError("the gateway does not list");
   }
 
   @Override

@@ -10,6 +10,13 @@ public final class Limits {
   /** The keys and values of one batch together. */
   public static final int MAX_BATCH_BYTES = MAX_VALUE_BYTES + (1 << 20);
 
+  public static final int MAX_BATCH_PREFIXES = 16;
+
+  /** The keys under a prefix that a batch requires to be unchanged. */
+  public static final int MAX_CHECKED_LISTING_KEYS = 65_536;
+
+  public static final int MAX_KEYS_PER_PAGE = 1000;
+
   /** Room for the largest value and whatever travels with it. */
   public static final int MAX_FRAME_BYTES = MAX_VALUE_BYTES + (8 << 20);
 

@@ -1,27 +1,30 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version on its way to storage. While it exists its key is marked (C4).
+ * One storage write on its way, with one version for all its keys. It marks them all before it is
+ * sent (C4), and storage applies it whole or not at all (B1).
  *
- * <p>It stands for one or more writes, of which only the last is stored; the others took effect
- * just before it (C5). It ends when no attempt can still land, or with the tenure:
+ * <p>It stands for one or more writes of the same keys, of which only the last is stored; the
+ * others took effect just before it (C5). It ends when no attempt can still land, or with the
+ * tenure:
  *
  * <pre>
  * storage says   no attempt was doubtful     after a doubtful one
@@ -35,97 +38,62 @@ import org.jspecify.annotations.Nullable;
  */
 final class Commit {
   /** After this, readers ask storage as well, and take whichever answer comes first (C5). */
-  private static final Duration STALLED = Duration.ofMillis(25);
+  static final Duration STALLED = Duration.ofMillis(25);
 
   private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A write and the version that it was given. */
-  record Member(PendingWrite write, Version version) {}
+  record Member(ClaimedWrite write, Version version) {}
+
+  /** What storage holds of a commit that has ended. */
+  enum Outcome {
+    APPLIED,
+    NOT_APPLIED,
+    UNKNOWN
+  }
 
   private final Shard shard;
-  private final KeyState state;
-  private final Key key;
+  private final Tenure tenure;
   private final List<Member> members;
-  private final Version version;
-  private final @Nullable Bytes value;
-  private final Set<Reader> readers = new LinkedHashSet<>();
+  private final Write write;
+
+  /** One for each of the write's changes, in their order. */
+  private final List<KeyState> states = new ArrayList<>();
+
   private Timer stallTimer = Timer.NONE;
-  private boolean stalled;
   private boolean doubted;
   private long pauseNanos = FIRST_PAUSE_NANOS;
 
-  Commit(Shard shard, KeyState state, List<Member> members) {
+  Commit(Shard shard, Tenure tenure, List<Member> members) {
+    Member last = members.getLast();
     this.shard = shard;
-    this.state = state;
+    this.tenure = tenure;
     this.members = members;
-    this.key = members.getLast().write().request().key();
-    this.value = members.getLast().write().request().value();
-    this.version = members.getLast().version();
+    this.write = new Write(last.version(), last.write().pending().transaction().changes());
   }
 
   void start() {
-    members.forEach(member -> member.write().setAtStorage(true));
+    for (Change change : write.changes()) {
+      KeyState state = shard.stateOf(change.key(), tenure);
+      state.mark();
+      states.add(state);
+    }
+    shard.listings().willWrite(tenure, write);
     shard.counters().add(Count.STORAGE_WRITES);
-    stallTimer = shard.loop().schedule(STALLED, this::stall);
+    stallTimer = shard.loop().schedule(STALLED, () -> states.forEach(KeyState::writeStalled));
     attempt();
   }
 
-  void join(Reader reader) {
-    readers.add(reader);
-    if (stalled) {
-      askStorage(reader);
-    }
-  }
-
-  private void stall() {
-    stalled = true;
-    readers.forEach(this::askStorage);
-  }
-
-  private void askStorage(Reader reader) {
-    shard
-        .backupReads()
-        .read(
-            key,
-            new Reader() {
-              @Override
-              public Version held() {
-                return reader.held();
-              }
-
-              @Override
-              public void found(Stored stored) {
-                if (readers.remove(reader)) {
-                  reader.found(stored);
-                }
-              }
-
-              @Override
-              public void declined(Refusal why) {
-                if (readers.remove(reader)) {
-                  reader.declined(why);
-                }
-              }
-            });
-  }
-
-  private List<Reader> takeReaders() {
-    List<Reader> taken = List.copyOf(readers);
-    readers.clear();
-    return taken;
-  }
-
   private void attempt() {
-    Futures.whenDone(
-        shard.store().write(key, version, value), shard.loop(), (result, _) -> decide(result));
+    Futures.whenDone(shard.store().write(write), shard.loop(), (result, _) -> decide(result));
   }
 
   private void decide(@Nullable WriteResult result) {
     switch (result) {
       case WriteResult.Applied _ -> applied();
       case WriteResult.Fenced _ -> {
-        shard.ownership().guardRefused(key.position(), version.token());
+        shard.ownership().guardRefused(write.position(), write.version().token());
         fenced();
       }
       case WriteResult.GuardsLost(Interval interval, Token floor) -> {
@@ -139,9 +107,10 @@ final class Commit {
   }
 
   private void applied() {
-    stallTimer.cancel();
-    members.forEach(member -> member.write().reply(new Reply.Committed(member.version())));
-    state.committed(value == null ? Stored.ABSENT : new Stored(version, value), takeReaders());
+    for (Member member : members) {
+      member.write().pending().reply(member.write().committedAs(member.version()));
+    }
+    end(Outcome.APPLIED);
   }
 
   private void fenced() {
@@ -149,19 +118,16 @@ final class Commit {
     if (doubted) {
       giveUp("storage did not answer, and then fenced the write");
     } else {
-      end();
-      for (Member member : members) {
-        member.write().setAtStorage(false);
-        shard.write(member.write());
-      }
+      end(Outcome.NOT_APPLIED);
+      members.forEach(member -> shard.writes().route(member.write().pending()));
     }
   }
 
   private void refused(WriteResult.Reason reason) {
     if (reason == WriteResult.Reason.UNAVAILABLE) {
-      shard.ownership().storageFailed(key.position());
+      shard.ownership().storageFailed(write.position());
     } else if (reason == WriteResult.Reason.NOT_INSTALLED) {
-      shard.ownership().guardRefused(key.position(), version.token());
+      shard.ownership().guardRefused(write.position(), write.version().token());
     }
     if (doubted) {
       resendLater();
@@ -173,13 +139,13 @@ final class Commit {
           case OVERLOADED -> Refusal.OVERLOADED;
           case DISK_FULL -> Refusal.STORAGE_FULL;
         };
-    members.forEach(member -> shard.refuse(member.write(), why));
-    end();
+    members.forEach(member -> shard.writes().refuse(member.write().pending(), why));
+    end(Outcome.NOT_APPLIED);
   }
 
   private void doubtful() {
     doubted = true;
-    shard.ownership().storageFailed(key.position());
+    shard.ownership().storageFailed(write.position());
     resendLater();
   }
 
@@ -189,9 +155,9 @@ final class Commit {
   }
 
   private void resend() {
-    if (!state.isTenureUnbroken()) {
+    if (!shard.isUnbroken(tenure, write.position())) {
       giveUp("storage did not answer before the range moved");
-    } else if (state.mayAnswer()) {
+    } else if (shard.mayAnswer(tenure, write.position())) {
       attempt();
     } else {
       resendLater(); // No write is sent under a lapsed lease (L4).
@@ -200,12 +166,22 @@ final class Commit {
 
   private void giveUp(String reason) {
     shard.counters().add(Count.UNKNOWN_WRITES, members.size());
-    members.forEach(member -> member.write().reply(new Reply.Unknown(reason)));
-    end();
+    members.forEach(member -> member.write().pending().reply(new Reply.Unknown(reason)));
+    end(Outcome.UNKNOWN);
   }
 
-  private void end() {
+  /** The claims go last, so that the next write finds every key as this one left it. */
+  private void end(Outcome outcome) {
     stallTimer.cancel();
-    state.commitFailed(takeReaders());
+    shard.listings().wrote(tenure, write, outcome);
+    for (int i = 0; i < states.size(); i++) {
+      Bytes value = write.changes().get(i).value();
+      if (outcome == Outcome.APPLIED) {
+        states.get(i).committed(value == null ? Stored.ABSENT : new Stored(write.version(), value));
+      } else {
+        states.get(i).commitFailed();
+      }
+    }
+    members.forEach(member -> member.write().release());
   }
 }

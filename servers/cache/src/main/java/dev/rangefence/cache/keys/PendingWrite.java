@@ -1,16 +1,15 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.core.Version;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client's write, from its arrival to its reply. It may wait for a while, for its range or
@@ -22,17 +21,21 @@ final class PendingWrite {
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Request.Write request;
+  private final Key anyKey;
   private final Consumer<Reply> onReply;
   private final Loop loop;
   private final long deadlineNanos;
   private final Timer timer;
-  private Set<PendingWrite> queue = new HashSet<>();
-  private boolean atStorage;
+
+  /** Takes the write out of the place where it waits. Null while it is at storage. */
+  private @Nullable Runnable withdraw;
+
   private boolean replied;
 
   PendingWrite(
       Request.Write request, Consumer<Reply> onReply, Loop loop, Consumer<PendingWrite> onTimeUp) {
     this.request = request;
+    this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.loop = loop;
     this.deadlineNanos = loop.clock().nanos() + MAX_WAIT_NANOS;
@@ -40,26 +43,26 @@ final class PendingWrite {
   }
 
   private void timeUp(Consumer<PendingWrite> onTimeUp) {
-    if (!atStorage) {
+    if (withdraw != null) {
+      withdraw.run();
       onTimeUp.accept(this);
     }
   }
 
-  Request.Write request() {
-    return request;
+  Transaction transaction() {
+    return request.transaction();
   }
 
-  boolean isConditional() {
-    return !(request.condition() instanceof Condition.Always);
+  Key anyKey() {
+    return anyKey;
   }
 
-  /** C7. */
-  boolean allows(Version current) {
-    return switch (request.condition()) {
-      case Condition.Always _ -> true;
-      case Condition.IfPresent _ -> !current.isAbsent();
-      case Condition.IfVersion(Version expected) -> current.equals(expected);
-    };
+  long position() {
+    return anyKey.position();
+  }
+
+  long routedEpoch() {
+    return request.mapEpoch();
   }
 
   /** By the clock and not by the timer, which runs late in a process that was paused. */
@@ -67,19 +70,14 @@ final class PendingWrite {
     return loop.clock().nanos() - deadlineNanos >= 0;
   }
 
-  /** Joins the end of {@code queue}, having been taken from any other. */
-  void waitIn(Set<PendingWrite> queue) {
-    this.queue = queue;
-    queue.add(this);
+  /** Notes how to take the write out of the place where it now waits, if its time runs out. */
+  void waitAt(Runnable withdraw) {
+    this.withdraw = withdraw;
   }
 
-  void leaveQueue() {
-    queue.remove(this);
-  }
-
-  void setAtStorage(boolean atStorage) {
+  void goToStorage() {
     Invariant.check(!replied, "a write that has had its reply is never sent");
-    this.atStorage = atStorage;
+    withdraw = null;
   }
 
   void reply(Reply reply) {

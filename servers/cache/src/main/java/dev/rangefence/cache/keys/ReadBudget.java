@@ -62,6 +62,14 @@ final class ReadBudget {
     }
   }
 
+  /** What a reader is told when storage has failed its read. */
+  static Refusal refusalFor(@Nullable Throwable failure) {
+    Throwable cause = failure == null ? null : Causes.unwrap(failure);
+    return cause instanceof StoreUnavailable refusal && refusal.isOverloaded()
+        ? Refusal.OVERLOADED
+        : Refusal.UNAVAILABLE;
+  }
+
   private void sendQueued() {
     while (freePlaces > 0 && !queue.isEmpty()) {
       Queued next = queue.remove();
@@ -95,15 +103,15 @@ final class ReadBudget {
     private void finish(@Nullable Stored stored, @Nullable Throwable failure) {
       stall.cancel();
       leavePlace();
-      Throwable cause = failure == null ? null : Causes.unwrap(failure);
       if (stored != null) {
         read.found(stored);
-      } else if (cause instanceof StoreUnavailable refusal && refusal.isOverloaded()) {
-        read.declined(Refusal.OVERLOADED);
-      } else {
-        onStorageFailure.accept(key.position());
-        read.declined(Refusal.UNAVAILABLE);
+        return;
       }
+      Refusal why = refusalFor(failure);
+      if (why == Refusal.UNAVAILABLE) {
+        onStorageFailure.accept(key.position());
+      }
+      read.declined(why);
     }
 
     private void leavePlace() {

@@ -10,30 +10,19 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
-import dev.rangefence.protocol.Reply;
-import dev.rangefence.protocol.Request;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
-import java.lang.System.Logger;
-import java.lang.System.Logger.Level;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of one loop: it takes each miss and each write to the key's {@link KeyState}, if the
- * server is serving that key. If not, a read goes to storage (C2), and a write is refused or is
- * held until ownership next changes. On that loop only.
+ * The keys of one loop, and the parts that serve them. A miss goes to the key's {@link KeyState} if
+ * the server is serving that key, and to storage if not (C2). On that loop only.
  */
 final class Shard {
-  private static final Logger REFUSALS = System.getLogger("dev.rangefence.refusals");
   private static final int CONCURRENT_FILLS = 128;
 
   /** Few, so that the readers of a dead server's ranges don't slow storage for everyone else. */
@@ -48,11 +37,18 @@ final class Shard {
   private final ReadBudget fills;
   private final BackupReads backupReads;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
-  private final Set<PendingWrite> held = new LinkedHashSet<>();
-  private final AtomicBoolean retryDue = new AtomicBoolean();
+  private final Claims claims = new Claims();
+  private final Writes writes = new Writes(this);
+  private final Listings listings;
   private boolean closed;
 
-  Shard(Shared shared, Loop loop, Store store, Partition partition, long keySetBytes) {
+  Shard(
+      Shared shared,
+      Loop loop,
+      Store store,
+      Partition partition,
+      long keySetBytes,
+      ListingMemory listingMemory) {
     this.shared = shared;
     this.loop = loop;
     this.store = store;
@@ -60,6 +56,7 @@ final class Shard {
     this.lister = new KeyLister(this, shared.keySets(), keySetBytes);
     this.fills = budget(CONCURRENT_FILLS);
     this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
+    this.listings = new Listings(this, listingMemory);
   }
 
   private ReadBudget budget(int places) {
@@ -74,7 +71,7 @@ final class Shard {
     }
     Tenure tenure = unbrokenTenureAt(key.position());
     Entry entry = find(key);
-    if (tenure == null || !tenure.isUnbroken(key.position()) || !tenure.lease().isValid()) {
+    if (tenure == null || !mayAnswer(tenure, key.position())) {
       backupReads.read(key, reader);
     } else if (entry != null) {
       entry.countUse();
@@ -84,86 +81,15 @@ final class Shard {
     }
   }
 
-  void write(Request.Write request, Consumer<Reply> onReply) {
-    write(new PendingWrite(request, onReply, loop, this::timeUp));
-  }
-
-  void write(PendingWrite write) {
-    Key key = write.request().key();
-    long routedEpoch = write.request().mapEpoch();
-    Tenure tenure = unbrokenTenureAt(key.position());
-    if (tenure == null
-        ? shared.isElsewhere(key, routedEpoch)
-        : isRoutedBefore(tenure, routedEpoch)) {
-      refuse(write, Refusal.WRONG_OWNER);
-    } else if (closed || write.isOverdue()) {
-      refuse(write, Refusal.UNAVAILABLE);
-    } else if (tenure == null) {
-      hold(write);
-    } else {
-      stateOf(key, tenure).enqueue(write);
-    }
-  }
-
-  /** C8: such a write may have been on its way while the range went to others and came back. */
-  private static boolean isRoutedBefore(Tenure tenure, long routedEpoch) {
-    return routedEpoch < tenure.firstEpoch();
-  }
-
-  void hold(PendingWrite write) {
-    if (write.isOverdue()) {
-      refuse(write, Refusal.UNAVAILABLE);
-    } else {
-      write.waitIn(held);
-    }
-  }
-
-  /** From any thread. Many ranges change at once, and one look at the held writes serves all. */
-  void retryHeldSoon() {
-    if (retryDue.compareAndSet(false, true)) {
-      loop.execute(this::retryHeld);
-    }
-  }
-
-  private void retryHeld() {
-    retryDue.set(false);
-    List<PendingWrite> writes = List.copyOf(held);
-    held.clear();
-    writes.forEach(this::write);
-  }
-
-  void refuse(PendingWrite write, Refusal why) {
-    refuse(write, why, "");
-  }
-
-  void refuse(PendingWrite write, Refusal why, String cause) {
-    if (why == Refusal.OVERLOADED) {
-      counters().add(Count.SHED);
-    }
-    REFUSALS.log(
-        Level.DEBUG, () -> "refused write key=" + write.request().key() + " reason=" + why);
-    write.reply(new Reply.Refused(why, ownership().map().epoch(), cause));
-  }
-
-  private void timeUp(PendingWrite write) {
-    write.leaveQueue();
-    refuse(write, Refusal.UNAVAILABLE);
-  }
-
-  /** Takes the writes that are queued in {@code interval} out of their ended tenure (C6). */
   void tenureEnded(Interval interval) {
-    statesIn(interval).forEach(KeyState::advance);
-    retryHeldSoon();
+    writes.tenureEnded();
+    listings.tenureEnded(interval);
   }
 
   List<Key> markedKeysIn(Interval interval) {
-    return statesIn(interval).stream().filter(KeyState::isMarked).map(KeyState::key).toList();
-  }
-
-  private List<KeyState> statesIn(Interval interval) {
-    return states.entrySet().stream()
-        .filter(each -> interval.contains(each.getKey().position()))
-        .map(Map.Entry::getValue)
+    return states.values().stream()
+        .filter(state -> state.isMarked() && interval.contains(state.key().position()))
+        .map(KeyState::key)
         .toList();
   }
 
@@ -192,6 +118,24 @@ final class Shard {
   @Nullable Tenure unbrokenTenureAt(long position) {
     Tenure tenure = ownership().tenureAt(position);
     return !closed && tenure != null && tenure.isUnbroken(position) ? tenure : null;
+  }
+
+  boolean isUnbroken(Tenure tenure, long position) {
+    return !closed && tenure.isUnbroken(position);
+  }
+
+  /** The check of C1. Ask after the answer is in hand. */
+  boolean mayAnswer(Tenure tenure, long position) {
+    return isUnbroken(tenure, position) && tenure.lease().isValid();
+  }
+
+  boolean isElsewhere(Key key, long routedEpoch) {
+    return shared.isElsewhere(key, routedEpoch);
+  }
+
+  void checkInvariants() {
+    claims.checkInvariants();
+    listings.checkInvariants();
   }
 
   /** After this, no tenure counts as unbroken here, so the partition is left alone. */
@@ -223,6 +167,18 @@ final class Shard {
 
   KeyLister lister() {
     return lister;
+  }
+
+  Claims claims() {
+    return claims;
+  }
+
+  Writes writes() {
+    return writes;
+  }
+
+  Listings listings() {
+    return listings;
   }
 
   Hints hints() {

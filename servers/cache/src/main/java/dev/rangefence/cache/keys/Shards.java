@@ -7,9 +7,12 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
@@ -30,10 +33,12 @@ import java.util.function.ToLongFunction;
 public final class Shards {
   private static final int MAX_WAITING_READS = 65_536;
   private static final long MAX_WAITING_WRITE_BYTES = 64 << 20;
-  private static final int OVERHEAD_BYTES_PER_WRITE = 1024;
+  private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
-  /** How much more a write costs a server than a hit does, for the sharder. */
+  /** How much more a write or a page costs a server than a hit does, for the sharder. */
   private static final int WRITE_LOAD = 16;
+
+  private static final int LISTING_LOAD = 16;
 
   private static final Duration DRAIN_PAUSE = Duration.ofMillis(1);
   private static final int MAX_DRAIN_PAUSES = 5;
@@ -43,8 +48,10 @@ public final class Shards {
   private final AtomicInteger waitingReads = new AtomicInteger();
   private final AtomicLong waitingWriteBytes = new AtomicLong();
 
-  public Shards(Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes) {
+  public Shards(
+      Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
+    ListingMemory listingMemory = new ListingMemory(listingBytes);
     for (Loop loop : loops) {
       shards.add(
           new Shard(
@@ -52,7 +59,8 @@ public final class Shards {
               loop,
               stores.open(loop),
               shared.entries().partition(shards.size()),
-              keySetBytes / loops.size()));
+              keySetBytes / loops.size(),
+              listingMemory));
     }
   }
 
@@ -73,10 +81,7 @@ public final class Shards {
 
           @Override
           public void declined(Refusal why) {
-            waitingReads.decrementAndGet();
-            if (why == Refusal.OVERLOADED) {
-              shared.counters().add(Count.SHED);
-            }
+            countDeclined(why);
             reader.declined(why);
           }
         };
@@ -88,13 +93,45 @@ public final class Shards {
     }
   }
 
+  /** Answers with a page that is current at some moment after this call. */
+  public void list(PageRequest request, PageReader reader) {
+    PageReader counted =
+        new PageReader() {
+          @Override
+          public void found(KeyPage page, long sinceNanos) {
+            waitingReads.decrementAndGet();
+            reader.found(page, sinceNanos);
+          }
+
+          @Override
+          public void declined(Refusal why) {
+            countDeclined(why);
+            reader.declined(why);
+          }
+        };
+    long position = request.prefix().position();
+    shared.ownership().recordLoad(position, LISTING_LOAD);
+    if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
+      counted.declined(Refusal.OVERLOADED);
+    } else {
+      Shard shard = shards.get(numberOf(position));
+      shard.loop().execute(() -> shard.listings().list(request, counted));
+    }
+  }
+
+  private void countDeclined(Refusal why) {
+    waitingReads.decrementAndGet();
+    if (why == Refusal.OVERLOADED) {
+      shared.counters().add(Count.SHED);
+    }
+  }
+
   public void write(Request.Write write, Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
-    shared.ownership().recordLoad(write.key().position(), WRITE_LOAD);
-    int bytes =
-        OVERHEAD_BYTES_PER_WRITE
-            + write.key().length()
-            + (write.value() == null ? 0 : write.value().length());
+    Transaction transaction = write.transaction();
+    long position = transaction.anyKey().position();
+    shared.ownership().recordLoad(position, WRITE_LOAD + transaction.parts() - 1);
+    long bytes = (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
     long startNanos = shared.writeLatencies().start();
     Consumer<Reply> counted =
         reply -> {
@@ -106,8 +143,8 @@ public final class Shards {
       shared.counters().add(Count.SHED);
       counted.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
     } else {
-      Shard shard = shards.get(numberOf(write.key().position()));
-      shard.loop().execute(() -> shard.write(write, counted));
+      Shard shard = shards.get(numberOf(position));
+      shard.loop().execute(() -> shard.writes().accept(write, counted));
     }
   }
 
@@ -122,7 +159,7 @@ public final class Shards {
 
   /** Has the held writes look again whether they can be sent, or should be refused. */
   public void ownershipChanged() {
-    shards.forEach(Shard::retryHeldSoon);
+    shards.forEach(shard -> shard.writes().retryHeldSoon());
   }
 
   public void tenureEnded(Interval interval) {
@@ -205,6 +242,11 @@ public final class Shards {
     return onEach(
         number -> !byShard.get(number).isEmpty(),
         (number, done) -> task.run(number, byShard.get(number), done));
+  }
+
+  /** Throws if a shard's structures are unsound. Call it only while no loop is running. */
+  public void checkInvariants() {
+    shards.forEach(Shard::checkInvariants);
   }
 
   /** Completes once no shard will touch the entries again. */

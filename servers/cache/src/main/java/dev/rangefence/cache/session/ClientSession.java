@@ -71,7 +71,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
 
   private boolean isAllowed(Request request) {
     return switch (request) {
-      case Request.Read _, Request.Scan _ -> link.peer().may(Right.READ);
+      case Request.Read _, Request.ListKeys _, Request.Scan _ -> link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
       case Request.Ping _, Request.Recalled _, Request.AwaitMap _, Request.Farewell _ -> true;
@@ -81,6 +81,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
   private void serve(long call, Request request) {
     switch (request) {
       case Request.Read read -> new ReadCall(this, call, read).start();
+      case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
           shards.write(write, reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Ping _ ->
@@ -151,7 +152,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
         });
   }
 
-  private void refuse(long call, Refusal why) {
+  void refuse(long call, Refusal why) {
     link.send(call, new Reply.Refused(why, mapEpoch()));
   }
 

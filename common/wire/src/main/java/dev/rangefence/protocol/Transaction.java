@@ -1,0 +1,128 @@
+package dev.rangefence.protocol;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Limits;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one write asks for: if every check holds, make all the changes (B1). A plain put is one
+ * change and no check. Making one that is past a limit, or that spans positions, throws.
+ *
+ * @param changes of distinct keys
+ * @param reportsRemovals whether the reply must say which deleted keys had a value
+ */
+public record Transaction(
+    @AtMost(Limits.MAX_BATCH_KEYS) List<KeyCheck> keyChecks,
+    @AtMost(Limits.MAX_BATCH_PREFIXES) List<PrefixCheck> prefixChecks,
+    @AtMost(Limits.MAX_BATCH_KEYS) List<Change> changes,
+    boolean reportsRemovals) {
+
+  /** Holds if the key meets the condition. */
+  public record KeyCheck(Key key, Condition condition) {}
+
+  /** Holds if the keys under the prefix, with their versions, have this fingerprint. */
+  public record PrefixCheck(Prefix prefix, Fingerprint expected) {}
+
+  public Transaction {
+    String excess = excess(keyChecks, prefixChecks, changes);
+    require(excess == null, String.valueOf(excess));
+    List<Key> keys = keys(keyChecks, prefixChecks, changes);
+    require(!keys.isEmpty(), "a write names a key");
+    for (Key key : keys) {
+      require(key.position() == keys.get(0).position(), "the keys of a write have one tag");
+    }
+    require(
+        changes.size() == 1
+            || changes.stream().map(Change::key).distinct().count() == changes.size(),
+        "a write changes each key once");
+  }
+
+  /** An unchecked write of one key, which is deleted if {@code value} is null. */
+  public static Transaction of(Key key, @Nullable Bytes value) {
+    return new Transaction(List.of(), List.of(), List.of(new Change(key, value)), false);
+  }
+
+  /** Says which limit a write of these parts would pass, or returns null if none. */
+  public static @Nullable String excess(
+      List<KeyCheck> keyChecks, List<PrefixCheck> prefixChecks, Collection<Change> changes) {
+    long largestValue = 0;
+    for (Change change : changes) {
+      largestValue = Math.max(largestValue, change.bytes() - change.key().length());
+    }
+    long largestListing = 0;
+    for (PrefixCheck check : prefixChecks) {
+      largestListing = Math.max(largestListing, check.expected().keys());
+    }
+    long bytes = bytes(keyChecks, prefixChecks, changes);
+    if (largestValue > Limits.MAX_VALUE_BYTES) {
+      return past("the value has " + largestValue + " bytes", Limits.MAX_VALUE_BYTES);
+    } else if (changes.size() > Limits.MAX_BATCH_KEYS) {
+      return past("the batch writes " + changes.size() + " keys", Limits.MAX_BATCH_KEYS);
+    } else if (keyChecks.size() > Limits.MAX_BATCH_KEYS) {
+      return past("the batch checks " + keyChecks.size() + " keys", Limits.MAX_BATCH_KEYS);
+    } else if (prefixChecks.size() > Limits.MAX_BATCH_PREFIXES) {
+      return past(
+          "the batch checks " + prefixChecks.size() + " prefixes", Limits.MAX_BATCH_PREFIXES);
+    } else if (largestListing > Limits.MAX_CHECKED_LISTING_KEYS) {
+      return past(
+          "the batch checks a listing of " + largestListing + " keys",
+          Limits.MAX_CHECKED_LISTING_KEYS);
+    } else if (bytes > Limits.MAX_BATCH_BYTES) {
+      return past("the batch has " + bytes + " bytes of keys and values", Limits.MAX_BATCH_BYTES);
+    }
+    return null;
+  }
+
+  /** One of the keys that it names, all of which have the same owner. */
+  public Key anyKey() {
+    return changes.isEmpty() ? keys(keyChecks, prefixChecks, changes).get(0) : changes.get(0).key();
+  }
+
+  /** The number of its checks and changes. */
+  public int parts() {
+    return keyChecks.size() + prefixChecks.size() + changes.size();
+  }
+
+  /** The size of its keys and values. */
+  public long bytes() {
+    return bytes(keyChecks, prefixChecks, changes);
+  }
+
+  private static long bytes(
+      List<KeyCheck> keyChecks, List<PrefixCheck> prefixChecks, Collection<Change> changes) {
+    long bytes = 0;
+    for (Key key : keys(keyChecks, prefixChecks, List.of())) {
+      bytes += key.length();
+    }
+    for (Change change : changes) {
+      bytes += change.bytes();
+    }
+    return bytes;
+  }
+
+  private static List<Key> keys(
+      List<KeyCheck> keyChecks, List<PrefixCheck> prefixChecks, Collection<Change> changes) {
+    List<Key> keys = new ArrayList<>(keyChecks.size() + prefixChecks.size() + changes.size());
+    keyChecks.forEach(check -> keys.add(check.key()));
+    prefixChecks.forEach(check -> keys.add(check.prefix().asKey()));
+    changes.forEach(change -> keys.add(change.key()));
+    return keys;
+  }
+
+  private static String past(String fact, int limit) {
+    return fact + "; the limit is " + limit;
+  }
+
+  private static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new IllegalArgumentException(rule);
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Transaction;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One write in one tenure, of one key or of many. It goes through these steps, and may wait at
+ * each:
+ *
+ * <ol>
+ *   <li>it claims the keys that it changes or checks, and the prefixes that it checks (B2);
+ *   <li>its {@link Checks} are decided (C7, B3);
+ *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
+ *       (R2);
+ *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
+ * </ol>
+ *
+ * <p>The claim lasts until the commit has ended, so this server changes nothing that was checked.
+ * Nor does any other: storage applies the commit only while this tenure's token is the guard. A
+ * write that has to leave before step 4 keeps nothing, and is checked again if it comes back.
+ */
+final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
+  private final Shard shard;
+  private final PendingWrite write;
+  private final Tenure tenure;
+  private final Set<Key> changed = new LinkedHashSet<>();
+  private final Claims.Claim claim;
+  private final Checks checks;
+  private boolean unsent = true;
+  private boolean leasesBlocked;
+
+  ClaimedWrite(Shard shard, PendingWrite write, Tenure tenure) {
+    Transaction transaction = write.transaction();
+    this.shard = shard;
+    this.write = write;
+    this.tenure = tenure;
+    transaction.changes().stream().map(Change::key).forEach(changed::add);
+    this.checks = new Checks(shard, transaction, this);
+    this.claim =
+        shard.claims().create(tenure.id(), changed, checks.keys(), checks.prefixes(), this);
+  }
+
+  void start() {
+    write.waitAt(this::release);
+    if (shard.mayAnswer(tenure, write.position())) {
+      claim.submit();
+    } else {
+      hold();
+    }
+  }
+
+  PendingWrite pending() {
+    return write;
+  }
+
+  /** The reply for a commit with this version. */
+  Reply committedAs(Version version) {
+    return new Reply.Committed(version, checks.removed());
+  }
+
+  @Override
+  public void granted() {
+    if (mayGoOn()) {
+      checks.start();
+    }
+  }
+
+  @Override
+  public void passed() {
+    if (!mayGoOn()) {
+      return;
+    }
+    if (changed.isEmpty()) {
+      write.reply(committedAs(Version.ABSENT));
+      release();
+    } else {
+      recallLeases();
+    }
+  }
+
+  @Override
+  public void failed(Key key, Version current) {
+    if (mayGoOn()) {
+      write.reply(new Reply.Conflict(key, current));
+      release();
+    }
+  }
+
+  @Override
+  public void undecided(Refusal why) {
+    refuse(why);
+  }
+
+  /** The check of C1. If it fails, or time is up, the write leaves. */
+  private boolean mayGoOn() {
+    if (unsent && write.isOverdue()) {
+      refuse(Refusal.UNAVAILABLE);
+    } else if (unsent && !shard.mayAnswer(tenure, write.position())) {
+      hold();
+    }
+    return unsent;
+  }
+
+  private void recallLeases() {
+    leasesBlocked = true;
+    CompletableFuture<Void> recalled =
+        CompletableFuture.allOf(
+            changed.stream().map(shard.leases()::block).toArray(CompletableFuture[]::new));
+    if (recalled.isDone()) {
+      send();
+    } else {
+      Futures.whenDone(recalled, shard.loop(), (_, _) -> send());
+    }
+  }
+
+  /** Sends this write, together with the unchecked writes of the same keys behind it (C5). */
+  private void send() {
+    if (!mayGoOn()) {
+      return;
+    }
+    List<Commit.Member> members = new ArrayList<>(1);
+    for (ClaimedWrite next = this; next != null; next = next.follower()) {
+      Version version = shard.ownership().nextVersion(tenure, write.position());
+      if (version == null) {
+        break;
+      }
+      if (!members.isEmpty()) {
+        next.claim.join();
+      }
+      next.leaveUnsent();
+      next.write.goToStorage();
+      members.add(new Commit.Member(next, version));
+    }
+    if (members.isEmpty()) {
+      hold();
+    } else {
+      new Commit(shard, tenure, members).start();
+    }
+  }
+
+  private @Nullable ClaimedWrite follower() {
+    Claims.Claim next = claim.follower();
+    return next != null
+            && next.claimant() instanceof ClaimedWrite follower
+            && follower.checks.isEmpty()
+            && !follower.write.isOverdue()
+        ? follower
+        : null;
+  }
+
+  void holdIfTenureEnded() {
+    if (unsent && !shard.isUnbroken(tenure, write.position())) {
+      hold();
+    }
+  }
+
+  private void hold() {
+    shard.writes().hold(write);
+    release();
+  }
+
+  private void refuse(Refusal why) {
+    shard.writes().refuse(write, why);
+    release();
+  }
+
+  private void leaveUnsent() {
+    unsent = false;
+    shard.writes().left(this);
+  }
+
+  /** Lets the writes behind it go ahead. They block leases first, so none is granted in between. */
+  void release() {
+    leaveUnsent();
+    checks.cancel();
+    claim.release();
+    if (leasesBlocked) {
+      leasesBlocked = false;
+      changed.forEach(shard.leases()::unblock);
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Write;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Answers one shard's listings, by the rules of a key's reads (B4). On the shard's loop.
+ *
+ * <p>A page is a hit if it lies in {@link KnownKeys}, no key within it is marked, and the check of
+ * C1 passes. Known keys come from a {@link PageFetches fetch} and are then kept current by each
+ * commit, so writing a tag does not cool its listings. A page that is not known, or whose server is
+ * not serving it, is answered by storage (C2).
+ *
+ * <p>A page with a marked key cannot be answered from memory, as storage may have either state. To
+ * wait for that commit is not enough either: under a stream of writes, some other key is marked by
+ * then. So the reader claims the prefix. That lets the earlier writes finish and holds back the
+ * later ones until the reader has its answer, or until it has waited too long and asks storage.
+ */
+final class Listings {
+  private final Shard shard;
+  private final ListingMemory memory;
+  private final KnownKeys known;
+  private final PageFetches fetches;
+  private final NavigableSet<SortKey> marked = new TreeSet<>();
+  private final Map<SortKey, Lull> lulls = new HashMap<>();
+  private final AtomicBoolean trimDue = new AtomicBoolean();
+
+  /** A page, and who waits for it. */
+  private record Asked(PageRequest request, PageReader reader) {}
+
+  Listings(Shard shard, ListingMemory memory) {
+    this.shard = shard;
+    this.memory = memory;
+    this.known = new KnownKeys(this::charge);
+    this.fetches = new PageFetches(shard, this, known);
+    memory.addShard(this::trimSoon);
+  }
+
+  void list(PageRequest request, PageReader reader) {
+    if (shard.isClosed()) {
+      reader.declined(Refusal.UNAVAILABLE);
+      return;
+    }
+    Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
+    KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
+    if (tenure == null || found == null || !shard.mayAnswer(tenure, request.prefix().position())) {
+      fetches.fetch(request, reader);
+    } else if (hasMarkedKey(tenure, request, found)) {
+      awaitLull(tenure, new Asked(request, reader));
+    } else {
+      shard.counters().add(Count.LISTING_HITS);
+      reader.found(found.page(), found.sinceNanos());
+    }
+  }
+
+  /** Answers with what {@code fetch} has brought: from memory if it can, as that knows an age. */
+  void answerAfterFetch(PageRequest request, PageReader reader, KeyPage fetched) {
+    Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
+    KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
+    if (tenure != null
+        && found != null
+        && !hasMarkedKey(tenure, request, found)
+        && shard.mayAnswer(tenure, request.prefix().position())) {
+      reader.found(found.page(), found.sinceNanos());
+    } else {
+      reader.found(fetched, shard.loop().clock().nanos());
+    }
+  }
+
+  private boolean hasMarkedKey(Tenure tenure, PageRequest request, KnownKeys.Found found) {
+    SortKey first = marked.ceiling(KnownKeys.startOf(tenure.id(), request));
+    return first != null && first.isBelow(found.end());
+  }
+
+  /** Readers share a claim. With one each, writes in between would commit one at a time. */
+  private void awaitLull(Tenure tenure, Asked asked) {
+    Prefix prefix = asked.request().prefix();
+    SortKey name = SortKey.at(tenure.id(), prefix.asKey());
+    Lull lull = lulls.get(name);
+    if (lull == null) {
+      lull = new Lull(name, prefix);
+      lull.waiting.add(asked);
+      lull.start();
+    } else {
+      lull.waiting.add(asked);
+    }
+  }
+
+  /** Call it before {@code write} is sent. */
+  void willWrite(Tenure tenure, Write write) {
+    write.changes().forEach(change -> marked.add(SortKey.at(tenure.id(), change.key())));
+  }
+
+  /** Call it once no attempt at {@code write} can still land, or its tenure has ended. */
+  void wrote(Tenure tenure, Write write, Commit.Outcome outcome) {
+    for (Change change : write.changes()) {
+      SortKey key = SortKey.at(tenure.id(), change.key());
+      marked.remove(key);
+      if (outcome == Commit.Outcome.APPLIED) {
+        Version version = change.value() == null ? Version.ABSENT : write.version();
+        known.set(tenure.id(), change.key(), version, shard.loop().clock().nanos());
+        fetches.noteCommit(tenure, change.key(), version);
+      } else if (outcome == Commit.Outcome.UNKNOWN) {
+        known.forget(key);
+        fetches.noteUnknown(change.key());
+      }
+    }
+    keepWithinLimit();
+  }
+
+  /** Frees what is known of {@code interval} in tenures that no longer hold it. */
+  void tenureEnded(Interval interval) {
+    known.forgetIf(
+        SortKey.belowAll(interval.first()),
+        SortKey.aboveAll(interval.last()),
+        start -> {
+          Tenure tenure = shard.unbrokenTenureAt(start.position());
+          return tenure == null || tenure.id() != start.tenureId();
+        });
+  }
+
+  void keepWithinLimit() {
+    trim();
+    memory.reclaim();
+  }
+
+  private void trim() {
+    while (memory.owes(known.bytes())) {
+      known.evict();
+    }
+  }
+
+  private void trimSoon() {
+    if (trimDue.compareAndSet(false, true)) {
+      shard
+          .loop()
+          .execute(() -> {
+            trimDue.set(false);
+            trim();
+          });
+    }
+  }
+
+  private void charge(long bytes) {
+    memory.charge(bytes);
+    shard.partition().chargeHeap(bytes);
+  }
+
+  void checkInvariants() {
+    known.checkInvariants();
+  }
+
+  /** The readers that wait for a moment at which no key under one prefix is marked. */
+  private final class Lull implements Claims.Claimant {
+    private final SortKey name;
+    private final Claims.Claim claim;
+    private final List<Asked> waiting = new ArrayList<>();
+    private Timer stall = Timer.NONE;
+
+    Lull(SortKey name, Prefix prefix) {
+      this.name = name;
+      this.claim =
+          shard.claims().create(name.tenureId(), Set.of(), List.of(), List.of(prefix), this);
+    }
+
+    void start() {
+      lulls.put(name, this);
+      stall = shard.loop().schedule(Commit.STALLED, this::stalled);
+      claim.submit();
+    }
+
+    @Override
+    public void granted() {
+      stall.cancel();
+      lulls.remove(name);
+      waiting.forEach(asked -> list(asked.request(), asked.reader()));
+      claim.release();
+    }
+
+    private void stalled() {
+      lulls.remove(name);
+      waiting.forEach(asked -> fetches.fetch(asked.request(), asked.reader()));
+      claim.release();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/**
+ * The writes of one shard. A write to keys that the server is serving becomes a {@link
+ * ClaimedWrite}. Any other is refused, or is held until ownership next changes. On the shard's
+ * loop.
+ */
+final class Writes {
+  private static final Logger REFUSALS = System.getLogger("dev.rangefence.refusals");
+
+  private final Shard shard;
+  private final Set<PendingWrite> held = new LinkedHashSet<>();
+  private final Set<ClaimedWrite> unsent = new LinkedHashSet<>();
+  private final AtomicBoolean retryDue = new AtomicBoolean();
+
+  Writes(Shard shard) {
+    this.shard = shard;
+  }
+
+  void accept(Request.Write request, Consumer<Reply> onReply) {
+    route(
+        new PendingWrite(
+            request, onReply, shard.loop(), write -> refuse(write, Refusal.UNAVAILABLE)));
+  }
+
+  /** Starts a write that is not at storage, or starts it again. */
+  void route(PendingWrite write) {
+    Tenure tenure = shard.unbrokenTenureAt(write.position());
+    if (tenure == null
+        ? shard.isElsewhere(write.anyKey(), write.routedEpoch())
+        : isRoutedBefore(tenure, write.routedEpoch())) {
+      refuse(write, Refusal.WRONG_OWNER);
+    } else if (shard.isClosed() || write.isOverdue()) {
+      refuse(write, Refusal.UNAVAILABLE);
+    } else if (tenure == null) {
+      hold(write);
+    } else {
+      ClaimedWrite claimed = new ClaimedWrite(shard, write, tenure);
+      unsent.add(claimed);
+      claimed.start();
+    }
+  }
+
+  /** C8: such a write may have been on its way while the range went to others and came back. */
+  private static boolean isRoutedBefore(Tenure tenure, long routedEpoch) {
+    return routedEpoch < tenure.firstEpoch();
+  }
+
+  /** The write has gone to storage, or has given up its claim. */
+  void left(ClaimedWrite write) {
+    unsent.remove(write);
+  }
+
+  void hold(PendingWrite write) {
+    if (write.isOverdue()) {
+      refuse(write, Refusal.UNAVAILABLE);
+    } else {
+      held.add(write);
+      write.waitAt(() -> held.remove(write));
+    }
+  }
+
+  /** From any thread. Many ranges change at once, and one look at the held writes serves all. */
+  void retryHeldSoon() {
+    if (retryDue.compareAndSet(false, true)) {
+      shard.loop().execute(this::retryHeld);
+    }
+  }
+
+  private void retryHeld() {
+    retryDue.set(false);
+    List<PendingWrite> writes = List.copyOf(held);
+    held.clear();
+    writes.forEach(this::route);
+  }
+
+  void refuse(PendingWrite write, Refusal why) {
+    refuse(write, why, "");
+  }
+
+  void refuse(PendingWrite write, Refusal why, String cause) {
+    if (why == Refusal.OVERLOADED) {
+      shard.counters().add(Count.SHED);
+    }
+    REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.anyKey() + " reason=" + why);
+    write.reply(new Reply.Refused(why, shard.ownership().map().epoch(), cause));
+  }
+
+  /**
+   * Takes the unsent writes out of the tenures that have ended, so that they find the new owner.
+   */
+  void tenureEnded() {
+    List.copyOf(unsent).forEach(ClaimedWrite::holdIfTenureEnded);
+    retryHeldSoon();
+  }
+}

@@ -1,0 +1,67 @@
+package dev.rangefence.cache.session;
+
+import dev.rangefence.cache.keys.PageReader;
+import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.store.KeyPage;
+import java.util.List;
+
+/**
+ * One request for a page of a listing. The prefix's loop finds it, and the link's loop sends it.
+ */
+final class ListCall implements PageReader {
+  private final ClientSession session;
+  private final Loop loop;
+  private final long call;
+  private final Request.ListKeys request;
+
+  ListCall(ClientSession session, long call, Request.ListKeys request) {
+    this.session = session;
+    this.loop = session.link().loop();
+    this.call = call;
+    this.request = request;
+  }
+
+  void start() {
+    Shared shared = session.shared();
+    Key prefix = request.page().prefix().asKey();
+    if (shared.ownership().tenureAt(prefix.position()) == null) {
+      if (request.backup()) {
+        shared.ownership().ownerSilent(prefix.position());
+      } else if (shared.isElsewhere(prefix, request.mapEpoch())) {
+        shared.counters().add(Count.REDIRECTS);
+        session.refuse(call, Refusal.WRONG_OWNER);
+        return;
+      }
+    }
+    session.shards().list(request.page(), this);
+  }
+
+  @Override
+  public void found(KeyPage page, long sinceNanos) {
+    loop.execute(() -> send(page, sinceNanos));
+  }
+
+  @Override
+  public void declined(Refusal why) {
+    loop.execute(() -> session.refuse(call, why));
+  }
+
+  /** No page waits on the heap for a client that is slow to read. That client has to ask again. */
+  private void send(KeyPage page, long sinceNanos) {
+    int bytes = page.entries().stream().mapToInt(row -> row.key().length() + Long.BYTES).sum();
+    if (!session.mayQueue(bytes)) {
+      session.refuse(call, Refusal.OVERLOADED);
+      return;
+    }
+    List<Reply.ListedKey> keys =
+        page.entries().stream().map(row -> new Reply.ListedKey(row.key(), row.version())).toList();
+    long ageNanos = 0;
+    session.link().send(call, new Reply.Listed(session.mapEpoch(), ageNanos, keys, page.more()));
+  }
+}
