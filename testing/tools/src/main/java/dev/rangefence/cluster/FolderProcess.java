@@ -1,5 +1,6 @@
 package dev.rangefence.cluster;
 
+import dev.rangefence.core.Address;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,15 +27,15 @@ final class FolderProcess {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final Path folder;
-  private final int port;
+  private final Address address;
 
   /** Known without a look at its command line, which is blank while a prefix becomes the JVM. */
   private volatile @Nullable Process child;
 
-  /** Names the process of {@code folder}, which holds {@code port} while it lives. */
-  FolderProcess(Path folder, int port) {
+  /** Names the process of {@code folder}, which holds {@code address} while it lives. */
+  FolderProcess(Path folder, Address address) {
     this.folder = folder;
-    this.port = port;
+    this.address = address;
   }
 
   Path log() {
@@ -120,7 +121,7 @@ final class FolderProcess {
     if (!Waiting.until(DEATH_LIMIT, () -> handle().isEmpty())) {
       throw new ClusterException(folder.getFileName() + " survived SIGKILL");
     }
-    Waiting.until(Duration.ofSeconds(5), () -> PortClaim.isFree(port));
+    Waiting.until(Duration.ofSeconds(5), () -> PortClaim.isFree(address));
   }
 
   void pause() {

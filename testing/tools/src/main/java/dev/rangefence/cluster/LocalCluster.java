@@ -40,7 +40,7 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path folder;
   private final @Nullable Temporary temporary;
-  private final Map<String, LocalNode> nodes = new ConcurrentHashMap<>();
+  private final Map<Layout.Slot, LocalNode> nodes = new ConcurrentHashMap<>();
   private final ProxyProcess proxy;
   private volatile Layout layout;
   private @Nullable ClusterAccess access;
@@ -59,11 +59,17 @@ public final class LocalCluster implements AutoCloseable {
    * folder go when it is closed, or when this process ends in any way.
    */
   public static LocalCluster temporary(ClusterSpec spec) {
+    return temporary(Layout.newName(), spec);
+  }
+
+  /** Like {@link #temporary(ClusterSpec)}, under a name that another cluster may have too. */
+  public static LocalCluster temporary(String name, ClusterSpec spec) {
     PortClaim ports = PortClaim.any(Layout.portsFor(spec) + SPARE_PORTS);
     try {
       Path folder = Files.createTempDirectory("rangefence-").toRealPath();
       Temporary temporary = new Temporary(ports, Reaper.watch(folder));
-      LocalCluster cluster = new LocalCluster(folder, Layout.plan(spec, ports.port(0)), temporary);
+      LocalCluster cluster =
+          new LocalCluster(folder, Layout.plan(name, spec, ports.port(0)), temporary);
       try {
         furnish(folder, cluster.layout);
         cluster.up();
@@ -81,7 +87,9 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts a new cluster that outlives this process, and returns once reads and writes work. */
   public static LocalCluster create(Path folder, ClusterSpec spec) throws IOException {
     try (PortClaim claim = PortClaim.lowest(Layout.portsFor(spec) + SPARE_PORTS)) {
-      Layout layout = Layout.plan(spec, spec.firstPort() == 0 ? claim.port(0) : spec.firstPort());
+      Layout layout =
+          Layout.plan(
+              Layout.newName(), spec, spec.firstPort() == 0 ? claim.port(0) : spec.firstPort());
       layout.ports().forEach(PortClaim::requireFree);
       furnish(folder, layout);
       LocalCluster cluster = open(folder);
@@ -151,10 +159,36 @@ public final class LocalCluster implements AutoCloseable {
     return node;
   }
 
+  /**
+   * Makes room for a second process under a node's name, as on another machine. It is down, and its
+   * folder is empty. A controller is known by its address, so that leads to the new process until
+   * it is removed. Needs the fault proxy.
+   */
+  public synchronized LocalNode addTwinOf(LocalNode node) {
+    requireFaults();
+    String host = layout.unusedHost();
+    String advertised = node.role() == Role.CONTROLLER ? node.address().host() : host;
+    return place(layout, node.slot().at(node.name() + "@" + host, advertised, host));
+  }
+
+  /** Kills a node, and returns it with the same data at a new address. It stays down. */
+  public synchronized LocalNode readdress(LocalNode node) {
+    node.kill();
+    String host = layout.unusedHost();
+    return place(layout.minus(node.slot()), node.slot().at(node.slot().folder(), host, host));
+  }
+
+  private LocalNode place(Layout others, Layout.Slot slot) {
+    save(others.plus(slot));
+    startProxy();
+    return nodeAt(slot);
+  }
+
   /** Kills a node, deletes its data and forgets it, as if its machine were gone for good. */
   public synchronized void remove(LocalNode node) {
     node.wipe();
     save(layout.minus(node.slot()));
+    startProxy();
   }
 
   /** Sets the flag {@code --name} for each node of {@code role}, from its next start on. */
@@ -199,8 +233,12 @@ public final class LocalCluster implements AutoCloseable {
   public List<LocalNode> nodes(Role... roles) {
     return layout.nodes().stream()
         .filter(slot -> roles.length == 0 || List.of(roles).contains(slot.role()))
-        .map(slot -> nodes.computeIfAbsent(slot.name(), _ -> new LocalNode(this, slot)))
+        .map(this::nodeAt)
         .toList();
+  }
+
+  private LocalNode nodeAt(Layout.Slot slot) {
+    return nodes.computeIfAbsent(slot, _ -> new LocalNode(this, slot));
   }
 
   /** Finds a node such as {@code cache-1}, or throws {@link IllegalArgumentException}. */
@@ -274,12 +312,12 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  /** Copies each node's log to {@code NAME.log} in {@code target}. */
+  /** Copies each present or former node's log to {@code NAME.log} in {@code target}. */
   public void saveLogs(Path target) throws IOException {
     Files.createDirectories(target);
-    for (LocalNode node : nodes()) {
+    for (LocalNode node : layout.everPlaced().map(this::nodeAt).toList()) {
       if (Files.exists(node.log())) {
-        Path copy = target.resolve(node.name() + ".log");
+        Path copy = target.resolve(node + ".log");
         Files.copy(node.log(), copy, StandardCopyOption.REPLACE_EXISTING);
       }
     }

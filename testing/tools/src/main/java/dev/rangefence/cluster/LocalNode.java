@@ -12,13 +12,13 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
-import org.apache.commons.io.file.PathUtils;
 
 /**
  * One node of a {@link LocalCluster}: a folder with a config file, a log and the data, and at most
@@ -37,8 +37,8 @@ public final class LocalNode {
   LocalNode(LocalCluster cluster, Layout.Slot slot) {
     this.cluster = cluster;
     this.slot = slot;
-    this.folder = cluster.folder().resolve(slot.name());
-    this.process = new FolderProcess(folder, slot.listenPort());
+    this.folder = cluster.folder().resolve(slot.folder());
+    this.process = new FolderProcess(folder, slot.listenAddress());
   }
 
   public String name() {
@@ -51,12 +51,12 @@ public final class LocalNode {
 
   /** Where clients and other nodes reach it. A gateway speaks the Redis protocol there. */
   public Address address() {
-    return Address.loopback(slot.port());
+    return slot.address();
   }
 
   /** Where it listens itself: a way round the fault proxy. */
   public Address listenAddress() {
-    return Address.loopback(slot.listenPort());
+    return slot.listenAddress();
   }
 
   /** The address of a page such as {@code /metrics}. */
@@ -65,7 +65,7 @@ public final class LocalNode {
   }
 
   Address httpAddress() {
-    return Address.loopback(slot.httpPort());
+    return new Address(slot.listenHost(), slot.httpPort());
   }
 
   public Path log() {
@@ -96,6 +96,15 @@ public final class LocalNode {
     }
   }
 
+  /** What its {@code /health} gives as reasons why it is not ready. Empty if it does not answer. */
+  public List<String> problems() {
+    try {
+      return health().lines().skip(1).toList();
+    } catch (IOException silent) {
+      return List.of();
+    }
+  }
+
   /** The node's state, and then a line for each of its problems. */
   private String health() throws IOException {
     var request = (HttpURLConnection) http("/health").toURL().openConnection(Proxy.NO_PROXY);
@@ -108,12 +117,23 @@ public final class LocalNode {
   }
 
   /** Starts the process unless it runs. It does not wait: see {@link #awaitReady}. */
-  public synchronized void start() {
+  public void start() {
+    startWith(Map.of());
+  }
+
+  /** Like {@link #start}, with some lines of its config file changed for this once. */
+  public synchronized void startWith(Map<String, String> changed) {
     if (isRunning()) {
       return;
     }
     Path config = folder.resolve("node.conf");
-    onDisk(() -> ConfigFile.write(config, cluster.settingsOf(this)));
+    Map<String, String> settings = new LinkedHashMap<>(cluster.settingsOf(this));
+    settings.putAll(changed);
+    try {
+      ConfigFile.write(config, settings);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     List<String> command =
         List.of(ServerMain.class.getName(), role().label(), "--config", config.toString());
     process.start(role().label(), cluster.spec().of(role()), command, cluster.isLasting());
@@ -183,49 +203,7 @@ public final class LocalNode {
   /** Kills the node and deletes its data. It stays down until it is started. */
   public synchronized void wipe() {
     kill();
-    delete(dataFolder());
-  }
-
-  /** Kills the node and copies its data, for {@link #restoreDisk}. It stays down. */
-  public synchronized void saveDisk() {
-    kill();
-    copy(dataFolder(), savedDisk());
-  }
-
-  /** Kills the node and puts back the data that {@link #saveDisk} copied. It stays down. */
-  public synchronized void restoreDisk() {
-    if (!Files.exists(savedDisk())) {
-      throw new ClusterException(name() + " has no saved disk");
-    }
-    kill();
-    copy(savedDisk(), dataFolder());
-  }
-
-  private Path savedDisk() {
-    return folder.resolve("saved-data");
-  }
-
-  private static void copy(Path from, Path to) {
-    delete(to);
-    onDisk(() -> PathUtils.copyDirectory(from, to));
-  }
-
-  private static void delete(Path tree) {
-    if (Files.exists(tree)) {
-      onDisk(() -> PathUtils.deleteDirectory(tree));
-    }
-  }
-
-  private interface DiskWork {
-    void run() throws IOException;
-  }
-
-  private static void onDisk(DiskWork work) {
-    try {
-      work.run();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    DiskImage.delete(dataFolder());
   }
 
   Layout.Slot slot() {
@@ -238,6 +216,6 @@ public final class LocalNode {
 
   @Override
   public String toString() {
-    return name();
+    return slot.folder();
   }
 }

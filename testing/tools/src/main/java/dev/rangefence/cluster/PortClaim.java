@@ -1,5 +1,6 @@
 package dev.rangefence.cluster;
 
+import dev.rangefence.core.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -84,7 +85,11 @@ public final class PortClaim implements AutoCloseable {
   }
 
   static boolean isFree(int port) {
-    ServerSocket socket = bind(port);
+    return isFree(Address.loopback(port));
+  }
+
+  static boolean isFree(Address address) {
+    ServerSocket socket = bind(address);
     if (socket == null) {
       return false;
     }
@@ -93,13 +98,13 @@ public final class PortClaim implements AutoCloseable {
   }
 
   private boolean mark(int block) {
-    ServerSocket marker = bind(FIRST_MARKER + block);
+    ServerSocket marker = bind(Address.loopback(FIRST_MARKER + block));
     return marker != null && markers.add(marker);
   }
 
-  private static @Nullable ServerSocket bind(int port) {
+  private static @Nullable ServerSocket bind(Address address) {
     try {
-      return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+      return new ServerSocket(address.port(), 1, InetAddress.ofLiteral(address.host()));
     } catch (IOException busy) {
       return null;
     }

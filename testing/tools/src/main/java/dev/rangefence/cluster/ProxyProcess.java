@@ -20,7 +20,7 @@ final class ProxyProcess {
   private final int controlPort;
 
   ProxyProcess(Path clusterFolder, int controlPort) {
-    this.process = new FolderProcess(clusterFolder.resolve("proxy"), controlPort);
+    this.process = new FolderProcess(clusterFolder.resolve("proxy"), Address.loopback(controlPort));
     this.controlPort = controlPort;
   }
 
@@ -38,7 +38,10 @@ final class ProxyProcess {
     return process;
   }
 
-  /** Starts the proxy unless it runs, and has it relay to every node of {@code layout}. */
+  /**
+   * Starts the proxy unless it runs, and has it relay to every node of {@code layout}. Of two with
+   * one address, the later gets it.
+   */
   void serve(Layout layout, boolean lasting) {
     if (process.handle().isEmpty()) {
       process.start("tool", OPTIONS, List.of(getClass().getName(), "" + controlPort), lasting);
@@ -48,13 +51,16 @@ final class ProxyProcess {
     }
     for (Layout.Slot node : layout.nodes()) {
       if (node.role() != Role.GATEWAY) {
-        Address target = Address.loopback(node.listenPort());
-        faults().route(Route.to(node.name(), node.role(), node.port(), target));
+        faults().route(Route.to(node.name(), node.role(), node.address(), node.listenAddress()));
       }
       String storeUrl = layout.spec().storeUrl();
       if (storeUrl != null && node.storePort() != 0) {
         Route route =
-            Route.to("postgres", Role.STORAGE, node.storePort(), StoreUrls.server(storeUrl));
+            Route.to(
+                "postgres",
+                Role.STORAGE,
+                Address.loopback(node.storePort()),
+                StoreUrls.server(storeUrl));
         faults().route(route.onlyFrom(node.name(), node.role()));
       }
     }

@@ -1,5 +1,6 @@
 package dev.rangefence.cluster;
 
+import dev.rangefence.core.Address;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -38,7 +39,8 @@ final class Reaper {
       return;
     }
     try (Stream<Path> entries = Files.list(folder)) {
-      FolderProcess.killAll(entries.map(entry -> new FolderProcess(entry, 0)).toList());
+      FolderProcess.killAll(
+          entries.map(entry -> new FolderProcess(entry, Address.loopback(0))).toList());
       PathUtils.deleteDirectory(folder);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

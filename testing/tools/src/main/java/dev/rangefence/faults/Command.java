@@ -10,7 +10,7 @@ import java.util.List;
 
 /** What travels on a control connection: one request, then one reply. */
 sealed interface Command {
-  int VERSION = 1;
+  int VERSION = 2;
   int MAX_BYTES = 16 << 20;
 
   @Tag(1)

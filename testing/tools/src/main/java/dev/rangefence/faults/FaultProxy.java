@@ -13,8 +13,11 @@ import java.lang.System.Logger.Level;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -35,11 +38,12 @@ public final class FaultProxy implements AutoCloseable {
 
   private final Switchboard board = new Switchboard();
   private final Semaphore room = new Semaphore(MAX_KEPT_BYTES);
-  private final Map<Route, ServerSocket> routes = new HashMap<>();
+  private final Map<Address, Route> routes = new HashMap<>();
+  private final List<ServerSocket> listeners = new ArrayList<>();
   private final ServerSocket control;
 
   private FaultProxy(int controlPort) throws IOException {
-    control = listen(controlPort, this::answer);
+    control = listen(Address.loopback(controlPort), this::answer);
   }
 
   /** Starts with no routes, and takes commands on a loopback port. Port 0 picks a free one. */
@@ -51,8 +55,12 @@ public final class FaultProxy implements AutoCloseable {
     return Address.loopback(control.getLocalPort());
   }
 
-  private static ServerSocket listen(int port, Handler handler) throws IOException {
-    ServerSocket server = new ServerSocket(port, BACKLOG, InetAddress.ofLiteral("127.0.0.1"));
+  private static ServerSocket listen(Address address, Handler handler) throws IOException {
+    InetAddress host = InetAddress.ofLiteral(address.host());
+    if (!host.isLoopbackAddress()) {
+      throw new IllegalArgumentException("the proxy listens on loopback only");
+    }
+    ServerSocket server = new ServerSocket(address.port(), BACKLOG, host);
     Thread.startVirtualThread(() -> {
       while (!server.isClosed()) {
         try {
@@ -102,9 +110,18 @@ public final class FaultProxy implements AutoCloseable {
   }
 
   private synchronized void addRoute(Route route) throws IOException {
-    if (!routes.containsKey(route)) {
-      routes.put(route, listen(route.port(), socket -> relay(route, socket)));
+    Address address = route.address();
+    Route former = routes.get(address);
+    if (former == null) {
+      listeners.add(listen(address, socket -> relay(routeAt(address), socket)));
+    } else if (!former.node().equals(route.node())) {
+      throw new IllegalArgumentException("that address leads to " + former.node().name());
     }
+    routes.put(address, route);
+  }
+
+  private synchronized Route routeAt(Address address) {
+    return Objects.requireNonNull(routes.get(address));
   }
 
   private void relay(Route route, Socket socket) throws IOException, InterruptedException {
@@ -130,7 +147,7 @@ public final class FaultProxy implements AutoCloseable {
   @Override
   public synchronized void close() {
     Sockets.close(control);
-    routes.values().forEach(Sockets::close);
+    listeners.forEach(Sockets::close);
     board.closeAll();
   }
 }

@@ -20,7 +20,7 @@ public final class Faults {
     this.proxy = proxy;
   }
 
-  /** Starts to relay a port. Repeating it does no harm. */
+  /** Starts to relay an address, or sends the new connections to a node somewhere else. */
   public void route(Route route) {
     call(new Command.AddRoute(route));
   }

@@ -7,6 +7,7 @@ import dev.rangefence.verify.scenario.Settings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,13 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "An empty PostgreSQL database to use in place of storage nodes.")
   private @Nullable String storeUrl;
 
+  @Option(
+      names = "--episode",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Plays only these episodes of 'operators'.")
+  private List<String> episodes = List.of();
+
   @Override
   public Integer call() throws IOException {
     Scenario scenario =
@@ -63,8 +71,12 @@ public final class VerifyCommand implements Callable<Integer> {
             .orElseThrow(() ->
                 new ParameterException(
                     spec.commandLine(), "name a scenario: " + String.join(", ", new Scenarios())));
+    if (!scenario.episodes().containsAll(episodes)) {
+      throw new ParameterException(
+          spec.commandLine(), "the episodes of " + name + " are " + scenario.episodes());
+    }
     Settings settings =
-        new Settings(seed, isShort, duration, storeUrl, output.folder(name + "-" + seed));
+        new Settings(seed, isShort, duration, storeUrl, episodes, output.folder(name + "-" + seed));
     PrintWriter progress = spec.commandLine().getErr();
     return output.print(Runner.run(scenario, settings, progress::println), spec);
   }

@@ -53,7 +53,12 @@ class FaultProxyTest {
     try (ServerSocket free = new ServerSocket(0, 8, LOOPBACK)) {
       port = free.getLocalPort();
     }
-    faults.route(Route.to("storage-1", Role.STORAGE, port, Address.loopback(node.getLocalPort())));
+    faults.route(
+        Route.to(
+            "storage-1",
+            Role.STORAGE,
+            Address.loopback(port),
+            Address.loopback(node.getLocalPort())));
   }
 
   @AfterEach
@@ -165,10 +170,10 @@ class FaultProxyTest {
 
   @Test
   void aBusyPortIsAClearError() {
-    Route clash = Route.to("storage-2", Role.STORAGE, port, Address.loopback(1));
+    Route clash = Route.to("storage-2", Role.STORAGE, Address.loopback(port), Address.loopback(1));
     assertThatThrownBy(() -> faults.route(clash))
         .isInstanceOf(UncheckedIOException.class)
-        .hasMessageContaining("port=" + port);
+        .hasMessageContaining(":" + port);
   }
 
   private Ends connect() throws IOException {

@@ -8,13 +8,13 @@ import dev.rangefence.verify.history.Operation;
 import dev.rangefence.verify.history.Operation.Kind;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A time in which every read, or every write, of one key failed or was slow. It is counted from the
- * fault before its first failure, and ends at the next prompt answer. The load retries a key that
- * fails, so that the end is known closely.
+ * fault before its first failure, or from a repair that it had to wait for, and ends at the next
+ * prompt answer. The load retries a key that fails, so that the end is known closely.
  *
  * @param last the prompt answer that ended it, or the last failure if none came
  */
@@ -35,8 +35,7 @@ record Outage(long fromNanos, Operation first, Operation last) {
   }
 
   static List<Outage> in(History history) {
-    TreeSet<Long> faults = new TreeSet<>();
-    history.events().stream().filter(Event::isFault).forEach(fault -> faults.add(fault.atNanos()));
+    NavigableSet<Long> faults = history.timesOf(Event.Kind.FAULT);
     List<Outage> outages = new ArrayList<>();
     for (List<Operation> key : history.byKey()) {
       find(
@@ -45,10 +44,17 @@ record Outage(long fromNanos, Operation first, Operation last) {
           outages);
       find(key.stream().filter(Operation::isWrite).toList(), faults, outages);
     }
-    return outages;
+    NavigableSet<Long> repairs = history.timesOf(Event.Kind.REPAIR);
+    return outages.stream().map(outage -> outage.countedFromTheLastOf(repairs)).toList();
   }
 
-  private static void find(List<Operation> operations, TreeSet<Long> faults, List<Outage> outages) {
+  private Outage countedFromTheLastOf(NavigableSet<Long> repairs) {
+    Long repair = repairs.floor(last.endNanos());
+    return repair == null || repair < fromNanos ? this : new Outage(repair, first, last);
+  }
+
+  private static void find(
+      List<Operation> operations, NavigableSet<Long> faults, List<Outage> outages) {
     long lastPromptNanos = Long.MIN_VALUE;
     @Nullable Outage open = null;
     for (Operation next :

@@ -72,15 +72,9 @@ public final class Recorder {
     return write(client, key, Kind.DELETE, Values.NONE, condition, send);
   }
 
-  /** Notes a fault. Outages are counted from the last one before them. */
-  public synchronized Event fault(String text) {
-    events.add(new Event(nanos(), true, text));
-    return events.getLast();
-  }
-
-  /** Notes a step that is no fault. */
-  public synchronized Event step(String text) {
-    events.add(new Event(nanos(), false, text));
+  /** Notes something that is about to be done to the cluster. */
+  public synchronized Event note(Event.Kind kind, String text) {
+    events.add(new Event(nanos(), kind, text));
     return events.getLast();
   }
 

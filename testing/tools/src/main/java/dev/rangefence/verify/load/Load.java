@@ -62,6 +62,7 @@ public final class Load implements AutoCloseable {
   private final Traffic traffic;
   private final KeySpace keys;
   private final SplittableRandom random;
+  private volatile boolean resting;
 
   /**
    * Connects, and sends nothing yet.
@@ -120,7 +121,7 @@ public final class Load implements AutoCloseable {
               for (double due = (recorder.nanos() - startNanos) * perSecond / 1e9;
                   sent[0] < due;
                   sent[0]++) {
-                if (open.get() < MAX_OPEN) {
+                if (open.get() < MAX_OPEN && !resting) {
                   action.accept(anyActor());
                 }
               }
@@ -165,9 +166,24 @@ public final class Load implements AutoCloseable {
     return Waiting.until(PATIENCE, failing::isEmpty);
   }
 
+  /** Runs {@code meanwhile} with no operation open. The clients stay connected. */
+  public void rest(Runnable meanwhile) {
+    resting = true;
+    try {
+      awaitQuiet();
+      meanwhile.run();
+    } finally {
+      resting = false;
+    }
+  }
+
   /** Sends nothing new, and waits for what is open. */
   public void stop() {
     streams.forEach(this::cancel);
+    awaitQuiet();
+  }
+
+  private void awaitQuiet() {
     awaitRecovery();
     Waiting.until(PATIENCE, () -> open.get() == 0);
   }

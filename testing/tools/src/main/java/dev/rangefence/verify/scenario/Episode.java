@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 
 /** A fault and its repair. */
 @FunctionalInterface
-interface Episode {
+public interface Episode {
   /** Causes the fault, runs {@code meanwhile}, and repairs it. */
   void play(Run run, Runnable meanwhile);
 

@@ -21,7 +21,7 @@ final class LinkedServer {
     LocalCluster cluster = run.cluster();
     PortClaim ports = run.keep(PortClaim.any(2));
     Address listen = Address.loopback(ports.port(0));
-    run.faults().route(Route.to(NAME, Role.CACHE, ports.port(1), listen));
+    run.faults().route(Route.to(NAME, Role.CACHE, Address.loopback(ports.port(1)), listen));
     Identity identity = new Identity(cluster.name(), NAME, Role.CACHE);
     LinkedCache linked =
         LinkedCache.builder(NAME, listen.toString())

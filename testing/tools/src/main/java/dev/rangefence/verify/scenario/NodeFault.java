@@ -1,6 +1,7 @@
 package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.ClusterException;
+import dev.rangefence.cluster.DiskImage;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.faults.Party;
@@ -36,18 +37,13 @@ public enum NodeFault {
 
   /** Returns the time just before the fault. */
   public long strike(Run run, LocalNode node) {
-    if (this == ROLL_BACK) {
-      run.fault("kill " + node + " and copy its disk", node::saveDisk);
-      run.restart(node);
-      Waiting.sleep(Duration.ofSeconds(3));
-    }
     Runnable action =
         switch (this) {
           case KILL -> node::kill;
           case PAUSE -> node::pause;
           case ISOLATE -> () -> isolation(node).forEach(run.faults()::add);
           case WIPE -> node::wipe;
-          case ROLL_BACK -> node::restoreDisk;
+          case ROLL_BACK -> prepareRollBack(run, node);
           case DAMAGE -> () -> damage(node);
           case ERASE_GUARDS -> () -> eraseGuards(node);
         };
@@ -62,6 +58,18 @@ public enum NodeFault {
           run.step("reconnect " + node, () -> isolation(node).forEach(run.faults()::lift));
       case KILL, WIPE, ROLL_BACK, DAMAGE, ERASE_GUARDS -> run.restart(node);
     }
+  }
+
+  private static Runnable prepareRollBack(Run run, LocalNode node) {
+    run.fault("kill " + node + " and copy its disk", node::kill);
+    DiskImage image = DiskImage.of(node);
+    run.restart(node);
+    Waiting.sleep(Duration.ofSeconds(3));
+    return () -> {
+      try (image) {
+        image.copyTo(node);
+      }
+    };
   }
 
   private static Stream<Rule> isolation(LocalNode node) {

@@ -13,6 +13,7 @@ import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.verify.history.Event;
 import dev.rangefence.verify.history.Recorder;
+import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
 import dev.rangefence.verify.load.Traffic;
 import dev.rangefence.verify.report.Finding;
@@ -42,6 +43,7 @@ public final class Run implements AutoCloseable {
   private final Load load;
   private final List<AutoCloseable> kept = new ArrayList<>();
   private int keysMade;
+  private String claimPrefix = "";
 
   Run(LocalCluster cluster, Settings settings, Traffic traffic, Consumer<String> progress) {
     this.cluster = cluster;
@@ -118,14 +120,34 @@ public final class Run implements AutoCloseable {
     return Stream.generate(() -> Key.of(keyPrefix(cluster) + purpose + "-" + keysMade++ + ";"));
   }
 
-  /** Puts a fault on the timeline, and causes it. Returns the time just before. */
-  public long fault(String text, Runnable action) {
-    return perform(recorder.fault(text), action);
+  /** Plays a named part of the scenario. What it expects, or fails at, goes by that name. */
+  public void episode(String name, Runnable part) {
+    claimPrefix = name + ": ";
+    step("episode " + name, part);
+    claimPrefix = "";
   }
 
-  /** Puts a repair, or another harmless step, on the timeline and takes it. */
+  /** Puts a fault on the timeline, and causes it. Returns the time just before. */
+  public long fault(String text, Runnable action) {
+    return perform(recorder.note(Event.Kind.FAULT, text), action);
+  }
+
+  /** Puts a harmless step on the timeline and takes it. */
   public long step(String text, Runnable action) {
-    return perform(recorder.step(text), action);
+    return perform(recorder.note(Event.Kind.STEP, text), action);
+  }
+
+  /** Ends a time in which service was impossible, such as without a majority. */
+  public long repair(String text, Runnable action) {
+    return perform(recorder.note(Event.Kind.REPAIR, text), action);
+  }
+
+  /** Destroys all data. The load rests meanwhile, and storage is read back first. */
+  public void destroyData(String text, Runnable action) {
+    load.rest(() -> {
+      Audit.by(load.actors().getFirst());
+      perform(recorder.note(Event.Kind.DATA_DESTROYED, text), action);
+    });
   }
 
   private long perform(Event event, Runnable action) {
@@ -170,7 +192,7 @@ public final class Run implements AutoCloseable {
 
   /** Adds a line to the verdict. The scenario goes on, whether it holds or not. */
   public void expect(String claim, boolean holds, String evidence) {
-    checks.add(Finding.of(claim, holds, evidence));
+    checks.add(Finding.of(claimPrefix + claim, holds, evidence));
   }
 
   public void expectWithin(String claim, Duration limit, long nanos) {

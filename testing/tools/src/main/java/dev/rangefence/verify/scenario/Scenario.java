@@ -2,6 +2,7 @@ package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.verify.load.Traffic;
+import java.util.List;
 
 /**
  * A story of faults. {@link Runner} starts a cluster and its load, has the story played, waits for
@@ -10,6 +11,11 @@ import dev.rangefence.verify.load.Traffic;
 public interface Scenario {
   /** What users type. */
   String name();
+
+  /** The names of its parts that can be played alone. */
+  default List<String> episodes() {
+    return List.of();
+  }
 
   /** Adjusts the usual cluster, which has three nodes of each kind, the proxy and no gateway. */
   default ClusterSpec cluster(ClusterSpec usual, Settings settings) {

@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.verify.scenario.operators.Operators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ public final class Scenarios implements Iterable<String> {
           new OwnerCrash(),
           new Chaos(),
           new Traps(),
+          new Operators(),
           new ThousandServers(),
           new Overload(),
           new Rebalance(),

@@ -2,6 +2,7 @@ package dev.rangefence.verify.scenario;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param seed fixes the choice of faults and of traffic, but not the machine's timing
  * @param duration how long its main part lasts, or null for the scenario's own choice
  * @param storeUrl a PostgreSQL database to use in place of storage nodes
+ * @param episodes the only parts of the scenario to play, or empty for its own choice
  * @param folder where the timeline and the logs go
  */
 public record Settings(
@@ -17,6 +19,7 @@ public record Settings(
     boolean isShort,
     @Nullable Duration duration,
     @Nullable String storeUrl,
+    List<String> episodes,
     Path folder) {
 
   /** The duration that was asked for, or else that of the full or the short form. */

@@ -68,7 +68,11 @@ final class Story {
   }
 
   Story fault() {
-    events.add(new Event(now + MILLI / 2, true, "kill"));
+    return event(Event.Kind.FAULT);
+  }
+
+  Story event(Event.Kind kind) {
+    events.add(new Event(now + MILLI / 2, kind, kind.name()));
     return this;
   }
 

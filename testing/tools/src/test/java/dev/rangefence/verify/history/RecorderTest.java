@@ -63,7 +63,7 @@ class RecorderTest {
 
   @Test
   void aHistorySurvivesItsFileAndAShortFileIsRefused(@TempDir Path folder) throws IOException {
-    recorder.fault("kill cache-1");
+    recorder.note(Event.Kind.FAULT, "kill cache-1");
     recorder.read("c", List.of(KEY), () -> CompletableFuture.failedFuture(new IOException()));
     recorder.delete("c", KEY, Condition.always(), CompletableFuture::new);
     Path file = folder.resolve("history.gz");

@@ -1,0 +1,102 @@
+package dev.rangefence.verify.scenario.operators;
+
+import static dev.rangefence.core.link.Role.CONTROLLER;
+
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.AdminMessage;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.faults.Rule;
+import dev.rangefence.verify.scenario.Census;
+import dev.rangefence.verify.scenario.Run;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The leading controller removes itself from two voters, as when a lone one is replaced. It is cut
+ * off once the change has reached its successor, but before it has heard so. The successor is then
+ * a majority by itself, and the old leader must confirm no lease any more (L2).
+ */
+final class SelfRemoval {
+  /** Keeps the successor's answers in flight for long enough to cut in between. */
+  private static final Duration SLOW_ANSWERS = Duration.ofMillis(300);
+
+  private static final Duration REMOVING = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_PROBES = Duration.ofMillis(10);
+
+  private SelfRemoval() {}
+
+  static void play(Run run, Runnable meanwhile) {
+    LocalNode first = Census.controllerLeader(run);
+    LocalNode spare = otherThan(run, first, first);
+    remove(run, spare);
+    LocalNode leader = Census.controllerLeader(run);
+    LocalNode successor = otherThan(run, leader, spare);
+
+    try (Grants grants = new Grants(run)) {
+      Rule slow = Rule.delay(successor.name(), leader.name(), SLOW_ANSWERS);
+      run.fault(slow + ", and remove " + leader, () -> run.faults().add(slow));
+      run.admin().withTimeout(REMOVING).removeController(leader.address());
+      Waiting.until(REMOVING, () -> !countsItselfAsAVoter(run, leader));
+      Steps.whileCut(
+          run, leader.name(), successor.name(), () -> expectNoLateLead(run, leader, successor));
+      run.faults().lift(slow);
+      meanwhile.run();
+      remove(run, leader);
+      grants.moveAndRewrite();
+    }
+    for (LocalNode removed : List.of(spare, leader)) {
+      Steps.start(run, List.of(removed));
+      Steps.admit(run, removed);
+    }
+  }
+
+  private static LocalNode otherThan(Run run, LocalNode one, LocalNode another) {
+    List<LocalNode> rest = Steps.shuffled(run, CONTROLLER);
+    rest.removeAll(List.of(one, another));
+    return rest.getFirst();
+  }
+
+  private static void remove(Run run, LocalNode controller) {
+    run.fault(
+        "remove " + controller + " from the voters, and wipe it",
+        () -> {
+          run.await(
+              controller + " is removed",
+              () -> run.admin().removeController(controller.address()).thenApply(_ -> true).join());
+          controller.wipe();
+        });
+  }
+
+  private static boolean countsItselfAsAVoter(Run run, LocalNode controller) {
+    return run.cluster()
+        .access()
+        .about(controller.listenAddress())
+        .handle((about, _) -> about != null && about.controllers().contains(controller.address()))
+        .join();
+  }
+
+  private static void expectNoLateLead(Run run, LocalNode leader, LocalNode successor) {
+    List<CompletableFuture<Boolean>> ofSuccessor = new ArrayList<>();
+    List<CompletableFuture<Boolean>> late = new ArrayList<>();
+    try (Caller<AdminMessage> caller = Steps.callerThrough(run.cluster().access())) {
+      for (long left = Steps.TEMPTATION.dividedBy(BETWEEN_PROBES); left > 0; left--) {
+        if (ofSuccessor.stream().anyMatch(probe -> probe.getNow(false))) {
+          late.add(Steps.leads(caller, leader));
+        } else {
+          ofSuccessor.add(Steps.leads(caller, successor));
+        }
+        Waiting.sleep(BETWEEN_PROBES);
+      }
+      long confirmed = late.stream().filter(CompletableFuture::join).count();
+      run.expect(
+          "a removed leader confirms nothing once its successor leads",
+          confirmed == 0,
+          late.isEmpty()
+              ? "the successor waited for it"
+              : confirmed + " of " + late.size() + " requests");
+    }
+  }
+}
