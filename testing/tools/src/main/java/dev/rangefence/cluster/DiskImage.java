@@ -56,7 +56,7 @@ public final class DiskImage implements AutoCloseable {
   public void copyTo(LocalNode node) {
     node.wipe();
     try {
-      PathUtils.copyDirectory(bytes, node.dataFolder());
+      PathUtils.copyDirectory(bytes, Files.createDirectories(node.dataFolder()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

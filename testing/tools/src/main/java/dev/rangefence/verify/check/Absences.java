@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a place for each answer of "absent", which names no version.
  *
- * <p>The answer needs a reign of a delete that can overlap it. If every answer takes the earliest
- * such reign, answers that follow each other keep their order, so each can be placed by itself.
+ * <p>The answer needs a span of a delete that can overlap it. If every answer takes the earliest
+ * such span, answers that follow each other keep their order, so each can be placed by itself.
  *
  * <p>Failing that, a delete of unknown outcome must have landed in a gap: gap {@code i} lies
- * between reign {@code i} and the next. Answers that have no gap in common need a delete each,
+ * between span {@code i} and the next. Answers that have no gap in common need a delete each,
  * because no write may be applied twice.
  */
 final class Absences {
@@ -29,43 +29,32 @@ final class Absences {
   private final BitSet openGaps = new BitSet();
   private final List<Need> needs = new ArrayList<>();
 
+  // By index in the order: a span begins after, ends after and ends before these moments.
+  private final long[] beginsAfter;
+  private final long[] endsAfter;
+  private final long[] endsBefore;
+  private final BitSet absent = new BitSet();
+
+  /** The first and the last span in which, or just after which, a key may have been absent. */
+  record Candidates(int first, int last) {}
+
   Absences(List<VersionSpan> order, List<Operation> doubtfulDeletes) {
     this.order = order;
     doubtfulDeleteStarts =
         doubtfulDeletes.stream().mapToLong(Operation::startNanos).sorted().toArray();
-    openGaps.set(0, order.size());
-  }
-
-  /** Notes what the condition of {@code write}, of reign {@code index}, says of the gap before. */
-  void noteCondition(Operation write, int index) {
-    VersionSpan reign = order.get(index);
-    if (write.condition() > 0) {
-      openGaps.clear(index - 1);
-    } else if (write.condition() == Operation.IF_ABSENT
-        && !order.get(index - 1).mayBeAbsent()
-        && reign.writes.stream()
-            .noneMatch(other -> other.kind() == Operation.Kind.DELETE && !other.equals(write))) {
-      long byNanos = reign.firstToEnd == null ? Long.MAX_VALUE : reign.firstToEnd.endNanos();
-      needs.add(new Need(index - 1, index - 1, byNanos, write));
-    }
-  }
-
-  /** Requires that the reigns themselves are in order. */
-  @Nullable Violation check(List<Operation> answers) {
     int count = order.size();
-    long[] beginsAfter = new long[count];
-    long[] endsAfter = new long[count];
-    long[] endsBefore = new long[count];
-    BitSet absent = new BitSet();
+    openGaps.set(0, count);
+    beginsAfter = new long[count];
+    endsAfter = new long[count];
+    endsBefore = new long[count];
     long latest = Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
-      VersionSpan reign = order.get(i);
+      VersionSpan span = order.get(i);
       beginsAfter[i] =
-          reign.writes.stream().mapToLong(Operation::startNanos).reduce(latest, Math::max);
-      latest =
-          reign.lastToStart == null ? latest : Math.max(latest, reign.lastToStart.startNanos());
+          span.writes.stream().mapToLong(Operation::startNanos).reduce(latest, Math::max);
+      latest = span.lastToStart == null ? latest : Math.max(latest, span.lastToStart.startNanos());
       endsAfter[i] = latest;
-      absent.set(i, reign.mayBeAbsent());
+      absent.set(i, span.mayBeAbsent());
     }
     Arrays.fill(endsBefore, Long.MAX_VALUE);
     for (int i = count - 2; i >= 0; i--) {
@@ -73,11 +62,40 @@ final class Absences {
       endsBefore[i] =
           Math.min(endsBefore[i + 1], ended == null ? Long.MAX_VALUE : ended.endNanos());
     }
+  }
 
+  /** Where real time lets an answer of "absent" lie, or null if nowhere. */
+  @Nullable Candidates candidatesFor(Operation answer) {
+    int first = firstWhere(order.size(), i -> endsBefore[i] >= answer.startNanos());
+    int last = firstWhere(order.size(), i -> beginsAfter[i] > answer.endNanos()) - 1;
+    if (!deletesBegunBy(answer.endNanos(), 1)) {
+      first = absent.nextSetBit(first);
+      last = absent.previousSetBit(last);
+    }
+    return first >= 0 && first <= last ? new Candidates(first, last) : null;
+  }
+
+  /** Notes what the condition of {@code write}, of span {@code index}, says of the gap before. */
+  void noteCondition(Operation write, int index) {
+    VersionSpan span = order.get(index);
+    if (write.condition() > 0) {
+      openGaps.clear(index - 1);
+    } else if (write.condition() == Operation.IF_ABSENT
+        && !order.get(index - 1).mayBeAbsent()
+        && span.writes.stream()
+            .noneMatch(other -> other.kind() == Operation.Kind.DELETE && !other.equals(write))) {
+      long byNanos = span.firstToEnd == null ? Long.MAX_VALUE : span.firstToEnd.endNanos();
+      needs.add(new Need(index - 1, index - 1, byNanos, write));
+    }
+  }
+
+  /** Requires that the spans themselves are in order. */
+  @Nullable Violation check(List<Operation> answers) {
+    int count = order.size();
     for (Operation answer : answers) {
       int first = firstWhere(count, i -> endsBefore[i] >= answer.startNanos());
-      int reign = absent.nextSetBit(first);
-      if (reign < 0 || beginsAfter[reign] > answer.endNanos()) {
+      int span = absent.nextSetBit(first);
+      if (span < 0 || beginsAfter[span] > answer.endNanos()) {
         int beyond = firstWhere(count, i -> endsAfter[i] > answer.endNanos());
         needs.add(new Need(first, beyond - 1, answer.endNanos(), answer));
       }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The general problem needs a search over the orders of the writes. Here there is nothing to
  * search for: versions are promised to rise, so they give the order, and it only remains to check
  * that this order fits real time. Each known version has a {@link VersionSpan}. No operation of an
- * earlier reign may start after one of a later reign has ended.
+ * earlier span may start after one of a later span has ended.
  *
  * <p>A write of unknown outcome may take effect at any time after its start, or never. A put joins
  * the order once its value is seen. Answers of "absent" carry no version, and {@link Absences}
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * too much: they are not held to their conditions.
  */
 public final class Linearizability {
-  private final TreeMap<Long, VersionSpan> reigns = new TreeMap<>(Map.of(0L, new VersionSpan(0)));
+  private final TreeMap<Long, VersionSpan> spans = new TreeMap<>(Map.of(0L, new VersionSpan(0)));
   private final Map<Long, Operation> putsByValue = new HashMap<>();
   private final Map<Long, Operation> doubtfulPuts = new HashMap<>();
   private final List<Operation> doubtfulDeletes = new ArrayList<>();
@@ -42,11 +42,25 @@ public final class Linearizability {
 
   /** Returns a violation among {@code operations}, which are all of one key, if there is any. */
   public static Optional<Violation> check(List<Operation> operations) {
+    return Optional.ofNullable(of(operations).violation);
+  }
+
+  /** Orders the versions of one key, whether or not that order fits real time. */
+  static Linearizability of(List<Operation> operations) {
     Linearizability key = new Linearizability();
     operations.stream().filter(Operation::isWrite).forEach(key::addWrite);
     operations.stream().filter(Operation::isObservation).forEach(key::addObservation);
     key.checkAll();
-    return Optional.ofNullable(key.violation);
+    return key;
+  }
+
+  /** The key's versions from the lowest, which is its first absence. */
+  List<VersionSpan> order() {
+    return List.copyOf(spans.values());
+  }
+
+  Absences absences() {
+    return new Absences(order(), doubtfulDeletes);
   }
 
   private void addWrite(Operation write) {
@@ -57,8 +71,8 @@ public final class Linearizability {
       if (write.version() == 0) {
         fail("a write was committed without a version", write);
       }
-      reign(write.version()).writes.add(write);
-      reign(write.version()).contain(write);
+      span(write.version()).writes.add(write);
+      span(write.version()).contain(write);
     } else if (write.outcome() == Outcome.UNKNOWN && write.kind() == Kind.PUT) {
       doubtfulPuts.put(write.value(), write);
     } else if (write.outcome() == Outcome.UNKNOWN) {
@@ -67,36 +81,36 @@ public final class Linearizability {
   }
 
   private void addObservation(Operation answer) {
-    if (answer.isWrite() && answer.accepts(answer.version())) {
+    if (answer.outcome() == Outcome.CONFLICT && answer.accepts(answer.version())) {
       fail("a conflict was reported although the condition held", answer);
     }
     if (answer.version() == 0) {
       absentAnswers.add(answer);
       return;
     }
-    VersionSpan reign = reign(answer.version());
-    reign.seenPresent = true;
-    reign.contain(answer);
-    if (!answer.isWrite()) {
-      addValue(reign, answer);
+    VersionSpan span = span(answer.version());
+    span.seenPresent = true;
+    span.contain(answer);
+    if (answer.isRead()) {
+      addValue(span, answer);
     }
   }
 
-  private void addValue(VersionSpan reign, Operation read) {
-    if (reign.read != null) {
-      if (reign.read.value() != read.value()) {
-        fail("one version had two values", reign.read, read);
+  private void addValue(VersionSpan span, Operation read) {
+    if (span.read != null) {
+      if (span.read.value() != read.value()) {
+        fail("one version had two values", span.read, read);
       }
       return;
     }
-    reign.read = read;
+    span.read = read;
     Operation put = putsByValue.get(read.value());
     if (put == null) {
       boolean garbled = read.value() == Values.GARBLED;
       fail(garbled ? "the bytes are damaged or another key's" : "nobody wrote this value", read);
     } else if (doubtfulPuts.remove(read.value()) != null) {
-      reign.writes.add(put);
-      reign.notOverBefore(put);
+      span.writes.add(put);
+      span.notOverBefore(put);
     } else if (!put.isCommit() || put.version() != read.version()) {
       fail("this write did not make this version", put, read);
     }
@@ -104,23 +118,25 @@ public final class Linearizability {
 
   private void checkAll() {
     addRequiredVersions();
-    List<VersionSpan> order = List.copyOf(reigns.values());
+    List<VersionSpan> order = order();
     List<Operation> unseenPuts = new ArrayList<>(doubtfulPuts.values());
     unseenPuts.sort(comparingLong(Operation::startNanos));
-    Absences absences = new Absences(order, doubtfulDeletes);
     int unseenUsed = 0;
     for (int i = 1; i < order.size(); i++) {
-      VersionSpan reign = order.get(i);
-      if (reign.seenPresent && reign.writes.stream().noneMatch(write -> write.kind() == Kind.PUT)) {
+      VersionSpan span = order.get(i);
+      if (span.seenPresent && span.writes.stream().noneMatch(write -> write.kind() == Kind.PUT)) {
         // Only a conflict or a condition saw it. Some put of unknown outcome must have made it.
         if (unseenUsed < unseenPuts.size()) {
-          reign.notOverBefore(unseenPuts.get(unseenUsed++));
-        } else if (reign.firstToEnd != null) {
-          fail("no write made this version", reign.firstToEnd);
+          span.notOverBefore(unseenPuts.get(unseenUsed++));
+        } else if (span.firstToEnd != null) {
+          fail("no write made this version", span.firstToEnd);
         }
       }
-      for (Operation write : reign.writes) {
-        checkCondition(write, order.get(i - 1), reign, !unseenPuts.isEmpty());
+    }
+    Absences absences = absences();
+    for (int i = 1; i < order.size(); i++) {
+      for (Operation write : order.get(i).writes) {
+        checkCondition(write, order.get(i - 1), order.get(i), !unseenPuts.isEmpty());
         absences.noteCondition(write, i);
       }
     }
@@ -132,10 +148,10 @@ public final class Linearizability {
 
   /** A condition that held is a sighting of the version that it names. */
   private void addRequiredVersions() {
-    for (VersionSpan reign : List.copyOf(reigns.values())) {
-      for (Operation write : reign.writes) {
+    for (VersionSpan span : List.copyOf(spans.values())) {
+      for (Operation write : span.writes) {
         if (write.condition() > 0) {
-          VersionSpan required = reign(write.condition());
+          VersionSpan required = span(write.condition());
           required.seenPresent = true;
           required.contain(write.isCommit() ? write : write.neverEnding());
         }
@@ -165,10 +181,10 @@ public final class Linearizability {
 
   private void checkOrder(List<VersionSpan> order) {
     VersionSpan earlier = new VersionSpan(0);
-    for (VersionSpan reign : order) {
-      Operation ended = reign.firstToEnd;
+    for (VersionSpan span : order) {
+      Operation ended = span.firstToEnd;
       Operation lastToStart = earlier.lastToStart;
-      for (Operation write : reign.writes) {
+      for (Operation write : span.writes) {
         if (ended != null && ended.endNanos() < write.startNanos()) {
           fail("a version was known before its write began", ended, write);
         }
@@ -176,14 +192,14 @@ public final class Linearizability {
       if (ended != null && lastToStart != null && ended.endNanos() < lastToStart.startNanos()) {
         fail("an older version came after a newer one", ended, lastToStart);
       }
-      if (reign.lastToStart != null) {
-        earlier.notOverBefore(reign.lastToStart);
+      if (span.lastToStart != null) {
+        earlier.notOverBefore(span.lastToStart);
       }
     }
   }
 
-  private VersionSpan reign(long version) {
-    return reigns.computeIfAbsent(version, VersionSpan::new);
+  private VersionSpan span(long version) {
+    return spans.computeIfAbsent(version, VersionSpan::new);
   }
 
   private void fail(String what, Operation... proof) {

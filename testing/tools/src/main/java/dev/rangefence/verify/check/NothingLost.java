@@ -36,7 +36,8 @@ public final class NothingLost implements Checker {
     return Linearizability.check(
         operations.stream()
             .filter(operation ->
-                operation.kind() != Kind.READ && operation.outcome() != Outcome.CONFLICT)
+                operation.kind() == Kind.AUDIT
+                    || (operation.isWrite() && operation.outcome() != Outcome.CONFLICT))
             .map(Operation::withoutCondition)
             .toList());
   }

@@ -4,7 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.verify.history.Operation;
 import java.util.List;
 
-/** A broken promise, and the operations on one key that prove it. The last is the wrong one. */
+/** A broken promise, and the operations that prove it. The last is the wrong one. */
 public record Violation(String what, List<Operation> proof) {
   static Violation of(String what, Operation... proof) {
     return new Violation(what, List.of(proof));
@@ -21,7 +21,10 @@ public record Violation(String what, List<Operation> proof) {
   @Override
   public String toString() {
     StringBuilder text = new StringBuilder(key() + ": " + what);
-    proof.forEach(operation -> text.append("\n    ").append(operation));
+    boolean oneKey = proof.stream().allMatch(operation -> operation.key().equals(key()));
+    for (Operation operation : proof) {
+      text.append("\n    ").append(oneKey ? "" : operation.key() + ": ").append(operation);
+    }
     return text.toString();
   }
 }

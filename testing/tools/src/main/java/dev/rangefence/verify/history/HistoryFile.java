@@ -12,10 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -23,7 +24,7 @@ import java.util.zip.ZipException;
 /** A history on disk: gzip of a name, a format version, the events and the operations. */
 public final class HistoryFile {
   private static final String MAGIC = "rangefence history";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int BUFFER_BYTES = 1 << 16;
 
   private HistoryFile() {}
@@ -44,16 +45,22 @@ public final class HistoryFile {
     try (var raw = Files.newInputStream(file);
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES)))) {
-      if (!MAGIC.equals(in.readUTF()) || in.readInt() != VERSION) {
-        throw new IOException(file + " is not a history in format " + VERSION);
+      int version = MAGIC.equals(in.readUTF()) ? in.readInt() : 0;
+      if (version < 1 || version > VERSION) {
+        throw new IOException(file + " is not a history in format 1 to " + VERSION);
       }
       Map<Key, Key> keys = new HashMap<>();
-      List<Event> events = readAll(Codec.of(Event.class), in, event -> event);
+      List<Event> events = readAll(in, Codec.of(Event.class)::decode);
+      // Format 1 lacks the last field, in which zero stands for no transaction.
+      int missingBytes = version == 1 ? Long.BYTES : 0;
+      Codec<Operation> codec = Codec.of(Operation.class);
       List<Operation> operations =
           readAll(
-              Codec.of(Operation.class),
               in,
-              read -> read.sharing(keys.computeIfAbsent(read.key(), key -> key)));
+              bytes -> {
+                Operation read = codec.decode(Arrays.copyOf(bytes, bytes.length + missingBytes));
+                return read.sharing(keys.computeIfAbsent(read.key(), key -> key));
+              });
       in.readAllBytes(); // The checksum is verified at the end of the stream.
       return new History(operations, events);
     } catch (EOFException | ZipException | MalformedException e) {
@@ -71,11 +78,11 @@ public final class HistoryFile {
     }
   }
 
-  private static <T> List<T> readAll(Codec<T> codec, DataInputStream in, UnaryOperator<T> shrink)
+  private static <T> List<T> readAll(DataInputStream in, Function<byte[], T> decode)
       throws IOException {
     List<T> items = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
-      items.add(shrink.apply(codec.decode(in.readNBytes(in.readUnsignedShort()))));
+      items.add(decode.apply(in.readNBytes(in.readUnsignedShort())));
     }
     return items;
   }

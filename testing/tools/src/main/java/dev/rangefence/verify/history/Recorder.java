@@ -5,7 +5,6 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Notes each operation's start before it is sent and its end after it has returned, so that the
@@ -25,7 +23,7 @@ public final class Recorder {
   private final long originNanos;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
-  private long lastValue;
+  private long lastId;
 
   /**
    * @param id tells this recorder's values from those of any other that writes the same keys
@@ -33,7 +31,7 @@ public final class Recorder {
   public Recorder(Clock clock, int id) {
     this.clock = clock;
     this.originNanos = clock.nanos();
-    this.lastValue = (long) (id & Integer.MAX_VALUE) << Integer.SIZE;
+    this.lastId = (long) (id & Integer.MAX_VALUE) << Integer.SIZE;
   }
 
   /** The time since this was made, which is what its history is in. */
@@ -41,17 +39,43 @@ public final class Recorder {
     return clock.nanos() - originNanos;
   }
 
-  /** Records the read that {@code send} makes of {@code keys}. */
+  /** Records the read that {@code send} makes of {@code keys}, which is to be of one instant. */
   public CompletableFuture<List<Versioned>> read(
       String client, List<Key> keys, Supplier<CompletableFuture<List<Versioned>>> send) {
-    long startNanos = nanos();
-    return send.get()
-        .whenComplete((answers, _) -> observed(client, Kind.READ, keys, answers, startNanos));
+    RecordedRead read = startRead(client, nanos());
+    return read.get(keys, send.get()).whenComplete((_, _) -> read.finish());
+  }
+
+  /** Begins the record of a read in several steps, whose call was made at {@code startNanos}. */
+  public RecordedRead startRead(String client, long startNanos) {
+    return new RecordedRead(this, client, startNanos);
+  }
+
+  /** Begins the record of a batch, which is yet to be filled and sent. */
+  public RecordedBatch startBatch(String client) {
+    return new RecordedBatch(this, client);
   }
 
   /** Records what storage itself held, by a read that began at {@code startNanos}. */
   public void audited(List<Key> keys, List<Versioned> answers, long startNanos) {
-    observed("audit", Kind.AUDIT, keys, answers, startNanos);
+    long endNanos = nanos();
+    List<Operation> reads = new ArrayList<>();
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      Versioned answer = answers.get(i);
+      reads.add(
+          new Operation(
+              "audit",
+              key,
+              Kind.AUDIT,
+              Operation.ALWAYS,
+              Values.idOf(key, answer),
+              Outcome.OK,
+              answer.version().value(),
+              startNanos,
+              endNanos));
+    }
+    add(reads);
   }
 
   /** Makes a value that no other write has, and records the put that {@code send} makes of it. */
@@ -61,15 +85,18 @@ public final class Recorder {
       int bytes,
       Condition condition,
       Function<Bytes, CompletableFuture<WriteOutcome>> send) {
-    long id = nextValue();
-    Bytes value = Values.make(key, id, bytes);
-    return write(client, key, Kind.PUT, id, condition, () -> send.apply(value));
+    RecordedBatch write = startBatch(client).check(key, condition);
+    Bytes value = write.put(key, bytes);
+    return write.send(() -> send.apply(value), _ -> key, outcome -> outcome);
   }
 
   /** Records the delete that {@code send} makes. */
   public CompletableFuture<WriteOutcome> delete(
       String client, Key key, Condition condition, Supplier<CompletableFuture<WriteOutcome>> send) {
-    return write(client, key, Kind.DELETE, Values.NONE, condition, send);
+    return startBatch(client)
+        .check(key, condition)
+        .delete(key)
+        .send(send, _ -> key, outcome -> outcome);
   }
 
   /** Notes something that is about to be done to the cluster. */
@@ -100,71 +127,21 @@ public final class Recorder {
     return new History(List.copyOf(operations), List.copyOf(events));
   }
 
-  private synchronized long nextValue() {
-    lastValue++;
-    return lastValue;
+  /** A number for a value or a transaction, which no other has. */
+  synchronized long nextId() {
+    lastId++;
+    return lastId;
   }
 
-  private CompletableFuture<WriteOutcome> write(
-      String client,
-      Key key,
-      Kind kind,
-      long value,
-      Condition condition,
-      Supplier<CompletableFuture<WriteOutcome>> send) {
-    long required =
-        switch (condition) {
-          case Condition.Always _ -> Operation.ALWAYS;
-          case Condition.IfPresent _ -> Operation.IF_PRESENT;
-          case Condition.IfVersion(Version version) -> version.value();
-        };
-    long now = nanos();
-    Operation open =
-        new Operation(client, key, kind, required, value, Outcome.UNKNOWN, 0, now, now);
-    int index;
-    synchronized (this) {
-      index = operations.size();
-      operations.add(open);
-    }
-    return send.get()
-        .whenComplete((outcome, _) -> {
-          long endNanos = nanos();
-          Operation done =
-              switch (outcome) {
-                case WriteOutcome.Committed(Version v) ->
-                    open.ended(Outcome.OK, v.value(), endNanos);
-                case WriteOutcome.Conflict(Version v) ->
-                    open.ended(Outcome.CONFLICT, v.value(), endNanos);
-                case WriteOutcome.Refused _ -> open.ended(Outcome.REFUSED, 0, endNanos);
-                case WriteOutcome.Unknown _ -> open.ended(Outcome.UNKNOWN, 0, endNanos);
-                case null -> open.ended(Outcome.UNKNOWN, 0, endNanos);
-              };
-          synchronized (this) {
-            operations.set(index, done);
-          }
-        });
+  /** Returns the place of the first, for {@link #replace}. */
+  synchronized int add(List<Operation> more) {
+    operations.addAll(more);
+    return operations.size() - more.size();
   }
 
-  private void observed(
-      String client,
-      Kind kind,
-      List<Key> keys,
-      @Nullable List<Versioned> answers,
-      long startNanos) {
-    long endNanos = nanos();
-    Outcome outcome = answers == null ? Outcome.REFUSED : Outcome.OK;
-    List<Operation> reads = new ArrayList<>(keys.size());
-    for (int i = 0; i < keys.size(); i++) {
-      Key key = keys.get(i);
-      Versioned answer = answers == null ? Versioned.ABSENT : answers.get(i);
-      long value = answer.found() ? Values.idOf(key, answer.value()) : Values.NONE;
-      long version = answer.version().value();
-      reads.add(
-          new Operation(
-              client, key, kind, Operation.ALWAYS, value, outcome, version, startNanos, endNanos));
-    }
-    synchronized (this) {
-      operations.addAll(reads);
+  synchronized void replace(int place, List<Operation> ended) {
+    for (int i = 0; i < ended.size(); i++) {
+      operations.set(place + i, ended.get(i));
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.verify.history;
 
+import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.nio.ByteBuffer;
@@ -23,6 +24,10 @@ public final class Values {
     ByteBuffer buffer = ByteBuffer.wrap(array).putLong(id);
     buffer.putInt(array.length - Integer.BYTES, checksum(key, array));
     return Bytes.wrap(array);
+  }
+
+  static long idOf(Key key, Versioned answer) {
+    return answer.found() ? idOf(key, answer.value()) : NONE;
   }
 
   /** Returns the id that {@code value} was made with for {@code key}, or {@link #GARBLED}. */

@@ -11,7 +11,9 @@ import dev.rangefence.cluster.NodeState;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.faults.Rule;
 import dev.rangefence.net.Security;
+import dev.rangefence.verify.scenario.Census;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
@@ -114,24 +116,29 @@ final class Founders {
     }
   }
 
-  /** Cache servers that start meanwhile have yet to find each group's leader. */
+  /** One cache server is on the founder's side of the cut, and looks for a leader there. */
   private static void returnCutOff(
       Run run, LocalNode founder, Runnable forget, Runnable meanwhile) {
+    LocalNode cache = Census.largestOwner(run);
+    List<Rule> cuts =
+        run.cluster().nodes(STORAGE).stream()
+            .filter(node -> !node.equals(founder))
+            .flatMap(
+                node -> Stream.of(founder, cache).map(side -> Rule.cut(side.name(), node.name())))
+            .flatMap(cut -> Stream.of(cut, cut.reversed()))
+            .toList();
     try (Grants grants = new Grants(run)) {
-      Steps.whileCut(
-          run,
-          founder.name(),
-          STORAGE.label(),
-          () -> {
-            forget.run();
-            grants.rewrite();
-            LocalNode cache = run.anyOf(run.cluster().nodes(CACHE));
-            Steps.kill(run, List.of(cache));
-            Steps.start(run, List.of(founder, cache));
-            meanwhile.run();
-            Waiting.sleep(CUT_OFF);
-            Steps.expectExplains(run, founder, "which has forgotten its peers");
-          });
+      forget.run();
+      grants.rewrite();
+      Episode.onLinks(_ -> cuts)
+          .play(
+              run,
+              () -> {
+                Steps.start(run, List.of(founder));
+                meanwhile.run();
+                Waiting.sleep(CUT_OFF);
+                Steps.expectExplains(run, founder, "which has forgotten its peers");
+              });
       Episode.recover(run);
     }
   }

@@ -2,13 +2,13 @@ package dev.rangefence.verify.scenario.operators;
 
 import static dev.rangefence.core.link.Role.CACHE;
 import static dev.rangefence.core.link.Role.CONTROLLER;
+import static dev.rangefence.core.link.Role.STORAGE;
 
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.DiskImage;
 import dev.rangefence.cluster.JavaCommand;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +16,9 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -28,16 +30,44 @@ final class LostControllers {
   private static final Duration NOTICING = Duration.ofSeconds(30);
   private static final int RECOVER_SECONDS = 60;
 
+  /** Known by name only, since the command line depends on this module. */
+  private static final String COMMAND_LINE = "dev.rangefence.cli.Main";
+
   private LostControllers() {}
 
-  /** From copies, after a crash of everything. The tokens that come next were used already. */
+  /**
+   * From copies, after a crash of everything. The cluster has started once from those disks, and
+   * starts again in the same way, so it would issue the same tokens and versions again.
+   */
   static void restored(Run run, Runnable meanwhile) {
-    goBack(run, meanwhile, run.cluster().nodes(), false);
+    List<LocalNode> all = run.cluster().nodes();
+    List<LocalNode> withOneCache =
+        Steps.concat(
+            run.cluster().nodes(CONTROLLER, STORAGE), run.anyOf(run.cluster().nodes(CACHE)));
+    Steps.kill(run, all);
+    Map<LocalNode, DiskImage> images = images(run);
+    Steps.start(run, withOneCache);
+    try (Grants grants = new Grants(run)) {
+      Steps.kill(run, all);
+      putBack(run, images, false);
+      Steps.start(run, withOneCache);
+      recoverIfAsked(run, grants, meanwhile);
+    }
+    Steps.start(run, all);
   }
 
-  /** In place, under cache servers that live on. */
+  /** In place, under cache servers that live on with tokens which the images know nothing of. */
   static void rolledBack(Run run, Runnable meanwhile) {
-    goBack(run, meanwhile, run.cluster().nodes(CONTROLLER), true);
+    List<LocalNode> controllers = run.cluster().nodes(CONTROLLER);
+    Map<LocalNode, DiskImage> images = images(run);
+    try (Grants grants = new Grants(run)) {
+      grants.moveAndRewrite();
+      Steps.kill(run, controllers);
+      putBack(run, images, true);
+      Steps.start(run, controllers);
+      Waiting.sleep(LEASES_END);
+      recoverIfAsked(run, grants, meanwhile);
+    }
   }
 
   static void wiped(Run run, Runnable meanwhile) {
@@ -46,35 +76,29 @@ final class LostControllers {
       Steps.kill(run, controllers);
       run.fault("wipe them", () -> controllers.forEach(LocalNode::wipe));
       Steps.start(run, controllers);
-      meanwhile.run();
-      recoverIfAsked(run, grants);
+      Waiting.sleep(LEASES_END);
+      recoverIfAsked(run, grants, meanwhile);
     }
   }
 
-  private static void goBack(
-      Run run, Runnable meanwhile, List<LocalNode> crashed, boolean inPlace) {
-    List<LocalNode> controllers = run.cluster().nodes(CONTROLLER);
-    List<DiskImage> images = controllers.stream().map(node -> OldDisks.image(run, node)).toList();
-    // New processes get new tokens, which the images know nothing of.
-    Episode.blackout(_ -> run.cluster().nodes(CACHE)).play(run, () -> {});
-    Episode.recover(run);
-    try (Grants grants = new Grants(run)) {
-      Steps.kill(run, crashed);
-      for (int i = 0; i < controllers.size(); i++) {
-        OldDisks.putBack(run, images.get(i), controllers.get(i), inPlace);
-        images.get(i).close();
+  private static Map<LocalNode, DiskImage> images(Run run) {
+    Map<LocalNode, DiskImage> images = new LinkedHashMap<>();
+    run.cluster().nodes(CONTROLLER).forEach(node -> images.put(node, OldDisks.image(run, node)));
+    return images;
+  }
+
+  private static void putBack(Run run, Map<LocalNode, DiskImage> images, boolean inPlace) {
+    images.forEach((node, image) -> {
+      try (image) {
+        OldDisks.putBack(run, image, node, inPlace);
       }
-      Steps.start(run, crashed);
-      meanwhile.run();
-      recoverIfAsked(run, grants);
-    }
+    });
   }
 
   /**
    * Controllers may carry on by themselves, if that is safe. Otherwise they must say what to do.
    */
-  private static void recoverIfAsked(Run run, Grants grants) {
-    Waiting.sleep(LEASES_END);
+  private static void recoverIfAsked(Run run, Grants grants, Runnable meanwhile) {
     boolean decided =
         Waiting.until(NOTICING, () -> advice(run).isPresent() || grants.tryToRewrite());
     Optional<String> advice = advice(run);
@@ -85,7 +109,10 @@ final class LostControllers {
     if (advice.isPresent() || !decided) {
       run.repair("rangefence recover --yes", () -> recover(run));
     }
-    grants.moveAndRewrite();
+    meanwhile.run();
+    if (advice.isPresent()) {
+      grants.rewrite();
+    }
   }
 
   private static Optional<String> advice(Run run) {
@@ -101,8 +128,7 @@ final class LostControllers {
       Path log =
           Files.createDirectories(run.settings().folder().resolve("logs")).resolve("recover.log");
       Process command =
-          JavaCommand.of(
-                  "command", List.of(JavaCommand.MAIN_CLASS, "recover", "--yes", "--dir", folder))
+          JavaCommand.of("command", List.of(COMMAND_LINE, "recover", "--yes", "--dir", folder))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(log.toFile()))
               .start();

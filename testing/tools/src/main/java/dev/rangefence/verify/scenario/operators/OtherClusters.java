@@ -15,6 +15,7 @@ import dev.rangefence.cluster.NodeState;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
 import dev.rangefence.net.Security;
@@ -23,13 +24,18 @@ import dev.rangefence.verify.scenario.Census;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Processes meet a cluster that has the name and the addresses of theirs, and is another. */
 final class OtherClusters {
   private static final int STRANGE_KEYS = 64;
   private static final Bytes STRANGE_VALUE = Bytes.utf8("the stranger's own");
+  private static final int COPIED_KEYS = 60;
+  private static final int COPIED_BYTES = 20_000;
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final Duration MINGLING = Duration.ofSeconds(8);
 
   private OtherClusters() {}
@@ -63,7 +69,7 @@ final class OtherClusters {
           () -> machine.forEach(node -> lead(run, node, stranger.nodes(node.role()).getFirst())));
       meanwhile.run();
       Waiting.sleep(MINGLING);
-      boolean served = Waiting.until(Duration.ofSeconds(20), grants::tryToRewrite);
+      boolean served = Waiting.until(PATIENCE, grants::tryToRewrite);
       run.expect("writes work beside the stranger", served, served ? "they do" : "they do not");
 
       var after = client.scan(null).join().items();
@@ -84,41 +90,79 @@ final class OtherClusters {
 
   /**
    * The cluster is founded anew on empty disks, while one cache server and every client live on
-   * with their maps, entries and copies.
+   * with their maps, entries and copies. The first time, the old map is newer by its number than
+   * the new one. The second time, both clusters are young, and count their versions alike.
    */
   static void recreated(Run run, Runnable meanwhile) {
+    for (int i = 0; i < 2; i++) {
+      recreate(run, meanwhile);
+      Episode.recover(run);
+    }
+  }
+
+  private static void recreate(Run run, Runnable meanwhile) {
     LocalNode survivor = Census.largestOwner(run);
     List<LocalNode> rest =
         run.cluster().nodes().stream().filter(node -> !node.equals(survivor)).toList();
+    List<Key> copied = run.newKeys("copied").limit(COPIED_KEYS).toList();
     try (Grants grants = new Grants(run)) {
-      // The old map is then newer, by its number, than the new cluster's.
       grants.moveAndRewrite();
+      List<Version> old =
+          copied.stream().map(key -> write(run, run.load().actors().getFirst(), key)).toList();
+      readThroughEveryClient(run, copied);
       run.destroyData(
           "wipe all but " + survivor, () -> rest.parallelStream().forEach(LocalNode::wipe));
       Steps.bringBack(run, rest);
       meanwhile.run();
       rest.forEach(LocalNode::awaitReady);
 
-      // The new cluster's first write must not depend on the clients that knew the old one.
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
           RangefenceClient client = access.clientBuilder().build()) {
         Actor newcomer = new Actor("newcomer", client, run.recorder());
-        Key key = run.newKeys("first").findFirst().orElseThrow();
-        run.await(
-            "the new cluster takes a write",
-            () ->
-                newcomer.put(key, 0, Condition.always()).join() instanceof WriteOutcome.Committed);
+        for (int i = 0; i < copied.size(); i++) {
+          writeUpTo(run, newcomer, copied.get(i), old.get(i));
+        }
       }
-      Waiting.sleep(Steps.TEMPTATION);
-      boolean served = Waiting.until(Duration.ofSeconds(20), grants::tryToRewrite);
+      readThroughEveryClient(run, copied);
+      boolean served = Waiting.until(PATIENCE, grants::tryToRewrite);
       run.expect(
           "the old clients can write to the new cluster",
           served,
           served ? "they do" : "they do not");
-      if (survivor.state() != NodeState.UP) {
+      readThroughEveryClient(run, copied);
+      if (survivor.state() != NodeState.UP
+          && !Waiting.until(Steps.TEMPTATION, () -> survivor.state() == NodeState.UP)) {
         Steps.expectExplains(run, survivor, "which outlived its cluster");
         Episode.blackout(_ -> List.of(survivor)).play(run, () -> {});
       }
     }
+  }
+
+  /** Gives a key the very version that the old clients have a copy of, if that can be done. */
+  private static void writeUpTo(Run run, Actor writer, Key key, Version wanted) {
+    Version made = write(run, writer, key);
+    while (made.token().equals(wanted.token()) && wanted.isAbove(made)) {
+      made = write(run, writer, key);
+    }
+  }
+
+  private static Version write(Run run, Actor writer, Key key) {
+    List<Version> made = new ArrayList<>();
+    run.await(
+        key + " is written",
+        () ->
+            writer.put(key, COPIED_BYTES, Condition.always()).join()
+                    instanceof WriteOutcome.Committed(Version version)
+                && made.add(version));
+    return made.getFirst();
+  }
+
+  private static void readThroughEveryClient(Run run, List<Key> keys) {
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (Actor actor : run.load().actors()) {
+      keys.forEach(
+          key -> reads.add(run.load().read(actor, List.of(key)).exceptionally(_ -> List.of())));
+    }
+    reads.forEach(CompletableFuture::join);
   }
 }

@@ -1,5 +1,7 @@
 package dev.rangefence.verify.scenario.operators;
 
+import static dev.rangefence.core.link.Role.STORAGE;
+
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
@@ -7,6 +9,7 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Rule;
+import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
@@ -77,6 +80,21 @@ final class Steps {
 
   static Caller<AdminMessage> callerThrough(ClusterAccess access) {
     return new Caller<>(access.network(), AdminMessage.PROTOCOL, access.loop());
+  }
+
+  /** Waits as a careful operator would before the next step, for more than the node's own word. */
+  static void awaitWholeWith(Run run, LocalNode node) {
+    if (node.role() == STORAGE) {
+      run.await(
+          "storage is whole with " + node,
+          () -> {
+            StorageOverview overview = run.storage().overview().join();
+            return overview.groups().stream().allMatch(StorageOverview.Group::whole)
+                && overview.nodes().stream()
+                    .anyMatch(each -> each.address().equals(node.address()));
+          });
+    }
+    node.awaitReady();
   }
 
   /** Makes a controller that has been started a voter. */

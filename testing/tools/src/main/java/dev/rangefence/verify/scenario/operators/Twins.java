@@ -35,6 +35,7 @@ final class Twins {
         }
         run.fault("pause " + stalled, stalled::pause);
         run.restart(successor);
+        Steps.awaitWholeWith(run, successor);
 
         Steps.kill(run, List.of(uninformed));
         grants.moveAndRewrite();

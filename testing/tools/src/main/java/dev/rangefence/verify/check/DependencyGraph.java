@@ -1,0 +1,157 @@
+package dev.rangefence.verify.check;
+
+import dev.rangefence.verify.history.Operation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transactions, moments in the lives of keys, and which must come before which. A transaction must
+ * also lie between its call and its return.
+ *
+ * <p>Real time needs no edges. Taken in topological order, each node gets the earliest instant that
+ * its predecessors allow. A schedule exists exactly if there is no cycle and no transaction's
+ * earliest instant lies after its return. That takes linear time. A history has millions of
+ * operations, so nodes and edges are indexes into arrays.
+ */
+final class DependencyGraph {
+  private static final int NONE = -1;
+  private static final int MAX_PROOF = 12;
+
+  private final Map<Long, Integer> nodesByTransaction = new HashMap<>();
+
+  // By node.
+  private int nodes;
+  private long[] earliestNanos = new long[1];
+  private long[] latestNanos = new long[1];
+  private int[] firstEdgeOut = new int[1];
+  private int[] edgesIn = new int[1];
+
+  // By edge. One between two moments has no operation.
+  private final List<@Nullable Operation> reasons = new ArrayList<>();
+  private int[] sources = new int[1];
+  private int[] targets = new int[1];
+  private int[] nextEdgeOut = new int[1];
+
+  /** Adds moments that follow each other. Their numbers count up from the one that is returned. */
+  int addMomentsInOrder(int count) {
+    int first = addNode(Long.MIN_VALUE, Long.MAX_VALUE);
+    for (int i = 1; i < count; i++) {
+      addEdge(first + i - 1, addNode(Long.MIN_VALUE, Long.MAX_VALUE), null);
+    }
+    return first;
+  }
+
+  /** Requires that the transaction of {@code operation} lies between two moments. */
+  void place(Operation operation, int after, int before) {
+    int node =
+        operation.transaction() == Operation.ALONE
+            ? addNode(operation.startNanos(), operation.endNanos())
+            : nodesByTransaction.computeIfAbsent(
+                operation.transaction(),
+                _ -> addNode(operation.startNanos(), operation.endNanos()));
+    addEdge(after, node, operation);
+    addEdge(node, before, operation);
+  }
+
+  /** Uses the graph up. What follows a cycle is not examined. */
+  List<Violation> violations() {
+    List<Violation> violations = new ArrayList<>();
+    int[] delayedBy = new int[nodes];
+    Arrays.fill(delayedBy, NONE);
+    int[] ready = new int[nodes];
+    int found = 0;
+    for (int node = 0; node < nodes; node++) {
+      if (edgesIn[node] == 0) {
+        ready[found++] = node;
+      }
+    }
+    for (int done = 0; done < found; done++) {
+      int node = ready[done];
+      if (earliestNanos[node] > latestNanos[node]) {
+        violations.add(
+            violation("returned before something began that it depends on", delayedBy, node));
+        // Those who depend on it are not blamed as well.
+        earliestNanos[node] = Long.MIN_VALUE;
+      }
+      for (int edge = firstEdgeOut[node]; edge != NONE; edge = nextEdgeOut[edge]) {
+        int next = targets[edge];
+        if (earliestNanos[node] > earliestNanos[next]) {
+          earliestNanos[next] = earliestNanos[node];
+          delayedBy[next] = edge;
+        }
+        edgesIn[next]--;
+        if (edgesIn[next] == 0) {
+          ready[found++] = next;
+        }
+      }
+    }
+    if (found < nodes) {
+      violations.add(cycle());
+    }
+    return violations;
+  }
+
+  /** Each node that is left has a predecessor that is left too, so a walk back ends in a cycle. */
+  private Violation cycle() {
+    int[] blockedBy = new int[nodes];
+    int node = NONE;
+    for (int edge = 0; edge < reasons.size(); edge++) {
+      if (edgesIn[sources[edge]] > 0) {
+        node = targets[edge];
+        blockedBy[node] = edge;
+      }
+    }
+    for (int steps = 0; steps < nodes; steps++) {
+      node = sources[blockedBy[node]];
+    }
+    return violation(
+        "each of these must come before the next, and the last before the first", blockedBy, node);
+  }
+
+  /** The proof is the way back from {@code end}, until that ends or has come round. */
+  private Violation violation(String what, int[] edgeBack, int end) {
+    List<@Nullable Operation> way = new ArrayList<>();
+    int node = end;
+    do {
+      way.add(reasons.get(edgeBack[node]));
+      node = sources[edgeBack[node]];
+    } while (node != end && edgeBack[node] != NONE);
+    List<Operation> proof =
+        way.stream().filter(Objects::nonNull).distinct().limit(MAX_PROOF).toList();
+    return new Violation(what, proof.reversed());
+  }
+
+  private int addNode(long startNanos, long endNanos) {
+    if (nodes == edgesIn.length) {
+      earliestNanos = Arrays.copyOf(earliestNanos, 2 * nodes);
+      latestNanos = Arrays.copyOf(latestNanos, 2 * nodes);
+      firstEdgeOut = Arrays.copyOf(firstEdgeOut, 2 * nodes);
+      edgesIn = Arrays.copyOf(edgesIn, 2 * nodes);
+    }
+    earliestNanos[nodes] = startNanos;
+    latestNanos[nodes] = endNanos;
+    firstEdgeOut[nodes] = NONE;
+    nodes++;
+    return nodes - 1;
+  }
+
+  private void addEdge(int source, int target, @Nullable Operation reason) {
+    int edge = reasons.size();
+    if (edge == sources.length) {
+      sources = Arrays.copyOf(sources, 2 * edge);
+      targets = Arrays.copyOf(targets, 2 * edge);
+      nextEdgeOut = Arrays.copyOf(nextEdgeOut, 2 * edge);
+    }
+    reasons.add(reason);
+    sources[edge] = source;
+    targets[edge] = target;
+    nextEdgeOut[edge] = firstEdgeOut[source];
+    firstEdgeOut[source] = edge;
+    edgesIn[target]++;
+  }
+}
