@@ -65,8 +65,7 @@ final class Founders {
           });
       grants.rewrite();
       Waiting.sleep(Steps.TEMPTATION);
-      expectOneLeader(run, founder);
-      if (founder.state() != NodeState.UP || cache.state() != NodeState.UP) {
+      if (!hasRejoined(run, founder) || cache.state() != NodeState.UP) {
         run.fault(
             "wipe " + founder + " and kill " + cache,
             () -> List.of(founder, cache).forEach(LocalNode::wipe));
@@ -76,10 +75,11 @@ final class Founders {
     }
   }
 
-  private static void expectOneLeader(Run run, LocalNode founder) {
+  /** If it has not, it must say why. */
+  private static boolean hasRejoined(Run run, LocalNode founder) {
     if (founder.state() != NodeState.UP) {
       Steps.expectExplains(run, founder, "which has forgotten its peers");
-      return;
+      return false;
     }
     List<LocalNode> leaders = new ArrayList<>();
     for (LocalNode controller : run.cluster().nodes(CONTROLLER)) {
@@ -95,6 +95,7 @@ final class Founders {
         "a founder that is ready does not lead beside its group",
         leaders.size() <= 1,
         "leading: " + leaders);
+    return leaders.size() <= 1;
   }
 
   static void storageReturns(Run run, Runnable meanwhile) {
