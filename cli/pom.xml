@@ -120,6 +120,7 @@
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
           <systemPropertyVariables>
             <rangefence.checkout>${maven.multiModuleProjectDirectory}</rangefence.checkout>
+            <rangefence.version>${project.version}</rangefence.version>
             <rangefence.archive>${distribution}/target/rangefence-${project.version}.tar.gz</rangefence.archive>
           </systemPropertyVariables>
         </configuration>

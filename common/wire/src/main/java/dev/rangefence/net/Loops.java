@@ -7,7 +7,6 @@ import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -21,19 +20,12 @@ public final class Loops implements AutoCloseable {
   private final AtomicInteger turn = new AtomicInteger();
 
   public Loops(String name, int count) {
-    group =
-        new MultiThreadIoEventLoopGroup(
-            count, new DefaultThreadFactory(name, true), Sockets.ioHandlers());
+    group = Sockets.newLoops(count, new DefaultThreadFactory(name, true));
     List<Loop> made = new ArrayList<>();
     for (EventExecutor executor : group) {
       made.add(new NettyLoop((EventLoop) executor));
     }
     loops = List.copyOf(made);
-  }
-
-  /** Returns Netty's own form of a real loop, for servers of other protocols to share. */
-  public static EventLoop eventLoop(Loop loop) {
-    return ((NettyLoop) loop).eventLoop();
   }
 
   public List<Loop> list() {
@@ -62,6 +54,6 @@ public final class Loops implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The group's own future covers every loop.
   private static void shutDown(Loop loop) {
-    eventLoop(loop).shutdownGracefully(0, 2, SECONDS);
+    NettyLoop.unwrap(loop).shutdownGracefully(0, 2, SECONDS);
   }
 }

@@ -19,6 +19,11 @@ public abstract class Security {
     return Tls.OFF;
   }
 
+  /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
+  public static Security node(Path authority, Path certificate, Path key, Accounts accounts) {
+    return Tls.forNode(authority, certificate, key, accounts);
+  }
+
   /** A client, which checks nodes against {@code authority} and then logs in. */
   public static Security client(Path authority, Login login) {
     return Tls.forClient(authority, login);

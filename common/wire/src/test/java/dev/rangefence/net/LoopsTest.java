@@ -3,6 +3,7 @@ package dev.rangefence.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ class LoopsTest {
     CompletableFuture<Boolean> wasOpen = new CompletableFuture<>();
     try (Loops loops = new Loops("closing", 1)) {
       Loop loop = loops.next();
-      Loops.eventLoop(loop).register(channel).sync();
+      NettyLoop.unwrap(loop).register(channel).sync();
       Thread.sleep(2);
       loop.execute(() -> wasOpen.complete(channel.isOpen()));
     }

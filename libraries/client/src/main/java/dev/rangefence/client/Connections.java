@@ -1,9 +1,11 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,12 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** At most one connection to each server, opened when first needed and again after a loss. */
 final class Connections {
-  private static final long FIRST_PAUSE_NANOS = 20_000_000;
-  private static final long LONGEST_PAUSE_NANOS = 500_000_000;
 
   private static final class Slot {
     Connection connection;
-    long pauseNanos;
+    final Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(500));
     long reopenAtNanos;
 
     Slot(Connection connection) {
@@ -64,12 +64,12 @@ final class Connections {
   void onClosed(Connection connection) {
     Slot slot = slots.get(connection.address());
     if (slot != null) {
-      slot.pauseNanos =
-          connection.worked()
-              ? 0
-              : Math.min(LONGEST_PAUSE_NANOS, Math.max(FIRST_PAUSE_NANOS, 2 * slot.pauseNanos));
-      long halfNanos = slot.pauseNanos / 2;
-      slot.reopenAtNanos = loop.clock().nanos() + halfNanos + loop.random().nextLong(halfNanos + 1);
+      slot.reopenAtNanos = loop.clock().nanos();
+      if (connection.worked()) {
+        slot.backoff.reset();
+      } else {
+        slot.reopenAtNanos += slot.backoff.nextNanos(loop.random());
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.time.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -9,8 +11,8 @@ import java.util.List;
  * their number, and does nothing once that has ended.
  */
 final class Retries {
-  private static final long FIRST_BACKOFF_NANOS = 5_000_000;
-  private static final int MAX_DOUBLINGS = 7;
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(1280);
 
   private final Loop loop;
   private List<Runnable> parked = new ArrayList<>();
@@ -26,8 +28,8 @@ final class Retries {
 
   /** For an attempt that a server turned away: waits twice as long each time, up to 1.3 s. */
   void backOff(int earlierRefusals, Runnable attempt) {
-    long pauseNanos = FIRST_BACKOFF_NANOS << Math.min(earlierRefusals, MAX_DOUBLINGS);
-    loop.schedule(pauseNanos + loop.random().nextLong(pauseNanos), attempt);
+    Backoff backoff = new Backoff(FIRST_PAUSE, LONGEST_PAUSE).after(earlierRefusals);
+    loop.schedule(backoff.nextNanos(loop.random()), attempt);
   }
 
   boolean anyParked() {

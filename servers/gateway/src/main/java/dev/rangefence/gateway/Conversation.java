@@ -2,8 +2,8 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
-import dev.rangefence.net.internal.Accounts;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -2,7 +2,7 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.net.Loops;
+import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
 import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.Host;
@@ -52,7 +52,7 @@ public final class GatewayNode implements RunningNode {
     for (int i = 0; i < clients.size(); i++) {
       Loop loop = loops.get(i);
       shards.put(
-          Loops.eventLoop(loop),
+          NettyLoop.unwrap(loop),
           new LoopContext(
               clients.get(i),
               loop.clock(),
@@ -61,7 +61,7 @@ public final class GatewayNode implements RunningNode {
               meters));
     }
     joined = join();
-    EventLoopGroup threads = Loops.eventLoop(loops.getFirst()).parent();
+    EventLoopGroup threads = NettyLoop.unwrap(loops.getFirst()).parent();
     try {
       listener = Sockets.listen(host.listenAddress(), tls != null, threads, this::accept);
     } catch (IllegalArgumentException | UncheckedIOException e) {

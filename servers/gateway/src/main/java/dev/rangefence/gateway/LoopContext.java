@@ -2,7 +2,7 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.net.internal.Accounts;
+import dev.rangefence.net.Accounts;
 import org.jspecify.annotations.Nullable;
 
 /**

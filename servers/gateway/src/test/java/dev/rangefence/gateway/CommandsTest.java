@@ -6,7 +6,7 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Right;
-import dev.rangefence.net.internal.Accounts;
+import dev.rangefence.net.Accounts;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

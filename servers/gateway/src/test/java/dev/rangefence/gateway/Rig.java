@@ -3,7 +3,7 @@ package dev.rangefence.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.rangefence.core.time.Clock;
-import dev.rangefence.net.internal.Accounts;
+import dev.rangefence.net.Accounts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

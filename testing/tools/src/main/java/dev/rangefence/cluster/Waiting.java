@@ -1,5 +1,6 @@
 package dev.rangefence.cluster;
 
+import dev.rangefence.core.internal.Backoff;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -13,13 +14,12 @@ public final class Waiting {
   /** Returns whether {@code condition} came true within {@code limit}. */
   public static boolean until(Duration limit, BooleanSupplier condition) {
     long start = System.nanoTime();
-    long pauseNanos = FIRST_PAUSE.toNanos();
+    Backoff backoff = new Backoff(FIRST_PAUSE, LONGEST_PAUSE);
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - start > limit.toNanos()) {
         return false;
       }
-      sleep(Duration.ofNanos(pauseNanos));
-      pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE.toNanos());
+      sleep(Duration.ofNanos(backoff.nextNanos()));
     }
     return true;
   }

@@ -1,8 +1,8 @@
 package dev.rangefence.node.security;
 
 import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
-import dev.rangefence.net.internal.Accounts;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.lang.System.Logger;

@@ -10,7 +10,6 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.Identity;
-import dev.rangefence.net.Loops;
 import dev.rangefence.net.Security;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -51,7 +50,7 @@ public final class DialedLink<M> extends NettyLink<M> {
   public void dial(CompletableFuture<InetSocketAddress> target) {
     deadline = loop().schedule(HANDSHAKE_TIMEOUT, () -> end(Closure.lost("no handshake in time")));
     channel.pipeline().addLast(this);
-    Loops.eventLoop(loop()).register(channel);
+    NettyLoop.unwrap(loop()).register(channel);
     target.thenAcceptAsync(this::connect, loop());
   }
 

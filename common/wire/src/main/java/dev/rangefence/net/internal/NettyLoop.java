@@ -20,8 +20,9 @@ public final class NettyLoop implements Loop {
     this.eventLoop = eventLoop;
   }
 
-  public EventLoop eventLoop() {
-    return eventLoop;
+  /** Returns Netty's own form of a real loop. */
+  public static EventLoop unwrap(Loop loop) {
+    return ((NettyLoop) loop).eventLoop;
   }
 
   @Override

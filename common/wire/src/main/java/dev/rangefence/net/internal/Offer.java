@@ -4,7 +4,6 @@ import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.net.Loops;
 import io.netty.channel.Channel;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,7 +33,7 @@ final class Offer<M> {
     channel
         .deregister()
         .addListener(left ->
-            Loops.eventLoop(loop)
+            NettyLoop.unwrap(loop)
                 .register(channel)
                 .addListener(joined -> loop.execute(() -> open(channel, loop, caller, access))));
   }

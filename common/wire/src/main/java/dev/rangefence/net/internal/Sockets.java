@@ -9,20 +9,20 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 
 /** How every socket is made and set up: epoll on Linux, NIO elsewhere. */
@@ -34,8 +34,14 @@ public final class Sockets {
 
   private Sockets() {}
 
-  public static IoHandlerFactory ioHandlers() {
-    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  /** Netty 4.2 deprecates these groups, but frameworks that hold Netty at 4.1 have no others. */
+  @SuppressWarnings("deprecation")
+  public static EventLoopGroup newLoops(int count, ThreadFactory threads) {
+    // A conditional expression would name their common superclass, which 4.1 lacks.
+    if (EPOLL) {
+      return new EpollEventLoopGroup(count, threads);
+    }
+    return new NioEventLoopGroup(count, threads);
   }
 
   /** Returns a socket that is set up, but neither registered nor connected. */

@@ -1,5 +1,6 @@
 package dev.rangefence.net.internal;
 
+import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import io.netty.handler.ssl.ClientAuth;

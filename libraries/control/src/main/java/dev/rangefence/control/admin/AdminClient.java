@@ -21,6 +21,7 @@ import dev.rangefence.control.admin.AdminMessage.Status;
 import dev.rangefence.control.admin.AdminMessage.TakeFloor;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
@@ -43,8 +44,6 @@ public final class AdminClient implements AutoCloseable {
 
   /** The controller says "not yet" after a second, so a longer silence means that it is stuck. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
-
-  private static final long MAX_PAUSE_MILLIS = 100;
 
   private final Caller<AdminMessage> caller;
   private final Loop loop;
@@ -178,7 +177,7 @@ public final class AdminClient implements AutoCloseable {
     private final long deadlineNanos = loop.clock().nanos() + timeout.toNanos();
     private final Set<Address> rejecting = new HashSet<>();
     private boolean mayHaveEffect;
-    private long pauseMillis = 1;
+    private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(100));
 
     Request(AdminMessage message, Class<R> replyType) {
       this.message = message;
@@ -246,10 +245,9 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private void retry(String reason) {
-      Duration pause = Duration.ofMillis(pauseMillis);
-      pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS);
-      if (nanosLeft() > 2 * pause.toNanos()) {
-        loop.schedule(pause, this::send);
+      long pauseNanos = backoff.nextNanos();
+      if (nanosLeft() > 2 * pauseNanos) {
+        loop.schedule(pauseNanos, this::send);
       } else {
         fail(Kind.UNREACHABLE, "gave up after " + timeout.toMillis() + " ms: " + reason);
       }

@@ -1,7 +1,6 @@
-package dev.rangefence.net.internal;
+package dev.rangefence.net;
 
 import dev.rangefence.core.link.Right;
-import dev.rangefence.net.Login;
 import java.util.Set;
 
 /** Knows the clients of a cluster. It is asked on event loops, so it must not block. */

@@ -1,0 +1,28 @@
+/** What applications see of keys, values and the transport. The rest is for Rangefence alone. */
+@SuppressWarnings({"module", "exports", "requires-automatic", "requires-transitive-automatic"})
+module dev.rangefence.wire {
+  requires com.dynatrace.hash4j;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.common;
+  requires io.netty.handler;
+  requires io.netty.transport.classes.epoll;
+  requires io.netty.transport.unix.common;
+  requires java.naming;
+  requires transitive io.netty.transport;
+  requires transitive org.jspecify;
+
+  exports dev.rangefence.core;
+  exports dev.rangefence.core.time;
+  exports dev.rangefence.net;
+  exports dev.rangefence.core.codec to
+      dev.rangefence.client;
+  exports dev.rangefence.core.internal to
+      dev.rangefence.client;
+  exports dev.rangefence.core.link to
+      dev.rangefence.client;
+  exports dev.rangefence.protocol to
+      dev.rangefence.client;
+  exports dev.rangefence.protocol.map to
+      dev.rangefence.client;
+}
