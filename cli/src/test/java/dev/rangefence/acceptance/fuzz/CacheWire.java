@@ -7,12 +7,12 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.internal.Preamble;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Fingerprint;
@@ -60,8 +60,6 @@ record CacheWire(Address address) implements Wire {
   @Override
   public List<byte[]> requests() {
     Key key = Key.of("fuzz:{tag}:a");
-    Request.Ask plain = new Request.Ask(key, Version.ABSENT, false);
-    Request.Ask leased = new Request.Ask(Key.of("fuzz:b"), Version.ABSENT, true);
     Prefix prefix = Prefix.of("fuzz:{tag}:");
     Key other = Key.of("fuzz:{tag}:b");
     Transaction batch =
@@ -73,8 +71,13 @@ record CacheWire(Address address) implements Wire {
             List.of(new Change(key, Bytes.EMPTY), new Change(other, null)),
             true);
     return Stream.<CacheMessage>of(
-            new Request.Read(1, false, List.of(plain, leased, plain)),
-            new Request.Read(0, true, List.of(leased)),
+            new Request.Read(
+                1,
+                false,
+                new AskBatch(3).add(key, 0, false).add(other, 0, true).add(key, 7, false)),
+            new Request.Read(0, true, new AskBatch(1).add(other, 0, true)),
+            new Request.Pause(1, new long[] {key.position()}),
+            new Request.Resume(1),
             new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
             new Request.Write(1, Transaction.of(key, null)),
             new Request.Write(1, batch),

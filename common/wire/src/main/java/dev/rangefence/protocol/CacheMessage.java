@@ -1,5 +1,6 @@
 package dev.rangefence.protocol;
 
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 
@@ -8,6 +9,8 @@ import dev.rangefence.core.link.Role;
  * {@link Request}, and replies to different calls come in any order.
  */
 public sealed interface CacheMessage permits Request, Reply {
+  Codec<CacheMessage> CODEC = new OpenEndedCodec(Codec.of(CacheMessage.class));
+
   Protocol<CacheMessage> PROTOCOL =
       Protocol.of(
               "cache",

@@ -1,8 +1,6 @@
 package dev.rangefence.protocol;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.codec.Lengths;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
@@ -16,12 +14,10 @@ public final class LentBytes implements Payload {
   private final int offset;
   private final int length;
 
-  /** Takes the value at the reader index of {@code frame}, and moves that index past it. */
-  LentBytes(ByteBuf frame) {
+  LentBytes(ByteBuf frame, int offset, int length) {
     this.frame = frame;
-    this.length = Lengths.read(frame, Limits.MAX_VALUE_BYTES, 1);
-    this.offset = frame.readerIndex();
-    frame.skipBytes(length);
+    this.offset = offset;
+    this.length = length;
   }
 
   @Override

@@ -12,7 +12,8 @@ public enum Refusal {
   STORAGE_FULL("storage is out of space"),
   FORBIDDEN("the client's credentials do not allow it"),
   /** Storage answered with an error. Retrying soon will not help. */
-  STORAGE_ERROR("storage refuses it");
+  STORAGE_ERROR("storage refuses it"),
+  UNSUPPORTED("the server is too old to know this request");
 
   private final String description;
 

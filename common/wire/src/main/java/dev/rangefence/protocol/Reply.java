@@ -32,9 +32,14 @@ public sealed interface Reply extends CacheMessage
         Reply.Listed,
         Reply.NewMap,
         CacheStats {
-  /** Some of a read's answers. Hits come first, so that a miss never delays them. */
+  /**
+   * Some of a read's answers. Hits come first, so that a miss never delays them.
+   *
+   * @param simultaneous whether they were all storage's latest at one instant (S3)
+   */
   @Tag(65)
-  record Answers(long mapEpoch, long leaseNanos, List<Answer> answers) implements Reply {}
+  record Answers(long mapEpoch, long leaseNanos, boolean simultaneous, AnswerBatch answers)
+      implements Reply {}
 
   /**
    * Belongs to no one call. It stands for one {@link Answers} to each of several reads that waited
@@ -44,14 +49,16 @@ public sealed interface Reply extends CacheMessage
   record SharedValue(
       long mapEpoch,
       long leaseNanos,
+      long ageNanos,
       Version version,
       @AtMost(Limits.MAX_VALUE_BYTES) Bytes value,
       @AtMost(Limits.MAX_KEYS_PER_READ) List<Asker> askers)
       implements Reply {
     /** What {@code asker} would have been sent alone. */
     public Answers to(Asker asker) {
-      return new Answers(
-          mapEpoch, leaseNanos, List.of(new Answer.Found(asker.index(), false, version, value)));
+      AnswerBatch one =
+          new AnswerBatch(1).found(asker.index(), false, ageNanos, version.value(), value);
+      return new Answers(mapEpoch, leaseNanos, false, one);
     }
   }
 

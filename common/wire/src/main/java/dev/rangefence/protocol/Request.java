@@ -2,12 +2,9 @@ package dev.rangefence.protocol;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
-import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a client to a cache server. Any of these that has a reply may get {@link Reply.Refused}. */
@@ -21,17 +18,7 @@ public sealed interface Request extends CacheMessage {
    *     redirect (C2)
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, @AtMost(Limits.MAX_KEYS_PER_READ) List<Ask> keys)
-      implements Request {}
-
-  /**
-   * One key of a {@link Read}.
-   *
-   * @param held the version of the value that the client has, or {@link Version#ABSENT} for none
-   */
-  record Ask(Key key, Version held, boolean wantsLease) {
-    public static final Codec<Ask> CODEC = new ReadCodecs.Asks();
-  }
+  record Read(long mapEpoch, boolean backup, AskBatch asks) implements Request {}
 
   /**
    * Gets {@link Reply.Committed}, {@link Reply.Conflict}, {@link Reply.Refused} or {@link
@@ -84,4 +71,22 @@ public sealed interface Request extends CacheMessage {
   /** The client has dropped every lease of this link, and will take no further reply from it. */
   @Tag(8)
   record Farewell() implements Request {}
+
+  /**
+   * Asks that new writes at these positions wait until {@link Resume}, because they keep spoiling a
+   * snapshot (S5). The server promises nothing, and does not reply.
+   *
+   * @param reader the client's number for the read, which may send several of these
+   */
+  @Tag(9)
+  record Pause(long reader, @AtMost(Limits.MAX_KEYS_PER_READ) long[] positions)
+      implements Request {}
+
+  /** Ends every {@link Pause} of {@code reader}. No reply. */
+  @Tag(10)
+  record Resume(long reader) implements Request {}
+
+  /** Stands for any message that this build does not know. Gets {@link Refusal#UNSUPPORTED}. */
+  @Tag(0)
+  record Unsupported() implements Request {}
 }

@@ -10,6 +10,9 @@ abstract class Call {
 
   long sentMillis;
 
+  /** The clock once the reply in hand had arrived. */
+  long repliedNanos;
+
   /** Called once, at the moment of sending. */
   abstract Request send();
 

@@ -13,6 +13,9 @@ package dev.rangefence.client;
  * @param recalls leased copies that an owner took back
  * @param copies copies held now
  * @param copyBytes memory that they take now
+ * @param queries reads, counting each step of a {@link Snapshot} that read new keys
+ * @param secondRounds those of the queries that had to ask servers again, to be sure of one instant
+ * @param reruns times that the function of a {@link Snapshot} was run again
  */
 public record ClientStats(
     long local,
@@ -23,4 +26,7 @@ public record ClientStats(
     long redirects,
     long recalls,
     long copies,
-    long copyBytes) {}
+    long copyBytes,
+    long queries,
+    long secondRounds,
+    long reruns) {}

@@ -150,6 +150,13 @@ final class Connection implements Receiver<CacheMessage> {
     }
   }
 
+  /** Sends a request that has no reply, ahead of the reads that wait, or drops it if it cannot. */
+  void tell(Request request) {
+    if (state == State.OPEN && problem == null) {
+      link.send(request);
+    }
+  }
+
   private void beBusy() {
     if (!ticking) {
       ticking = true;
@@ -230,6 +237,7 @@ final class Connection implements Receiver<CacheMessage> {
     if (call == null) {
       return;
     }
+    call.repliedNanos = nowNanos;
     window.replyTook(nowNanos - call.sentNanos);
     if (reply instanceof Reply.Answers answers) {
       leases.extend(call, answers.leaseNanos(), nowNanos);

@@ -2,16 +2,12 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One version of one key, or its absence, held by the client. A new version is a new copy, so a
  * reader on another thread can never pair one version's lease with another's value.
- *
- * <p>A key that changes too fast to be worth its bytes gets a <em>hollow</em> copy, which answers
- * nothing, and only watches for the key to settle.
  *
  * <p>The fields are bare arrays and numbers, since each further object would be one more miss in
  * the processor's cache. Readers update the statistics with no synchronisation: a lost update only
@@ -20,9 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class Copy {
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
-
-  /** Keeping a value costs about half as much as having it sent. */
-  private static final float READS_TO_REPAY_KEEPING = 0.5f;
 
   /** This object, the headers of its two arrays, and its places in the tables. */
   private static final int OVERHEAD_BYTES = 160;
@@ -35,7 +28,7 @@ final class Copy {
 
   private static final int MAX_POPULARITY = 256;
 
-  /** A key is not believed to be so popular that this many reads would have come since its last. */
+  /** Caps a key's popularity at the rate that would have brought this many reads since its last. */
   private static final float MISSED_READS = 2;
 
   final int hash;
@@ -43,6 +36,12 @@ final class Copy {
 
   /** Null unless the owner has leased this very version and not recalled it. */
   volatile @Nullable LeaseTerm term;
+
+  /**
+   * A time by which this was storage's latest: when it arrived. An absence can end and begin again,
+   * so it counts from its latest lease. Written before {@link #term}, and read after it.
+   */
+  volatile long sinceNanos;
 
   /** Its place in {@link CopyTable}'s list. */
   int slot;
@@ -53,7 +52,6 @@ final class Copy {
   private final byte[] key;
   private final byte[] value;
   private final long version;
-  private final boolean hollow;
 
   /** Recent reads that found the key unchanged, in the units of {@link Popularity}. */
   private float popularity;
@@ -63,16 +61,17 @@ final class Copy {
 
   private byte reads;
 
-  /** A moving mean over earlier versions. A key that has not been seen to change gets a chance. */
+  /**
+   * A moving mean over earlier versions. It starts just high enough for a new copy to be leased.
+   */
   private float readsPerVersion = READS_TO_REPAY_A_RECALL;
 
-  /** Takes a null value for a hollow copy. */
-  Copy(Key key, Version version, @Nullable Bytes value, float popularity, float unit) {
+  Copy(Key key, long version, Bytes value, long sinceNanos, float popularity, float unit) {
     this.hash = key.hashCode();
     this.key = key.bytes().toByteArray(); // A new array lies beside this object.
-    this.value = (value == null ? Bytes.EMPTY : value).unsafeArray();
-    this.version = version.value();
-    this.hollow = value == null;
+    this.value = value.unsafeArray();
+    this.version = version;
+    this.sinceNanos = sinceNanos;
     this.sizeBytes = sizeBytes(key, this.value.length);
     this.popularity = popularity;
     this.lastUnit = unit;
@@ -82,8 +81,9 @@ final class Copy {
     return Arrays.equals(key, other.bytes().unsafeArray());
   }
 
-  Version version() {
-    return new Version(version);
+  /** 0 if the key has no value. */
+  long version() {
+    return version;
   }
 
   Bytes value() {
@@ -99,8 +99,9 @@ final class Copy {
     return connection <= confirmedAt;
   }
 
-  boolean hollow() {
-    return hollow;
+  boolean isLeased(long nowNanos, long nowMillis) {
+    LeaseTerm now = term;
+    return now != null && now.covers(nowNanos, nowMillis);
   }
 
   void countRead(float unit) {
@@ -126,19 +127,12 @@ final class Copy {
     readsPerVersion = earlier.readsPerVersion;
   }
 
-  /** A new copy is expected just to break even, so it fails if it must be {@code proven}. */
-  boolean leasePays(boolean proven) {
-    float gain = expectedReads() - READS_TO_REPAY_A_RECALL;
-    return !hollow && (proven ? gain > 0 : gain >= 0);
-  }
-
-  boolean keepingPays() {
-    return expectedReads() >= READS_TO_REPAY_KEEPING;
-  }
-
-  /** A run of unchanged reads counts for less, since some such runs come about by chance. */
-  private float expectedReads() {
-    return Math.max(readsPerVersion, (reads - 1) / 2f);
+  /**
+   * Whether the key is read often enough between changes to be worth a lease. The current version's
+   * reads count for half, since a run without a change may be chance.
+   */
+  boolean leasePays() {
+    return Math.max(readsPerVersion, (reads - 1) / 2f) >= READS_TO_REPAY_A_RECALL;
   }
 
   /** A once hot key that has gone quiet is marked down at once, without waiting for it to fade. */

@@ -1,9 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.core.time.Clock;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,7 +32,6 @@ final class CopyTable {
   private final boolean leases;
   private final long limitBytes;
   private final Popularity popularity;
-  private final RecallAccount account = new RecallAccount();
   private final CopyIndex index = new CopyIndex();
   private final List<Copy> slots = new ArrayList<>();
 
@@ -57,14 +54,13 @@ final class CopyTable {
   /**
    * Finds the copy that may answer each key with no message, or null. Any thread may call this.
    *
-   * <p>The clocks are read once, after the read began. A copy whose term covers that instant was
-   * current either then or when it was granted, if that was later, and both lie within the read.
+   * <p>Takes the clocks as they were before the call. Each copy found was storage's latest at that
+   * time or later.
    */
-  @Nullable Copy[] findLeased(Key[] keys, long nowNanos, Clock clock) {
+  @Nullable Copy[] findLeased(Key[] keys, long nowNanos, long nowMillis) {
     if (!leases) {
       return NO_COPIES;
     }
-    long nowMillis = clock.wallMillis();
     float unit = popularity.unit();
     @Nullable Copy[] found = index.findAll(keys);
     for (int i = 0; i < found.length; i++) {
@@ -84,7 +80,6 @@ final class CopyTable {
 
   /** Takes the leases off these keys' copies (R2), and returns how many had one. */
   int recall(List<Key> keys) {
-    account.payForRecall();
     int recalled = 0;
     for (Key key : keys) {
       Copy copy = index.find(key);
@@ -96,55 +91,60 @@ final class CopyTable {
     return recalled;
   }
 
-  RecallAccount account() {
-    return account;
-  }
-
   @Nullable Copy find(Key key) {
     return index.find(key);
   }
 
   /** The copy, if the server should be asked to confirm it instead of sending the value. */
   @Nullable Copy toRevalidate(@Nullable Copy copy, int connection) {
-    return revalidates && copy != null && !copy.hollow() && copy.comparableOn(connection)
-        ? copy
-        : null;
+    return revalidates && copy != null && copy.comparableOn(connection) ? copy : null;
   }
 
   boolean wantsLease(@Nullable Copy copy) {
-    return leases && copy != null && copy.leasePays(account.inDebt());
+    return leases && copy != null && copy.leasePays();
   }
 
   /**
    * Takes in a server's answer, with the term of its lease if it came with one.
    *
-   * @return the same value, from the heap if the table holds it, so that nobody copies it again
+   * @return the copy that now holds the answer, if the table keeps it
    */
-  Payload learn(
-      Key key, Version version, Payload value, Source source, @Nullable LeaseTerm granted) {
+  @Nullable Copy learn(
+      Key key,
+      long version,
+      Payload value,
+      long arrivedNanos,
+      Source source,
+      @Nullable LeaseTerm granted) {
     if (limitBytes <= 0) {
-      return value;
+      return null;
     }
-    Copy held = index.find(key);
-    Copy copy =
-        held == null ? admit(key, version, value) : update(held, key, version, value, source);
+    Copy copy = index.find(key);
+    if (copy != null && copy.version() == version && copy.comparableOn(source.connection())) {
+      copy.countRead(popularity.unit());
+    } else {
+      age();
+      copy =
+          copy == null
+              ? admit(key, version, value, arrivedNanos)
+              : replace(copy, key, version, value, arrivedNanos);
+    }
     if (copy == null) {
-      return value;
+      return null;
     }
     copy.confirmedAt = Math.max(copy.confirmedAt, source.opened());
-    if (copy.hollow()) {
-      return value;
-    }
     if (granted != null) {
+      if (version == 0) {
+        copy.sinceNanos = arrivedNanos;
+      }
       granted.markUsed();
       copy.term = granted;
     }
-    return copy.value();
+    return copy;
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private @Nullable Copy admit(Key key, Version version, Payload value) {
-    age();
+  private @Nullable Copy admit(Key key, long version, Payload value, long arrivedNanos) {
     float earlier = popularity.countMiss(key.hashCode());
     int sizeBytes = Copy.sizeBytes(key, value.length());
     float worth = Copy.worth(earlier, sizeBytes) / MARGIN;
@@ -152,29 +152,21 @@ final class CopyTable {
       return null;
     }
     float unit = popularity.unit();
-    return add(new Copy(key, version, Query.keep(value), earlier + unit, unit));
+    return add(new Copy(key, version, ReadSet.onHeap(value), arrivedNanos, earlier + unit, unit));
   }
 
-  private @Nullable Copy update(Copy old, Key key, Version version, Payload value, Source source) {
-    if (old.version().equals(version)) {
-      old.countRead(popularity.unit());
-      if (old.comparableOn(source.connection()) && (!old.hollow() || !old.keepingPays())) {
-        return old;
-      }
-    } else {
-      age();
-      old.countChange();
-    }
+  private @Nullable Copy replace(
+      Copy old, Key key, long version, Payload value, long arrivedNanos) {
+    old.countChange();
     remove(old);
     float unit = popularity.unit();
     float earlier = old.popularity(unit);
-    boolean keep = old.keepingPays();
-    int sizeBytes = Copy.sizeBytes(key, keep ? value.length() : 0);
+    int sizeBytes = Copy.sizeBytes(key, value.length());
     if (!makeRoom(sizeBytes, Copy.worth(earlier, sizeBytes))) {
       popularity.remember(old.hash, earlier);
       return null;
     }
-    Copy next = new Copy(key, version, keep ? Query.keep(value) : null, earlier, unit);
+    Copy next = new Copy(key, version, ReadSet.onHeap(value), arrivedNanos, earlier, unit);
     next.inheritCounts(old);
     return add(next);
   }

@@ -11,8 +11,11 @@ final class Counters {
   final LongAdder valueBytesReceived = new LongAdder();
   final LongAdder redirects = new LongAdder();
   final LongAdder recalls = new LongAdder();
+  final LongAdder queries = new LongAdder();
+  final LongAdder secondRounds = new LongAdder();
+  final LongAdder reruns = new LongAdder();
 
-  ClientStats snapshot(CopyTable copies) {
+  ClientStats toStats(CopyTable copies) {
     return new ClientStats(
         local.sum(),
         revalidated.sum(),
@@ -22,6 +25,9 @@ final class Counters {
         redirects.sum(),
         recalls.sum(),
         copies.size(),
-        copies.usedBytes());
+        copies.usedBytes(),
+        queries.sum(),
+        secondRounds.sum(),
+        reruns.sum());
   }
 }

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
 
 /** What stands, or stood, in an operation's way. */
 record Failure(Reason reason, String detail) {
@@ -11,7 +12,7 @@ record Failure(Reason reason, String detail) {
     Reason reason =
         switch (refusal) {
           case OVERLOADED -> Reason.OVERLOADED;
-          case FORBIDDEN -> Reason.DENIED;
+          case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
           case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;
         };
     return new Failure(reason, server + ": " + refusal.description());
@@ -20,6 +21,12 @@ record Failure(Reason reason, String detail) {
   /** Adds what storage gave as the cause, unless that is empty. */
   Failure causedBy(String cause) {
     return cause.isEmpty() ? this : new Failure(reason, detail + ": " + cause);
+  }
+
+  static @Nullable Failure ifTooManyKeys(int keys, int limit) {
+    return keys > limit
+        ? new Failure(Reason.TOO_LARGE, keys + " keys in one read; the limit is " + limit)
+        : null;
   }
 
   ReadException toReadException() {

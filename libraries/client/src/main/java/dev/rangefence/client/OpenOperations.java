@@ -103,7 +103,7 @@ final class OpenOperations {
   }
 
   /** The limits on keys and values allow a read of 16 GiB, which must not end the process. */
-  void gather(Operation<?> operation, int bytes) {
+  void gather(Operation<?> operation, long bytes) {
     operation.gatheredBytes += bytes;
     gatheredBytes += bytes;
     if (operation.gatheredBytes > maxGatheredBytes) {

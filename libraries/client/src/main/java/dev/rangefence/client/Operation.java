@@ -33,8 +33,12 @@ abstract class Operation<T> {
 
   /** Ends with no answer from the cluster. */
   void fail(Failure failure) {
+    failWith(failure.toReadException());
+  }
+
+  final void failWith(Throwable thrown) {
     leave();
-    future.completeExceptionally(failure.toReadException());
+    future.completeExceptionally(thrown);
   }
 
   final void finish(T result) {
@@ -48,7 +52,7 @@ abstract class Operation<T> {
   }
 
   /** Counts a value that it must hold until it ends, and fails if there is no memory for that. */
-  final void gather(int bytes) {
+  final void gather(long bytes) {
     if (owner != null) {
       owner.gather(this, bytes);
     }

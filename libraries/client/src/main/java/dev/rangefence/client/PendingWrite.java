@@ -108,7 +108,7 @@ final class PendingWrite<T> extends Operation<T> {
         }
         case OVERLOADED, UNAVAILABLE ->
             context.retries.backOff(refusals++, PendingWrite.this::start);
-        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR -> fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> fail(failure);
       }
     }
 

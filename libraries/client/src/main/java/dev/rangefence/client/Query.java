@@ -1,118 +1,187 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.protocol.LentBytes;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A read of some keys. Leased copies answer what they can first, before it is handed in. */
-abstract class Query<T> extends Operation<T> {
+/**
+ * Gets answers for the keys of a {@link ReadSet} until they are of one instant (S4). It works in
+ * rounds:
+ *
+ * <ol>
+ *   <li>Leased copies answer what they can, on the caller's thread, and servers the rest. Nearly
+ *       always the answers' ages prove the snapshot, and this is the only round.
+ *   <li>Otherwise the answers that may have ended too soon are confirmed: by their leases if they
+ *       still hold, or else by asking again with their versions.
+ *   <li>If keys have changed again, their owners are asked to pause writes from here on (S5).
+ * </ol>
+ *
+ * The caller sees no answer before the last round has ended.
+ */
+final class Query<T> extends Operation<T> {
+  private static final int FIRST_ROUND_WITH_PAUSES = 3;
+
   private final Reads reads;
+  private final ReadSet set;
+  private final Function<ReadSet, T> result;
 
-  /** The keys that have no answer yet. */
-  private final @Nullable Key[] open;
+  /** The slots that this round still waits for. */
+  private final boolean[] open;
 
-  private int missing;
+  private int openCount;
+  private int round = 1;
+  private @Nullable PauseRequests pauses;
 
-  private Query(Reads reads, Key[] keys, long deadlineNanos) {
-    super(deadlineNanos, (long) keys.length * BASE_WEIGHT_BYTES);
+  /**
+   * @param result runs once the set is a snapshot, or is contradicted. Values that are lent last
+   *     until it returns.
+   * @param pauses those of the read that this is a step of, or null if it stands alone
+   */
+  Query(
+      Reads reads,
+      ReadSet set,
+      Function<ReadSet, T> result,
+      @Nullable PauseRequests pauses,
+      long deadlineNanos) {
+    super(deadlineNanos, (long) set.size() * BASE_WEIGHT_BYTES);
     this.reads = reads;
-    this.open = keys;
-    this.missing = keys.length;
+    this.set = set;
+    this.result = result;
+    this.pauses = pauses;
+    this.open = new boolean[set.size()];
+  }
+
+  /**
+   * Answers the set's last slots, those of {@code newKeys}, from leased copies where it can, and
+   * ends if nothing more is needed. On the caller's thread, before the query is handed in.
+   */
+  void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
+    @Nullable Copy[] leased = reads.copies().findLeased(newKeys, nowNanos, nowMillis);
+    int first = set.size() - newKeys.length;
+    for (int i = 0; i < newKeys.length; i++) {
+      Copy copy = i < leased.length ? leased[i] : null;
+      if (copy == null) {
+        open(first + i);
+      } else {
+        set.record(first + i, copy, nowNanos);
+      }
+    }
+    reads.counters().queries.increment();
+    reads.counters().local.add(newKeys.length - openCount);
+    if (openCount == 0 && set.isSnapshot()) {
+      deliver();
+    }
+  }
+
+  /** Has this round ask a server for the key in {@code slot}. */
+  void open(int slot) {
+    open[slot] = true;
+    openCount++;
   }
 
   @Override
-  final void start() {
-    if (missing == 0) {
-      finish(result());
+  void start() {
+    gather(set.heldBytes());
+    if (done()) {
+      return;
     }
-    for (int index = 0; index < open.length; index++) {
-      reads.route(this, index, 0, false);
-    }
-  }
-
-  /** The key at {@code index}, or null if its answer is no longer needed. */
-  final @Nullable Key needed(int index) {
-    return done() ? null : open[index];
-  }
-
-  /** Takes an answer that is {@link #needed}. The value may be lent, and is empty for no value. */
-  final void answer(int index, Version version, Payload value) {
-    open[index] = null;
-    take(index, version, value);
-    if (--missing == 0) {
-      finish(result());
+    if (openCount == 0) {
+      endRound();
+    } else {
+      ask();
     }
   }
 
-  abstract void take(int index, Version version, Payload value);
-
-  abstract T result();
-
-  static Bytes keep(Payload value) {
-    return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
-  }
-
-  /** Gathers values that the caller may keep. */
-  static final class Keeping extends Query<List<Versioned>> {
-    private final Versioned[] answers;
-
-    Keeping(Reads reads, Key[] keys, long deadlineNanos) {
-      super(reads, keys, deadlineNanos);
-      this.answers = new Versioned[keys.length];
+  private void ask() {
+    if (pauses != null && pauses.isOn()) {
+      pauses.request(
+          IntStream.range(0, open.length).filter(slot -> open[slot]).mapToObj(set::key).toList());
     }
-
-    @Override
-    void take(int index, Version version, Payload value) {
-      answers[index] = version.isAbsent() ? Versioned.ABSENT : new Versioned(keep(value), version);
-      gather(value.length());
-    }
-
-    @Override
-    List<Versioned> result() {
-      return Arrays.asList(answers);
+    for (int slot = 0; slot < open.length; slot++) {
+      reads.route(this, slot, 0, false);
     }
   }
 
-  /** Shows each value to a reader where it lies. */
-  static final class Lending extends Query<Integer> {
-    private final ValueReader reader;
-    private int found;
+  /** The key in {@code slot}, or null if this round needs no answer for it. */
+  @Nullable Key needed(int slot) {
+    return done() || !open[slot] ? null : set.key(slot);
+  }
 
-    Lending(Reads reads, Key[] keys, ValueReader reader, long deadlineNanos) {
-      super(reads, keys, deadlineNanos);
-      this.reader = reader;
+  int round() {
+    return round;
+  }
+
+  /** To be used only while some key is {@link #needed}. */
+  ReadSet set() {
+    return set;
+  }
+
+  /**
+   * Takes an answer that is {@link #needed}. Once the frame that it came in has been gone through,
+   * the caller must call {@link #outliveFrame}.
+   */
+  void answer(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+    int grownBytes = value.length() - set.value(slot).length();
+    set.record(slot, version, value, fromNanos, untilNanos, group);
+    open[slot] = false;
+    gather(grownBytes);
+    if (!done() && (--openCount == 0 || set.isContradicted())) {
+      endRound();
     }
+  }
 
-    @Override
-    void take(int index, Version version, Payload value) {
-      try {
-        if (version.isAbsent()) {
-          reader.missing(index);
-        } else {
-          found++;
-          reader.found(index, version, view(value));
-        }
-      } catch (RuntimeException | Error thrown) {
-        // As with any callback of a future. It must not break the link that others share.
-        future.completeExceptionally(thrown);
+  /** Copies a value that is still in its frame, unless the query has ended meanwhile. */
+  void outliveFrame(int slot) {
+    if (!done() && set.isAnswered(slot)) {
+      set.keep(slot);
+    }
+  }
+
+  private void endRound() {
+    long nowNanos = reads.clock().nanos();
+    long nowMillis = reads.clock().wallMillis();
+    set.checkClocks(nowNanos, nowMillis);
+    if (set.isContradicted() || set.isSnapshot() || confirmByLeases(nowNanos, nowMillis)) {
+      deliver();
+      return;
+    }
+    round++;
+    if (round == 2) {
+      reads.counters().secondRounds.increment();
+    } else if (round == FIRST_ROUND_WITH_PAUSES) {
+      pauses = pauses == null ? new PauseRequests(reads, future) : pauses;
+      pauses.turnOn();
+    }
+    for (int slot = 0; slot < open.length; slot++) {
+      if (set.needsConfirming(slot)) {
+        open(slot);
       }
     }
+    ask();
+  }
 
-    private static ByteBuffer view(Payload value) {
-      return value instanceof LentBytes lent
-          ? lent.view()
-          : ByteBuffer.wrap(((Bytes) value).unsafeArray());
+  /** Says whether that was enough to end the query. */
+  private boolean confirmByLeases(long nowNanos, long nowMillis) {
+    for (int slot = 0; slot < open.length; slot++) {
+      Copy copy = set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
+      if (copy != null && copy.isLeased(nowNanos, nowMillis)) {
+        set.record(slot, copy, nowNanos);
+      }
     }
+    return set.isContradicted() || set.isSnapshot();
+  }
 
-    @Override
-    Integer result() {
-      return found;
+  private void deliver() {
+    T made;
+    try {
+      made = result.apply(set);
+    } catch (RuntimeException | Error thrown) {
+      // As with any callback of a future. It must not break the link that others share.
+      failWith(thrown);
+      return;
     }
+    finish(made);
   }
 }

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +59,8 @@ public interface RangefenceClient extends AutoCloseable {
   }
 
   /**
-   * Reads up to 1,024 keys, and answers in their order. Each answer is fresh; together they are not
-   * a snapshot.
+   * Reads up to 1,024 keys, and answers in their order. The answers are a snapshot: all were the
+   * latest at one instant during the call.
    *
    * @throws ReadException if no fresh answer could be had for some key
    */
@@ -76,9 +78,9 @@ public interface RangefenceClient extends AutoCloseable {
   CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout);
 
   /**
-   * As {@link #getAllAsync(List)}, but lends each value to {@code reader} where it lies, instead of
-   * copying it to the heap. It suits callers that parse or forward values and keep none of the
-   * bytes. If the future fails, the reader may have had some of the answers, which were fresh.
+   * As {@link #getAllAsync(List)}, but lends each value to {@code reader}, which spares the client
+   * some copying. It suits callers that parse or forward values and keep none of the bytes. The
+   * reader sees no answer unless the whole snapshot could be read.
    *
    * @return the number of keys found. It fails with a {@link ReadException}, or with what the
    *     reader threw.
@@ -99,6 +101,34 @@ public interface RangefenceClient extends AutoCloseable {
           return found;
         });
   }
+
+  /**
+   * Reads in several steps, all as of one instant during the call.
+   *
+   * <pre>{@code
+   * boolean allowed = client.snapshot(view -> {
+   *   List<Key> grants = grantKeysOf(view.get(user));
+   *   return view.getAll(grants).stream().anyMatch(Versioned::found);
+   * });
+   * }</pre>
+   *
+   * <p>{@code reader} runs on this thread. It is run again if a key changes under it, so it should
+   * have no side effects. No run sees values of two instants. The read timeout covers all runs.
+   *
+   * @return what the last run returned. What that run throws is thrown from here.
+   * @throws ReadException if no snapshot could be had
+   */
+  <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader);
+
+  /** As {@link #snapshot}. Runs after the first begin on the client's loop, and must not block. */
+  default <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader) {
+    return snapshotAsync(reader, readTimeout());
+  }
+
+  /** As {@link #snapshotAsync(Function)}, with a timeout of its own for the steps of all runs. */
+  <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout);
 
   /** Sets a value of up to 16 MiB, and returns its version once storage has committed it. */
   default Version put(Key key, Bytes value) throws RefusedException, UnknownOutcomeException {

@@ -1,11 +1,12 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.Answer;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +29,16 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
-  /** One attempt at one key of a query, with the copy that it offers to revalidate. */
-  private record Want(Query<?> query, int index, Key key, int refusals, @Nullable Copy held) {
+  private static final int FIRST_KEYS_PER_REQUEST = 8;
+
+  /**
+   * One attempt at one key, for one round of a query.
+   *
+   * @param held the copy whose version it offers. With none, it may offer the query's own.
+   */
+  private record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held) {
     boolean needed() {
-      return query.needed(index) != null;
+      return query.needed(slot) != null && query.round() == round;
     }
   }
 
@@ -41,11 +47,12 @@ final class Reads {
   private final Retries retries;
   private final CopyTable copies;
   private final Counters counters;
-  private final Map<Connection, Batch> toOwners = new LinkedHashMap<>();
-  private final Map<Connection, Batch> toBackups = new LinkedHashMap<>();
+  private final Map<Connection, ReadCall> toOwners = new LinkedHashMap<>();
+  private final Map<Connection, ReadCall> toBackups = new LinkedHashMap<>();
   private final Runnable flush = this::flush;
-  private List<Batch> unsent = new ArrayList<>();
+  private List<ReadCall> unsent = new ArrayList<>();
   private int keysAtBackups;
+  private long lastNumber;
 
   Reads(Loop loop, Router router, Retries retries, CopyTable copies, Counters counters) {
     this.loop = loop;
@@ -55,77 +62,102 @@ final class Reads {
     this.counters = counters;
   }
 
+  Loop loop() {
+    return loop;
+  }
+
+  Clock clock() {
+    return loop.clock();
+  }
+
+  Router router() {
+    return router;
+  }
+
+  CopyTable copies() {
+    return copies;
+  }
+
+  Counters counters() {
+    return counters;
+  }
+
+  /** A positive number that this client has not used before. */
+  long nextNumber() {
+    return ++lastNumber;
+  }
+
   /** Makes one attempt at a key of {@code query}, unless it has its answer by now. */
-  void route(Query<?> query, int index, int refusals, boolean avoidOwner) {
-    Key key = query.needed(index);
+  void route(Query<?> query, int slot, int refusals, boolean avoidOwner) {
+    Key key = query.needed(slot);
     if (key == null) {
       return;
     }
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
-      batch(toOwners, owner, false).add(query, index, key, refusals);
+      call(toOwners, owner, false).add(query, slot, key, refusals);
       return;
     }
     Connection backup = router.backup(key);
     if (backup == null) {
-      router.awaitRoute(query, owner, () -> route(query, index, refusals, false));
+      router.awaitRoute(query, owner, () -> route(query, slot, refusals, false));
     } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
-      retries.backOff(refusals, () -> route(query, index, refusals + 1, false));
+      retries.backOff(refusals, () -> route(query, slot, refusals + 1, false));
     } else {
       keysAtBackups++;
-      batch(toBackups, backup, true).add(query, index, key, refusals);
+      call(toBackups, backup, true).add(query, slot, key, refusals);
     }
   }
 
-  private Batch batch(Map<Connection, Batch> filling, Connection connection, boolean backup) {
-    Batch batch = filling.get(connection);
-    if (batch == null || batch.full() || batch.mapEpoch != router.epoch()) {
-      batch = new Batch(connection, backup, router.epoch());
-      filling.put(connection, batch);
+  private ReadCall call(Map<Connection, ReadCall> filling, Connection connection, boolean backup) {
+    ReadCall call = filling.get(connection);
+    if (call == null || call.full() || call.mapEpoch != router.epoch()) {
+      call = new ReadCall(connection, backup, router.epoch());
+      filling.put(connection, call);
       if (unsent.isEmpty()) {
         loop.execute(flush);
       }
-      unsent.add(batch);
+      unsent.add(call);
     }
-    return batch;
+    return call;
   }
 
   private void flush() {
-    List<Batch> due = unsent;
+    List<ReadCall> due = unsent;
     unsent = new ArrayList<>();
-    for (Batch batch : due) {
-      batch.connection.startRead(batch);
+    for (ReadCall call : due) {
+      call.connection.startRead(call);
     }
   }
 
   /** One request, for keys of any number of queries. */
-  private final class Batch extends Call {
+  private final class ReadCall extends Call {
     private final Connection connection;
     private final boolean backup;
     private final long mapEpoch;
     private final List<Want> wants = new ArrayList<>();
-    private final List<Request.Ask> asks = new ArrayList<>();
+    private final AskBatch asks = new AskBatch(FIRST_KEYS_PER_REQUEST);
     private Source source = Source.UNSENT;
     private int answered;
 
     /** False once other attempts have taken over. It may still answer, but retries nothing. */
     private boolean responsible = true;
 
-    Batch(Connection connection, boolean backup, long mapEpoch) {
+    ReadCall(Connection connection, boolean backup, long mapEpoch) {
       this.connection = connection;
       this.backup = backup;
       this.mapEpoch = mapEpoch;
     }
 
-    void add(Query<?> query, int index, Key key, int refusals) {
+    void add(Query<?> query, int slot, Key key, int refusals) {
       Copy copy = copies.find(key);
       Copy held = copies.toRevalidate(copy, connection.number());
-      wants.add(new Want(query, index, key, refusals, held));
-      asks.add(
-          new Request.Ask(
-              key,
-              held == null ? Version.ABSENT : held.version(),
-              !backup && copies.wantsLease(copy)));
+      long toConfirm = query.set().version(slot);
+      if (held != null && toConfirm != 0 && held.version() != toConfirm) {
+        held = null;
+      }
+      wants.add(new Want(query, slot, query.round(), refusals, held));
+      asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
     }
 
     @Override
@@ -147,13 +179,11 @@ final class Reads {
     @Override
     boolean onReply(Reply reply) {
       if (reply instanceof Reply.Answers part) {
-        for (Answer answer : part.answers()) {
-          take(wants.get(answer.index()), answer);
-        }
+        takeAll(part.answers(), part.simultaneous() ? nextNumber() : Spans.ALONE);
         answered += part.answers().size();
       } else {
         Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
-        wants.forEach(want -> onDeclined(want, why));
+        wants.forEach(want -> onDeclined(want, why, ""));
         answered = wants.size();
       }
       boolean last = answered >= wants.size();
@@ -163,56 +193,81 @@ final class Reads {
       return last;
     }
 
-    private void take(Want want, Answer answer) {
-      connection
-          .window()
-          .answered(answer instanceof Answer.Found found ? found.value().length() : 0);
-      if (answer instanceof Answer.Found found) {
-        counters.valueBytesReceived.add(found.value().length());
-        accept(want, found.version(), found.value(), found.leased(), false);
-      } else if (answer instanceof Answer.Unchanged unchanged) {
-        Copy held =
-            Objects.requireNonNull(want.held, "a server confirmed a copy that was not offered");
-        accept(want, held.version(), held.value(), unchanged.leased(), true);
-      } else if (answer instanceof Answer.Absent absent) {
-        accept(want, Version.ABSENT, Bytes.EMPTY, absent.leased(), false);
-      } else if (answer instanceof Answer.Declined declined) {
-        onDeclined(want, declined.why());
+    private void takeAll(AnswerBatch answers, long group) {
+      int row = 0;
+      try {
+        for (; row < answers.size(); row++) {
+          take(answers, row, group);
+        }
+      } finally {
+        // Queries that this frame completed have used their values in place. Others copy them.
+        for (int taken = 0; taken < row; taken++) {
+          Want want = wants.get(answers.index(taken));
+          want.query.outliveFrame(want.slot);
+        }
       }
     }
 
-    private void accept(
-        Want want, Version version, Payload value, boolean leased, boolean revalidated) {
+    private void take(AnswerBatch answers, int row, long group) {
+      int index = answers.index(row);
+      Want want = wants.get(index);
+      Payload value = answers.value(row);
+      connection.window().answered(value.length());
+      counters.valueBytesReceived.add(value.length());
+      if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
+        onDeclined(want, answers.refusal(row), answers.cause(row));
+        return;
+      }
+      boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
+      long version = unchanged ? asks.heldVersion(index) : answers.version(row);
+      if (unchanged) {
+        Invariant.check(version != 0, "a server confirms only a version that was offered");
+        if (want.held == null && !want.needed()) {
+          return;
+        }
+        value = want.held == null ? want.query.set().value(want.slot) : want.held.value();
+      }
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.
-      Payload same =
-          copies.learn(want.key, version, value, source, leased ? connection.leaseTerm() : null);
+      LeaseTerm granted = answers.leased(row) ? connection.leaseTerm() : null;
+      Copy copy = copies.learn(asks.key(index), version, value, repliedNanos, source, granted);
       if (want.needed()) {
+        count(want, unchanged);
+        long fromNanos = repliedNanos - answers.ageNanos(row);
+        if (copy != null && version != 0 && copy.sinceNanos - fromNanos < 0) {
+          fromNanos = copy.sinceNanos;
+        }
+        Payload best = copy == null ? value : copy.value();
+        want.query.answer(want.slot, version, best, fromNanos, sentNanos, group);
+      }
+    }
+
+    private void count(Want want, boolean revalidated) {
+      if (!want.query.set().isAnswered(want.slot)) {
         (revalidated ? counters.revalidated : counters.sentWhole).increment();
         if (backup) {
           counters.throughBackup.increment();
         }
-        want.query.answer(want.index, version, same);
       }
     }
 
-    private void onDeclined(Want want, Refusal why) {
+    private void onDeclined(Want want, Refusal why, String cause) {
       if (!responsible || !want.needed()) {
         return;
       }
-      Failure failure = Failure.of(connection.address(), why);
+      Failure failure = Failure.of(connection.address(), why).causedBy(cause);
       want.query.obstacle = failure;
       switch (why) {
         case WRONG_OWNER -> {
           counters.redirects.increment();
-          router.awaitMapAfter(mapEpoch, () -> route(want.query, want.index, want.refusals, false));
+          router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
         }
         case OVERLOADED, UNAVAILABLE -> {
           // An owner that is cut off from storage still answers, so it is never found silent.
           boolean avoidOwner = why == Refusal.UNAVAILABLE && !backup;
           retries.backOff(
-              want.refusals, () -> route(want.query, want.index, want.refusals + 1, avoidOwner));
+              want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
         }
-        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR -> want.query.fail(failure);
+        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> want.query.fail(failure);
       }
     }
 
@@ -226,8 +281,10 @@ final class Reads {
       if (responsible) {
         resign();
         for (Want want : wants) {
-          want.query.obstacle = why;
-          route(want.query, want.index, want.refusals, false);
+          if (want.needed()) {
+            want.query.obstacle = why;
+            route(want.query, want.slot, want.refusals, false);
+          }
         }
       }
     }

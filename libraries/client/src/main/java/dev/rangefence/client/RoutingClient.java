@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -55,50 +56,52 @@ final class RoutingClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keyList, Duration timeout) {
-    Key[] keys = arrayOf(keyList);
-    long nowNanos = clock.nanos();
-    return read(new Query.Keeping(reads, keys, after(nowNanos, timeout)), keys, nowNanos);
+  public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
+    return read(keys, ReadSet::allVersioned, timeout);
   }
 
   @Override
-  public CompletableFuture<Integer> readInPlace(List<Key> keyList, ValueReader reader) {
-    Key[] keys = arrayOf(keyList);
-    long nowNanos = clock.nanos();
-    long deadlineNanos = after(nowNanos, readTimeout());
-    return read(new Query.Lending(reads, keys, reader, deadlineNanos), keys, nowNanos);
+  public CompletableFuture<Integer> readInPlace(List<Key> keys, ValueReader reader) {
+    return read(keys, set -> set.lendTo(reader), readTimeout());
   }
 
-  private static Key[] arrayOf(List<Key> keyList) {
+  private <T> CompletableFuture<T> read(
+      List<Key> keyList, Function<ReadSet, T> result, Duration timeout) {
     Key[] keys = keyList.toArray(new Key[0]);
     for (Key key : keys) {
       Objects.requireNonNull(key, "a key is null");
     }
-    return keys;
+    Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
+    if (tooMany != null) {
+      return CompletableFuture.failedFuture(tooMany.toReadException());
+    }
+    long nowMillis = clock.wallMillis();
+    long nowNanos = clock.nanos();
+    ReadSet set = new ReadSet(keys, nowNanos, nowMillis);
+    Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
+    return read(query, keys, nowNanos, nowMillis);
   }
 
-  private <T> CompletableFuture<T> read(Query<T> query, Key[] keys, long nowNanos) {
-    if (keys.length > Limits.MAX_KEYS_PER_READ) {
-      String detail = keys.length + " keys in one read; the limit is " + Limits.MAX_KEYS_PER_READ;
-      query.fail(new Failure(Reason.TOO_LARGE, detail));
-    } else if (operations.closed()) {
+  /** Answers from leased copies if they are enough, and otherwise hands the query to the loop. */
+  <T> CompletableFuture<T> read(Query<T> query, Key[] newKeys, long nowNanos, long nowMillis) {
+    if (operations.closed()) {
       query.fail(Failure.CLOSED);
     } else {
-      answerLocally(query, copies.findLeased(keys, nowNanos, clock));
+      query.tryLocally(newKeys, nowNanos, nowMillis);
     }
     return query.done() ? query.future : submit(query);
   }
 
-  private void answerLocally(Query<?> query, @Nullable Copy[] leased) {
-    int local = 0;
-    for (int index = 0; index < leased.length && !query.done(); index++) {
-      Copy copy = leased[index];
-      if (copy != null) {
-        query.answer(index, copy.version(), copy.value());
-        local++;
-      }
-    }
-    counters.local.add(local);
+  @Override
+  public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
+    requireMayBlock();
+    return new SteppedRead<T>(this, reads, after(clock.nanos(), readTimeout())).run(reader);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
+    return new SteppedRead<T>(this, reads, after(clock.nanos(), timeout)).runAsync(reader);
   }
 
   @Override
@@ -179,7 +182,6 @@ final class RoutingClient implements RangefenceClient {
   }
 
   private boolean tick() {
-    copies.account().earn(counters.local.sum());
     boolean waiting = operations.expire();
     return !operations.closed() && (router.tick() || waiting);
   }
@@ -196,7 +198,11 @@ final class RoutingClient implements RangefenceClient {
     long nowNanos = clock.nanos();
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_PAUSE_NANOS;
-      submit(new Query.Keeping(reads, new Key[] {key}, nextReportNanos));
+      Key[] keys = {key};
+      ReadSet set = new ReadSet(keys, nowNanos, clock.wallMillis());
+      Query<Integer> query = new Query<>(reads, set, ReadSet::size, null, nextReportNanos);
+      query.open(0);
+      submit(query);
     }
   }
 
@@ -212,7 +218,7 @@ final class RoutingClient implements RangefenceClient {
 
   @Override
   public ClientStats stats() {
-    return counters.snapshot(copies);
+    return counters.toStats(copies);
   }
 
   @Override

@@ -4,9 +4,9 @@ import dev.rangefence.core.Version;
 import java.nio.ByteBuffer;
 
 /**
- * Takes the answers of {@link RangefenceClient#readInPlace}, each as soon as it is known. It is
- * called once for each key, in any order, on the caller's thread or the client's loop but never on
- * both at once. It must not block.
+ * Takes the answers of {@link RangefenceClient#readInPlace}, once all are known to be of one
+ * instant. It is called once for each key, in their order, on the caller's thread or the client's
+ * loop. It must not block.
  */
 public interface ValueReader {
   /**

@@ -42,9 +42,7 @@ class CopyTableTest {
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
-    assertThat(
-            table.learn(key, answer.version(), answer.value(), new Source(1, 1), granted).length())
-        .isEqualTo(answer.length());
+    table.learn(key, answer.version().value(), answer.value(), 0, new Source(1, 1), granted);
   }
 
   /** The share of reads that find a copy, as a fraction of what holding the top keys would give. */
@@ -110,9 +108,9 @@ class CopyTableTest {
             () -> {
               for (int hits = 0; hits < 200_000; ) {
                 long atLeast = committed.get();
-                Copy answer = table.findLeased(one, CLOCK.nanos(), CLOCK)[0];
+                Copy answer = table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis())[0];
                 if (answer != null) {
-                  assertThat(answer.version().value()).isGreaterThanOrEqualTo(atLeast);
+                  assertThat(answer.version()).isGreaterThanOrEqualTo(atLeast);
                   hits++;
                 }
               }
@@ -123,10 +121,7 @@ class CopyTableTest {
       long version = committed.incrementAndGet();
       learn(table, one[0], value(1, version), endless);
       learn(table, one[0], value(1, version - 1), null);
-      // Often enough that the copy stays worth keeping.
-      for (int i = 0; i < 8; i++) {
-        learn(table, one[0], value(1, version), endless);
-      }
+      learn(table, one[0], value(1, version), endless);
     }
     reader.join();
   }

@@ -8,7 +8,7 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.protocol.Answer;
+import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -21,6 +21,7 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ final class FakeCluster {
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
   private final TreeMap<Key, Versioned> table = new TreeMap<>();
+  private final Map<Key, Long> changedNanos = new HashMap<>();
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
@@ -101,6 +103,7 @@ final class FakeCluster {
 
   private Version set(Key key, Bytes value) {
     Version version = new Version(++lastVersion);
+    changedNanos.put(key, world.nowNanos());
     table.compute(key, (same, old) -> value == null ? null : new Versioned(value, version));
     return version;
   }
@@ -141,9 +144,8 @@ final class FakeCluster {
         link.send(call, new Reply.Refused(refusing.get(name), map.epoch()));
       } else if (message instanceof Request.Read read) {
         // One reply a key, last key first: the client must put them in order.
-        for (int i = read.keys().size() - 1; i >= 0; i--) {
-          link.send(
-              call, new Reply.Answers(map.epoch(), LEASE.toNanos(), List.of(answer(read, i))));
+        for (int i = read.asks().size() - 1; i >= 0; i--) {
+          link.send(call, new Reply.Answers(map.epoch(), LEASE.toNanos(), false, answer(read, i)));
         }
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));
@@ -163,17 +165,20 @@ final class FakeCluster {
       return map.ownerAt(key.position()).name().equals(name);
     }
 
-    private Answer answer(Request.Read read, int index) {
-      Request.Ask ask = read.keys().get(index);
-      Versioned found = get(ask.key());
-      if (!owns(ask.key()) && !read.backup()) {
-        return new Answer.Declined(index, Refusal.WRONG_OWNER);
-      } else if (!found.found()) {
-        return new Answer.Absent(index, ask.wantsLease());
+    private AnswerBatch answer(Request.Read read, int index) {
+      AnswerBatch one = new AnswerBatch(1);
+      Key key = read.asks().key(index);
+      boolean lease = read.asks().wantsLease(index);
+      long version = get(key).version().value();
+      long ageNanos = world.nowNanos() - changedNanos.getOrDefault(key, 0L);
+      if (!owns(key) && !read.backup()) {
+        return one.declined(index, Refusal.WRONG_OWNER);
+      } else if (version == 0) {
+        return one.absent(index, lease, ageNanos);
       }
-      return found.version().equals(ask.held())
-          ? new Answer.Unchanged(index, ask.wantsLease())
-          : new Answer.Found(index, ask.wantsLease(), found.version(), found.value());
+      return version == read.asks().heldVersion(index)
+          ? one.unchanged(index, lease, ageNanos)
+          : one.found(index, lease, ageNanos, version, get(key).value());
     }
 
     private Reply write(Request.Write write) {

@@ -54,32 +54,6 @@ class ReadLeasesTest {
   }
 
   @Test
-  void whileRecallsCostMoreThanLeasesSaveAKeyMustProveItselfFirst() {
-    for (int i = 0; i < 40; i++) {
-      cluster.recall(Key.of("written " + i));
-    }
-    world.runFor(ofMillis(10));
-    Key newcomer = Key.of("newcomer");
-    assertThat(readsUntilLocal(newcomer)).isGreaterThan(10);
-
-    for (int i = 0; i < 300; i++) {
-      read(newcomer);
-    }
-    world.runFor(ofMillis(50));
-    assertThat(readsUntilLocal(Key.of("later"))).isEqualTo(3);
-  }
-
-  private int readsUntilLocal(Key key) {
-    long before = client.stats().local();
-    int reads = 0;
-    for (; reads < 100 && client.stats().local() == before; reads++) {
-      read(key);
-    }
-    assertThat(reads).isLessThan(100);
-    return reads;
-  }
-
-  @Test
   void absenceIsLeasedToo() {
     Key none = Key.of("none");
     read(none);
@@ -226,15 +200,14 @@ class ReadLeasesTest {
   }
 
   @Test
-  void aKeyThatChangesAsOftenAsItIsReadIsNeitherLeasedNorKeptUntilItSettles() {
+  void aKeyThatChangesAsOftenAsItIsReadIsNotLeasedUntilItSettles() {
     changeAndRead(1);
     cluster.heard.clear();
     changeAndRead(20);
 
     assertThat(cluster.heard(Request.Read.class))
         .hasSize(20)
-        .noneMatch(read -> read.keys().get(0).wantsLease());
-    assertThat(client.stats().copyBytes()).as("a hollow copy").isEqualTo(Copy.sizeBytes(KEY, 0));
+        .noneMatch(read -> read.asks().wantsLease(0));
     for (int i = 0; i < 10; i++) {
       assertThat(read(KEY)).isEqualTo(cluster.get(KEY));
     }

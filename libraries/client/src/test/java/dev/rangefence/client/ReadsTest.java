@@ -40,6 +40,7 @@ class ReadsTest {
   void fill() {
     cluster.set(X, "ex");
     cluster.set(Y, "why");
+    world.runFor(ofMillis(10)); // Values younger than a round trip would need a second round.
   }
 
   private String read(Key key) {
@@ -91,7 +92,7 @@ class ReadsTest {
     CompletableFuture<?> first = client.getAllAsync(List.of(X, Y));
     world.await(CompletableFuture.allOf(first, client.getAsync(Key.of("z"))));
 
-    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.asks().size()))
         .containsExactly(3);
     assertThat(cluster.heard).allMatch(heard -> heard.server().equals("a"));
   }
@@ -103,7 +104,7 @@ class ReadsTest {
     world.wires().heal();
 
     assertThat(reads.stream().map(world::await)).containsOnly(cluster.get(X));
-    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.asks().size()))
         .as("the second follows in case a packet was lost")
         .containsExactly(1, 1, 3);
   }
@@ -128,11 +129,12 @@ class ReadsTest {
   @Test
   void requestsForLargeValuesHaveFewerKeys() {
     cluster.set(X, "x".repeat(100_000));
+    world.runFor(ofMillis(100));
     world.await(client.getAllAsync(Collections.nCopies(100, X)));
     cluster.heard.clear();
     world.await(client.getAllAsync(Collections.nCopies(40, X)));
 
-    assertThat(cluster.heard(Request.Read.class).map(read -> read.keys().size()))
+    assertThat(cluster.heard(Request.Read.class).map(read -> read.asks().size()))
         .containsExactly(16, 16, 8);
   }
 

@@ -12,6 +12,7 @@ import dev.rangefence.client.Listing;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Address;
@@ -27,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -91,9 +93,9 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   /**
-   * Reads up to 1,024 keys, and lends their values to {@code reader} without copying them. It runs
-   * once, on this thread. If every key is a hit in this process, nothing waits and no lock is
-   * taken.
+   * Reads up to 1,024 keys as of one instant, and lends their values to {@code reader} without
+   * copying them. It runs once, on this thread. If every key is a hit in this process, nothing
+   * waits and no lock is taken.
    *
    * <p>Keep {@code reader} short: until it returns, evicted memory cannot be used again, and a full
    * cache takes in no new entries.
@@ -119,6 +121,18 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<WriteOutcome> write(
       Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
     return remote.write(key, value, condition, timeout);
+  }
+
+  /** The steps go through the client, also for keys that this process owns. */
+  @Override
+  public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
+    return remote.snapshot(reader);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
+    return remote.snapshotAsync(reader, timeout);
   }
 
   @Override

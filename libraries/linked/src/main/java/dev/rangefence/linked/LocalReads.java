@@ -9,19 +9,23 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers what it can from this process's memory, under the same check as any hit (C1), and asks an
  * ordinary client for the rest. That includes misses on the process's own keys: beside a read of
  * storage the detour costs little, and retries, backups and timeouts stay in one place.
+ *
+ * <p>A hit counts only if it has been storage's latest since the read began (S3). The client's
+ * answers are as of some later instant, so the hits are looked up again once those have come. If
+ * one has changed meanwhile, the client reads all the keys.
  */
 final class LocalReads {
   /** Rare, because a sample is a write to memory that all threads share. */
@@ -37,68 +41,84 @@ final class LocalReads {
     this.remote = remote;
   }
 
-  /**
-   * The pin is never held across a wait, since it stops the cache from taking in new entries. So
-   * after a fetch the other keys are looked up again. Each round leaves fewer of them.
-   */
+  /** The pin is never held across a wait, since it stops the cache from taking in new entries. */
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
+    long startNanos = cache.clock().nanos();
     @Nullable Versioned[] fetched = NONE_FETCHED;
     while (true) {
-      List<Integer> missing;
+      List<Integer> wanted;
       Findings local = Findings.take(keys.size());
       try (Hits hits = cache.hits()) {
-        int found = lookUp(keys, local, hits);
-        missing = found == keys.size() ? List.of() : missing(local, fetched);
-        if (missing.isEmpty()) {
-          count(keys, local, found);
+        wanted = lookUp(keys, fetched, startNanos, local, hits);
+        if (wanted.isEmpty()) {
           return apply(reader, new Values(local, fetched));
         }
       } finally {
         local.giveBack();
       }
-      fetched = Arrays.copyOf(fetched, keys.size());
-      place(remote.getAll(missing.stream().map(keys::get).toList()), missing, fetched);
+      fetched = place(remote.getAll(select(keys, wanted)), wanted, keys.size());
     }
   }
 
   CompletableFuture<List<Versioned>> copy(List<Key> keys, Duration timeout) {
-    @Nullable Versioned[] answers = new Versioned[keys.size()];
-    List<Integer> missing;
+    return copy(keys, NONE_FETCHED, cache.clock().nanos(), timeout);
+  }
+
+  private CompletableFuture<List<Versioned>> copy(
+      List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Duration timeout) {
+    List<Integer> wanted;
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
-      count(keys, local, lookUp(keys, local, hits));
-      Arrays.setAll(answers, i -> local.isHit(i) ? local.copy(i) : null);
-      missing = missing(local, NONE_FETCHED);
+      wanted = lookUp(keys, fetched, startNanos, local, hits);
+      if (wanted.isEmpty()) {
+        Versioned[] all = new Versioned[keys.size()];
+        Arrays.setAll(
+            all, i -> local.isHit(i) ? local.copy(i) : Objects.requireNonNull(fetched[i]));
+        return CompletableFuture.completedFuture(List.of(all));
+      }
     } finally {
       local.giveBack();
     }
-    if (missing.isEmpty()) {
-      return CompletableFuture.completedFuture(complete(answers));
-    }
+    List<Key> own = List.copyOf(keys); // The caller may change its list once this returns.
     return remote
-        .getAllAsync(missing.stream().map(keys::get).toList(), timeout)
-        .thenApply(rest -> {
-          place(rest, missing, answers);
-          return complete(answers);
-        });
+        .getAllAsync(select(own, wanted), timeout.minusNanos(cache.clock().nanos() - startNanos))
+        .thenCompose(rest -> copy(own, place(rest, wanted, own.size()), startNanos, timeout));
   }
 
-  private int lookUp(List<Key> keys, Findings local, Hits hits) {
+  /**
+   * Looks up the keys that have not been fetched.
+   *
+   * @return the indexes to fetch: none if the read is complete, at first those that are no hits,
+   *     and after that all, since answers of two fetches are not of one instant
+   */
+  private List<Integer> lookUp(
+      List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
     local.clear();
-    hits.prefetch(keys, key -> key);
+    hits.prefetch(keys);
+    int sought = 0;
     int found = 0;
     for (int i = 0; i < local.size(); i++) {
-      long place = hits.locate(keys.get(i));
-      if (place != NOWHERE) {
-        local.set(i, cache.entries().at(place));
-        found++;
+      if (i >= fetched.length || fetched[i] == null) {
+        sought++;
+        long place = hits.locate(keys.get(i));
+        if (place != NOWHERE && hits.sinceNanos(keys.get(i), place) - startNanos <= 0) {
+          local.set(i, cache.entries().at(place));
+          found++;
+        }
       }
     }
     if (hits.leaseNanosLeft() <= 0) {
       local.clear();
-      return 0;
+      found = 0;
     }
-    return found;
+    if (found == sought) {
+      count(keys, local, found);
+      return List.of();
+    }
+    return IntStream.range(0, local.size())
+        .filter(i -> fetched.length > 0 || !local.isHit(i))
+        .boxed()
+        .toList();
   }
 
   private void count(List<Key> keys, Findings local, int found) {
@@ -118,28 +138,16 @@ final class LocalReads {
     }
   }
 
-  private static List<Integer> missing(Findings local, @Nullable Versioned[] fetched) {
-    List<Integer> missing = new ArrayList<>();
-    for (int i = 0; i < local.size(); i++) {
-      if (!local.isHit(i) && (i >= fetched.length || fetched[i] == null)) {
-        missing.add(i);
-      }
-    }
-    return missing;
+  private static List<Key> select(List<Key> keys, List<Integer> indexes) {
+    return indexes.stream().map(keys::get).toList();
   }
 
-  private static void place(
-      List<Versioned> answers, List<Integer> indexes, @Nullable Versioned[] into) {
+  private static @Nullable Versioned[] place(
+      List<Versioned> answers, List<Integer> indexes, int size) {
+    @Nullable Versioned[] placed = new Versioned[size];
     for (int i = 0; i < indexes.size(); i++) {
-      into[indexes.get(i)] = answers.get(i);
+      placed[indexes.get(i)] = answers.get(i);
     }
-  }
-
-  private static List<Versioned> complete(@Nullable Versioned[] answers) {
-    List<Versioned> all = new ArrayList<>(answers.length);
-    for (Versioned answer : answers) {
-      all.add(Objects.requireNonNull(answer));
-    }
-    return List.copyOf(all);
+    return placed;
   }
 }

@@ -8,6 +8,7 @@ import dev.rangefence.cache.keys.KeySets;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.Ownership;
@@ -66,6 +67,8 @@ public final class Cache {
             new Entries(settings.memoryBytes(), loops.size()),
             new KeySets(),
             new ReadLeases(settings.leaseTableBytes()),
+            new WritePauses(),
+            firstLoop.clock(),
             new Counters(),
             new ReadSamples(ownership, firstLoop.clock()),
             new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),

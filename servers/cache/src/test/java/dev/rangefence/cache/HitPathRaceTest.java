@@ -19,7 +19,9 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Loops;
-import dev.rangefence.protocol.Answer;
+import dev.rangefence.net.internal.SystemClock;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Reply;
@@ -77,7 +79,9 @@ final class HitPathRaceTest {
         for (long version = 1; version < 1_000_000; version++) {
           int i = skewed(random, keys.size());
           int longs = version % 5000 == 0 ? 5000 : 1 + random.nextInt(200);
-          entries.partition(0).put(keys.get(i), new Version(version), repeat(version, longs), i, 0);
+          entries
+              .partition(0)
+              .put(keys.get(i), new Version(version), repeat(version, longs), 0, i, 0);
           floors.set(i, version);
         }
       } finally {
@@ -127,7 +131,8 @@ final class HitPathRaceTest {
     try (Loops loops = new Loops("race", READERS + 1)) {
       MemoryStorage storage = new MemoryStorage();
       storage.open(loops.next()).install(Interval.ALL, new Token(1), HolderId.NOBODY).get();
-      ScriptedOwner owner = new ScriptedOwner(new CacheServer(1, "a", Address.loopback(1)));
+      ScriptedOwner owner =
+          new ScriptedOwner(new CacheServer(1, "a", Address.loopback(1)), SystemClock.INSTANCE);
       Acceptor server = new Acceptor();
       Cache cache =
           Cache.start(
@@ -181,7 +186,7 @@ final class HitPathRaceTest {
 
     EagerHolder(Loop loop, Key key, Acceptor server) {
       this.loop = loop;
-      this.read = new Request.Read(1, false, List.of(new Request.Ask(key, Version.ABSENT, true)));
+      this.read = new Request.Read(1, false, new AskBatch(1).add(key, 0, true));
       this.session = server.accept.apply(this);
       ask();
     }
@@ -202,9 +207,9 @@ final class HitPathRaceTest {
       if (message instanceof Reply.Recall recall) {
         leased = null;
         loop.execute(() -> session.onMessage(0, new Request.Recalled(recall.number())));
-      } else if (message instanceof Reply.Answers frame && !frame.answers().isEmpty()) {
-        if (frame.answers().getFirst() instanceof Answer.Found found && found.leased()) {
-          leased = found.version();
+      } else if (message instanceof Reply.Answers frame && frame.answers().size() > 0) {
+        if (frame.answers().kind(0) == AnswerBatch.Kind.FOUND && frame.answers().leased(0)) {
+          leased = new Version(frame.answers().version(0));
         }
         ask();
       }

@@ -5,7 +5,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.protocol.Answer;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.LentBytes;
@@ -14,6 +15,7 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,6 +26,13 @@ import java.util.function.Consumer;
 
 /** One link to one server, with no routing, retries or copies to hide what the server does. */
 final class RawClient implements Receiver<CacheMessage> {
+  record Ask(Key key, Version held, boolean wantsLease) {}
+
+  /**
+   * @param text the value, "unchanged", "absent", or the name of the refusal
+   */
+  record Answer(String text, boolean leased, Duration age, boolean simultaneous) {}
+
   final SimProcess process;
   final List<Reply.Recall> recalls = new ArrayList<>();
   long mapEpoch = 1;
@@ -65,32 +74,30 @@ final class RawClient implements Receiver<CacheMessage> {
   }
 
   List<CompletableFuture<String>> getAll(String... keys) {
-    List<Request.Ask> asks =
-        Arrays.stream(keys)
-            .map(key -> new Request.Ask(Key.of(key), Version.ABSENT, false))
-            .toList();
-    return read(false, asks).stream().map(answer -> answer.thenApply(RawClient::describe)).toList();
+    List<Ask> asks =
+        Arrays.stream(keys).map(key -> new Ask(Key.of(key), Version.ABSENT, false)).toList();
+    return read(false, asks).stream().map(answer -> answer.thenApply(Answer::text)).toList();
   }
 
   /** Asks for a lease, and says whether it got one. */
   CompletableFuture<Boolean> lease(String key) {
-    return read(false, List.of(new Request.Ask(Key.of(key), Version.ABSENT, true)))
+    return read(false, List.of(new Ask(Key.of(key), Version.ABSENT, true)))
         .getFirst()
-        .thenApply(answer ->
-            (answer instanceof Answer.Found found && found.leased())
-                || (answer instanceof Answer.Absent absent && absent.leased()));
+        .thenApply(Answer::leased);
   }
 
-  List<CompletableFuture<Answer>> read(boolean backup, List<Request.Ask> asks) {
+  List<CompletableFuture<Answer>> read(boolean backup, List<Ask> asks) {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
+    AskBatch batch = new AskBatch(asks.size());
+    asks.forEach(ask -> batch.add(ask.key(), ask.held().value(), ask.wantsLease()));
     send(
-        new Request.Read(mapEpoch, backup, asks),
+        new Request.Read(mapEpoch, backup, batch),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();
-          for (Answer answer : frame.answers()) {
-            if (!answers.get(answer.index()).complete(answer)) {
+          for (int row = 0; row < frame.answers().size(); row++) {
+            if (!answers.get(frame.answers().index(row)).complete(answerOf(frame, row))) {
               throw new AssertionError("a key was answered twice");
             }
           }
@@ -102,14 +109,21 @@ final class RawClient implements Receiver<CacheMessage> {
     process.run(link::close);
   }
 
-  static String describe(Answer answer) {
-    return switch (answer) {
-      case Answer.Found found ->
-          (found.value() instanceof LentBytes lent ? lent.copy() : (Bytes) found.value()).toUtf8();
-      case Answer.Unchanged _ -> "unchanged";
-      case Answer.Absent _ -> "absent";
-      case Answer.Declined declined -> declined.why().name();
-    };
+  private static Answer answerOf(Reply.Answers frame, int row) {
+    AnswerBatch answers = frame.answers();
+    String text =
+        switch (answers.kind(row)) {
+          case FOUND ->
+              (answers.value(row) instanceof LentBytes lent
+                      ? lent.copy()
+                      : (Bytes) answers.value(row))
+                  .toUtf8();
+          case UNCHANGED -> "unchanged";
+          case ABSENT -> "absent";
+          case DECLINED -> answers.refusal(row).name();
+        };
+    return new Answer(
+        text, answers.leased(row), Duration.ofNanos(answers.ageNanos(row)), frame.simultaneous());
   }
 
   private void send(Request request, Consumer<CacheMessage> onReply) {

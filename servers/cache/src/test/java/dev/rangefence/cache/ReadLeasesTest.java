@@ -161,9 +161,9 @@ final class ReadLeasesTest extends Story {
     String padding = "x".repeat(4000);
     for (int query = 0; query < 60; query++) {
       String prefix = query + padding;
-      List<Request.Ask> asks =
+      List<RawClient.Ask> asks =
           IntStream.range(0, 100)
-              .mapToObj(i -> new Request.Ask(Key.of(prefix + i), Version.ABSENT, true))
+              .mapToObj(i -> new RawClient.Ask(Key.of(prefix + i), Version.ABSENT, true))
               .toList();
       holder.read(false, asks).forEach(this::await);
     }

@@ -8,6 +8,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -49,11 +50,12 @@ final class ReadsTest extends Story {
   void aClientThatHoldsTheLatestVersionIsNotSentItAgain() {
     Version old = committed(client.put("k", "old"));
     Version latest = committed(client.put("k", "new"));
-    List<Request.Ask> asks =
+    List<RawClient.Ask> asks =
         List.of(
-            new Request.Ask(Key.of("k"), latest, false), new Request.Ask(Key.of("k"), old, false));
+            new RawClient.Ask(Key.of("k"), latest, false),
+            new RawClient.Ask(Key.of("k"), old, false));
 
-    assertThat(client.read(false, asks).stream().map(this::await).map(RawClient::describe))
+    assertThat(client.read(false, asks).stream().map(this::await).map(RawClient.Answer::text))
         .containsExactly("unchanged", "new");
   }
 
@@ -193,10 +195,10 @@ final class ReadsTest extends Story {
   }
 
   private List<String> revalidate(RawClient asker, Version... held) {
-    List<Request.Ask> asks =
-        Arrays.stream(held).map(version -> new Request.Ask(Key.of("k"), version, false)).toList();
+    List<RawClient.Ask> asks =
+        Arrays.stream(held).map(version -> new RawClient.Ask(Key.of("k"), version, false)).toList();
     return asker.read(true, asks).stream()
-        .map(answer -> answer.thenApply(RawClient::describe))
+        .map(answer -> answer.thenApply(RawClient.Answer::text))
         .toList()
         .stream()
         .map(this::await)
@@ -325,7 +327,8 @@ final class ReadsTest extends Story {
     assertThat(await(client.get("k"))).isEqualTo("absent");
 
     client.process.appearAs(new Peer("simulated", "writer", Role.CLIENT, Set.of(Right.WRITE)));
-    assertThat(await(client.call(new Request.Read(1, false, List.of())))).isEqualTo(forbidden);
+    assertThat(await(client.call(new Request.Read(1, false, new AskBatch(0)))))
+        .isEqualTo(forbidden);
     assertThat(await(client.call(new Request.Scan(Interval.ALL, null)))).isEqualTo(forbidden);
     assertThat(await(client.call(new Request.Stats()))).isEqualTo(forbidden);
   }

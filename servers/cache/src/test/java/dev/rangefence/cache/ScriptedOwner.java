@@ -7,6 +7,7 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Owns all positions or none, as the test says, one step of a move at a time. */
 final class ScriptedOwner implements Ownership {
   private final CacheServer self;
+  private final Clock clock;
   private final AtomicInteger sequence = new AtomicInteger();
   private volatile long leaseNanosLeft = Duration.ofSeconds(5).toNanos();
   private volatile Held tenure;
@@ -25,7 +27,8 @@ final class ScriptedOwner implements Ownership {
   private volatile RangeMap map = RangeMap.EMPTY;
   private DataPath dataPath;
 
-  ScriptedOwner(CacheServer self) {
+  ScriptedOwner(CacheServer self, Clock clock) {
+    this.clock = clock;
     this.self = self;
   }
 
@@ -39,6 +42,7 @@ final class ScriptedOwner implements Ownership {
 
   void serveUnder(Token installed) {
     token = installed;
+    tenure.guardedSinceNanos = clock.nanos();
     tenure.phase = Tenure.Phase.SERVING;
     dataPath.writable(Interval.ALL);
   }
@@ -140,6 +144,7 @@ final class ScriptedOwner implements Ownership {
   private final class Held implements Tenure {
     private final long firstEpoch;
     private volatile Phase phase = Phase.FENCING;
+    private volatile long guardedSinceNanos;
 
     Held(long firstEpoch) {
       this.firstEpoch = firstEpoch;
@@ -158,6 +163,11 @@ final class ScriptedOwner implements Ownership {
     @Override
     public Lease lease() {
       return ScriptedOwner.this.lease();
+    }
+
+    @Override
+    public long guardedSinceNanos() {
+      return guardedSinceNanos;
     }
 
     @Override

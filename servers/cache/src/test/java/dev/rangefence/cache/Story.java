@@ -50,7 +50,7 @@ abstract class Story {
   final Node node(String name, CacheSettings settings) {
     SimProcess process = world.process(name, Role.CACHE);
     CacheServer identity = new CacheServer(nodes.size() + 1L, name, process.address());
-    ScriptedOwner owner = new ScriptedOwner(identity);
+    ScriptedOwner owner = new ScriptedOwner(identity, process.loop().clock());
     GatedStores stores = new GatedStores(storage);
     Cache cache =
         Cache.start(

@@ -8,6 +8,7 @@ import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
@@ -19,6 +20,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A client over a map. While {@link #holding}, a test decides when each operation takes effect. */
@@ -82,6 +85,17 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   @Override
+  public <T> T snapshot(Function<Snapshot, T> reader) {
+    throw new AssertionError("the gateway never blocks");
+  }
+
+  @Override
+  public <T> CompletableFuture<T> snapshotAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
+    throw new AssertionError("the gateway does not read in steps");
+  }
+
+  @Override
   public CompletableFuture<Page> scan(Key after) {
     throw new AssertionError("the gateway does not scan");
   }
@@ -103,7 +117,7 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public ClientStats stats() {
-    return new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Override

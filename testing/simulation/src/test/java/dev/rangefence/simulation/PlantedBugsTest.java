@@ -32,7 +32,7 @@ class PlantedBugsTest {
   @Test
   void withLeaseExpiryIgnoredTwoServersOwnAKey() {
     Consumer<CodeBuilder> forEver = code -> code.loadConstant(1_000_000_000L).lreturn();
-    assertCaught("SINGLE_OWNER", new Mutant("control.owner.HeldLease", "nanosLeft", forEver));
+    assertCaught("SINGLE_OWNER", new Mutant("cache.owner.HeldLease", "nanosLeft", forEver));
   }
 
   @Test

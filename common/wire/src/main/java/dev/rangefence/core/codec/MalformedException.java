@@ -1,7 +1,7 @@
 package dev.rangefence.core.codec;
 
 /** The bytes are not a valid encoding of the type that was expected. */
-public final class MalformedException extends RuntimeException {
+public sealed class MalformedException extends RuntimeException permits UnknownCaseException {
   public MalformedException(String message) {
     super(message);
   }

@@ -48,7 +48,7 @@ final class UnionCodec implements Codec<Object> {
     int tag = in.readUnsignedByte();
     Case chosen = byTag[tag];
     if (chosen == null) {
-      throw new MalformedException(name + " has no tag " + tag);
+      throw new UnknownCaseException(name, tag);
     }
     return chosen.codec().read(in);
   }

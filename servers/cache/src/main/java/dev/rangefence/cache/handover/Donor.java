@@ -1,5 +1,6 @@
 package dev.rangefence.cache.handover;
 
+import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Hint;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.core.link.Link;
@@ -41,6 +42,7 @@ public final class Donor {
   private void sendPage(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {
     pagesSent.incrementAndGet();
     List<Hint> hints = new ArrayList<>();
+    long nowNanos = link.loop().clock().nanos();
     int[] bytes = {0};
     int pin = entries.pin();
     try {
@@ -51,7 +53,9 @@ public final class Donor {
               entry -> {
                 int uses = entry.uses();
                 if (fetch.minUses() <= uses && uses <= fetch.maxUses()) {
-                  hints.add(new Hint(entry.copyKey(), entry.version(), entry, (byte) uses));
+                  long ageNanos = Ages.of(nowNanos, entry.sinceNanos());
+                  hints.add(
+                      new Hint(entry.copyKey(), entry.version(), entry, ageNanos, (byte) uses));
                   bytes[0] += hints.getLast().key().length() + entry.length();
                 }
                 return bytes[0] < PAGE_BYTES;

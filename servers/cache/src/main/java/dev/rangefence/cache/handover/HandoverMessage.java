@@ -10,7 +10,7 @@ import java.util.List;
 /** What one cache server asks of another. The server that answers remembers nothing in between. */
 public sealed interface HandoverMessage {
   Protocol<HandoverMessage> PROTOCOL =
-      Protocol.of("handover", 1, HandoverMessage.class, Role.CACHE);
+      Protocol.of("handover", 2, HandoverMessage.class, Role.CACHE);
 
   /** Asks for the next entries of {@code interval} whose count of uses lies in the given bounds. */
   @Tag(1)

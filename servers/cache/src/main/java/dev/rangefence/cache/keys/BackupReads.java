@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -102,19 +103,28 @@ final class BackupReads {
 
     private void answerFromCopies(Version version) {
       Stored whole = version.isAbsent() ? Stored.ABSENT : null;
+      long sinceNanos = sinceNanos(version);
       List<Reader> readers = takeSent();
       for (Reader reader : readers) {
         if (!version.isAbsent() && isConfirmed(reader.held(), version)) {
-          reader.found(new Stored(version, Bytes.EMPTY));
+          reader.found(new Stored(version, Bytes.EMPTY), sinceNanos);
           continue;
         }
         whole = whole == null ? ownCopyOf(version) : whole;
         if (whole == null) {
           sent.add(reader);
         } else {
-          reader.found(whole);
+          reader.found(whole, sinceNanos);
         }
       }
+    }
+
+    /** A version is committed once, so any earlier sight of it gives its age (S2). */
+    private long sinceNanos(Version version) {
+      Entry copy = version.isAbsent() ? null : copy();
+      return copy != null && copy.version().equals(version)
+          ? copy.sinceNanos()
+          : shard.loop().clock().nanos();
     }
 
     private @Nullable Stored ownCopyOf(Version version) {
@@ -128,13 +138,11 @@ final class BackupReads {
 
     @Override
     public void found(Stored stored) {
-      Bytes value = stored.value();
-      shard
-          .hints()
-          .add(
-              List.of(
-                  new Hint(key, stored.version(), value == null ? Bytes.EMPTY : value, (byte) 0)));
-      takeSent().forEach(reader -> reader.found(stored));
+      Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
+      long sinceNanos = sinceNanos(stored.version());
+      long ageNanos = Ages.of(shard.loop().clock().nanos(), sinceNanos);
+      shard.hints().add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0)));
+      takeSent().forEach(reader -> reader.found(stored, sinceNanos));
       endRound();
     }
 

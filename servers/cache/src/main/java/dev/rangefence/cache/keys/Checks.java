@@ -107,7 +107,7 @@ final class Checks {
         key,
         new Reader() {
           @Override
-          public void found(Stored stored) {
+          public void found(Stored stored, long sinceNanos) {
             onFound.accept(stored.version());
           }
 

@@ -41,15 +41,16 @@ final class Fill implements ReadBudget.Read {
 
   @Override
   public void found(Stored stored) {
+    long sinceNanos = mayEnterCache() ? state.unchangedSinceNanos() : state.nowNanos();
     if (mayEnterCache()) {
       // The first reader's use doesn't count, or every key that is read once would look wanted.
-      state.cache(stored, Math.clamp(readers.size() - 1, 0, Entry.MAX_USES));
+      state.cache(stored, sinceNanos, Math.clamp(readers.size() - 1, 0, Entry.MAX_USES));
     }
     if (stored.version().isAbsent()) {
       state.missedInVain();
     }
     state.fillEnded(this);
-    state.answer(readers, stored);
+    state.answer(readers, stored, sinceNanos);
   }
 
   @Override

@@ -8,5 +8,6 @@ import dev.rangefence.core.internal.Payload;
  * What another server had cached, which may be out of date (L9).
  *
  * @param value empty if the version is {@link Version#ABSENT}
+ * @param ageNanos at least how long ago that version was committed
  */
-public record Hint(Key key, Version version, Payload value, byte uses) {}
+public record Hint(Key key, Version version, Payload value, long ageNanos, byte uses) {}

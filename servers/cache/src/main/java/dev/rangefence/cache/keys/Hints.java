@@ -51,11 +51,13 @@ final class Hints {
 
   /** Stores hints, and has storage check those whose guard is already in. */
   void add(List<Hint> hints) {
+    long nowNanos = shard.loop().clock().nanos();
     for (Hint hint : hints) {
       if (!shard.isClosed() && isWanted(hint)) {
         Bytes value = hint.version().isAbsent() ? null : (Bytes) hint.value();
         int uses = Math.clamp(hint.uses(), 0, Entry.MAX_USES);
-        shard.partition().put(hint.key(), hint.version(), value, HANDED_OVER, uses);
+        long sinceNanos = nowNanos - hint.ageNanos();
+        shard.partition().put(hint.key(), hint.version(), value, sinceNanos, HANDED_OVER, uses);
         if (shard.unbrokenTenureAt(hint.key().position()) != null && late.size() < MAX_LATE) {
           late.add(hint.key());
         }

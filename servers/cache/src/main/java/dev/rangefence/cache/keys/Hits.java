@@ -7,7 +7,6 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +30,9 @@ public final class Hits implements AutoCloseable {
   /**
    * Call it first with all the keys of the query. It changes nothing but the time that they take.
    */
-  public <T> void prefetch(List<T> items, Function<T, Key> keyOf) {
-    if (items.size() > 1) {
-      entries.prefetch(items, keyOf);
+  public void prefetch(List<Key> keys) {
+    if (keys.size() > 1) {
+      entries.prefetch(keys);
     }
   }
 
@@ -49,6 +48,16 @@ public final class Hits implements AutoCloseable {
       entries.at(place).countUse();
     }
     return place;
+  }
+
+  /**
+   * Since when the key has been as it was just {@linkplain #locate located} (S1). All that is found
+   * after an instant, and has been so since before it, was storage's latest at that instant (S3).
+   */
+  public long sinceNanos(Key key, long place) {
+    return place == Entries.ABSENT
+        ? shared.keySets().absentSinceNanos(key)
+        : entries.at(place).sinceNanos();
   }
 
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */

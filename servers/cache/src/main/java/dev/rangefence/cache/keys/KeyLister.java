@@ -51,7 +51,7 @@ final class KeyLister {
     for (KeySet set : fresh) {
       if (isOfUse(set)
           && Arrays.stream(sets.at(set.part().first())).noneMatch(old -> old.covers(set))) {
-        sets.add(set);
+        sets.add(set, shard.loop().clock().nanos());
         unlisted.add(set);
       }
     }

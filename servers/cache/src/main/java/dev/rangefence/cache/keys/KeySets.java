@@ -4,6 +4,7 @@ import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ public final class KeySets {
   private final AtomicReferenceArray<KeySet @Nullable []> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
 
+  private final AtomicLongArray newestNanos = new AtomicLongArray(Slices.COUNT);
+
   /** Whether {@code key} certainly has no value, given that {@code tenure} holds it (C9). */
   boolean ruleOut(Key key, Tenure tenure) {
     for (KeySet set : at(key.position())) {
@@ -25,14 +28,23 @@ public final class KeySets {
     return false;
   }
 
+  /**
+   * Since when a key that was just ruled out has had no value (S2). Its set has noted every write
+   * since it was made, and is no newer than this.
+   */
+  long absentSinceNanos(Key key) {
+    return newestNanos.get(Slices.of(key.position()));
+  }
+
   /** The sets of the slice that {@code position} is in. The caller must not change the array. */
   KeySet[] at(long position) {
     KeySet[] sets = bySlice.get(Slices.of(position));
     return sets == null ? NONE : sets;
   }
 
-  void add(KeySet set) {
+  void add(KeySet set, long nowNanos) {
     long position = set.part().first();
+    newestNanos.set(Slices.of(position), nowNanos);
     bySlice.set(
         Slices.of(position),
         Stream.concat(Arrays.stream(at(position)), Stream.of(set)).toArray(KeySet[]::new));

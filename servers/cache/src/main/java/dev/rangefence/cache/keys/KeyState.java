@@ -80,23 +80,35 @@ final class KeyState {
     shard.lister().missedInVain();
   }
 
-  void cache(Stored stored, int uses) {
-    shard.partition().put(key, stored.version(), stored.value(), tenure.id(), uses);
+  long nowNanos() {
+    return shard.loop().clock().nanos();
+  }
+
+  /** Holds only while the key is not marked and the tenure is unbroken (S2). */
+  long unchangedSinceNanos() {
+    return shard.recentWrites().unchangedSinceNanos(key.hashCode(), tenure);
+  }
+
+  void cache(Stored stored, long sinceNanos, int uses) {
+    shard.partition().put(key, stored.version(), stored.value(), sinceNanos, tenure.id(), uses);
   }
 
   /** Turns the key's hint into an entry if storage has its version, and drops it if not (L9). */
   void settleHint(Version stored) {
     Entry hint = shard.entries().find(key);
-    if (hint != null && hint.version().equals(stored)) {
-      hint.setTenureId(tenure.id());
-    } else {
+    if (hint == null || !hint.version().equals(stored)) {
       shard.partition().remove(key);
+    } else if (stored.isAbsent()) {
+      // The key may have had a value since the hint was made, so the hint's age is void (S2).
+      cache(Stored.ABSENT, unchangedSinceNanos(), hint.uses());
+    } else {
+      hint.setTenureId(tenure.id());
     }
   }
 
-  void answer(List<Reader> readers, Stored stored) {
+  void answer(List<Reader> readers, Stored stored, long sinceNanos) {
     if (readers.isEmpty() || shard.mayAnswer(tenure, key.position())) {
-      readers.forEach(reader -> reader.found(stored));
+      readers.forEach(reader -> reader.found(stored, sinceNanos));
     } else {
       readAgain(readers);
     }
@@ -123,10 +135,11 @@ final class KeyState {
   }
 
   void committed(Stored result) {
+    long sinceNanos = nowNanos();
     if (isTenureUnbroken()) {
-      cache(result, usesBeforeWrite);
+      cache(result, sinceNanos, usesBeforeWrite);
     }
-    answer(unmark(), result);
+    answer(unmark(), result, sinceNanos);
   }
 
   void commitFailed() {
@@ -136,6 +149,7 @@ final class KeyState {
   private List<Reader> unmark() {
     List<Reader> readers = requireNonNull(mark).takeReaders();
     mark = null;
+    shard.recentWrites().ended(key.hashCode());
     forgetIfQuiet();
     return readers;
   }

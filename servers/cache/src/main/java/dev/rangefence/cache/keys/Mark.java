@@ -45,9 +45,9 @@ final class Mark {
               }
 
               @Override
-              public void found(Stored stored) {
+              public void found(Stored stored, long sinceNanos) {
                 if (readers.remove(reader)) {
-                  reader.found(stored);
+                  reader.found(stored, sinceNanos);
                 }
               }
 

@@ -29,7 +29,11 @@ final class ReadBudget {
   static final long STALLED_NANOS = Duration.ofMillis(100).toNanos();
 
   /** A read that has not been answered yet. */
-  interface Read extends Reader {
+  interface Read {
+    void found(Stored stored);
+
+    void declined(Refusal why);
+
     /** Called just before the read is sent. */
     default void sending() {}
   }

@@ -13,7 +13,10 @@ public interface Reader {
     return Version.ABSENT;
   }
 
-  void found(Stored stored);
+  /**
+   * @param sinceNanos a time by which this had become storage's latest (S1)
+   */
+  void found(Stored stored, long sinceNanos);
 
   void declined(Refusal why);
 }

@@ -33,6 +33,7 @@ final class Shard {
   private final Store store;
   private final Partition partition;
   private final KeyLister lister;
+  private final RecentWrites recentWrites;
   private final Hints hints = new Hints(this);
   private final ReadBudget fills;
   private final BackupReads backupReads;
@@ -54,6 +55,7 @@ final class Shard {
     this.store = store;
     this.partition = partition;
     this.lister = new KeyLister(this, shared.keySets(), keySetBytes);
+    this.recentWrites = new RecentWrites(loop.clock());
     this.fills = budget(CONCURRENT_FILLS);
     this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
     this.listings = new Listings(this, listingMemory);
@@ -75,7 +77,11 @@ final class Shard {
       backupReads.read(key, reader);
     } else if (entry != null) {
       entry.countUse();
-      reader.found(new Stored(entry.version(), entry.copyValue()));
+      reader.found(
+          new Stored(entry.version(), entry.copyValue()),
+          entry.version().isAbsent()
+              ? recentWrites.unchangedSinceNanos(key.hashCode(), tenure)
+              : entry.sinceNanos());
     } else {
       stateOf(key, tenure).miss(reader);
     }
@@ -179,6 +185,10 @@ final class Shard {
 
   Listings listings() {
     return listings;
+  }
+
+  RecentWrites recentWrites() {
+    return recentWrites;
   }
 
   Hints hints() {

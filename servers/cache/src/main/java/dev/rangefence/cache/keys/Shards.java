@@ -74,9 +74,9 @@ public final class Shards {
           }
 
           @Override
-          public void found(Stored stored) {
+          public void found(Stored stored, long sinceNanos) {
             waitingReads.decrementAndGet();
-            reader.found(stored);
+            reader.found(stored, sinceNanos);
           }
 
           @Override
@@ -144,7 +144,7 @@ public final class Shards {
       counted.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
     } else {
       Shard shard = shards.get(numberOf(position));
-      shard.loop().execute(() -> shard.writes().accept(write, counted));
+      shared.pauses().pass(position, shard.loop(), () -> shard.writes().accept(write, counted));
     }
   }
 

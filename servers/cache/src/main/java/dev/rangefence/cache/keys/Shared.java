@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Ownership;
@@ -9,6 +10,7 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.ReadSamples;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.RangeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,8 @@ public record Shared(
     Entries entries,
     KeySets keySets,
     ReadLeases leases,
+    WritePauses pauses,
+    Clock clock,
     Counters counters,
     ReadSamples samples,
     Latencies readLatencies,

@@ -7,7 +7,6 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -88,13 +87,13 @@ public final class Entries {
    * Makes it quicker to {@link #find} these keys. A lookup waits for memory twice, for its slot and
    * then for its entry. Loads that don't depend on each other wait side by side.
    */
-  public <T> void prefetch(List<T> items, Function<T, Key> keyOf) {
+  public void prefetch(List<Key> keys) {
     long sum = 0;
-    for (int i = 0; i < items.size(); i++) {
-      sum += index.touchSlot(keyOf.apply(items.get(i)));
+    for (int i = 0; i < keys.size(); i++) {
+      sum += index.touchSlot(keys.get(i));
     }
-    for (int i = 0; i < items.size(); i++) {
-      sum += index.touchEntry(keyOf.apply(items.get(i)));
+    for (int i = 0; i < keys.size(); i++) {
+      sum += index.touchEntry(keys.get(i));
     }
     if (sum == Long.MIN_VALUE) {
       Thread.onSpinWait(); // The compiler would drop loads that nothing depends on.

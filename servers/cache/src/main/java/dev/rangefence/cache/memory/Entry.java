@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * A view of one entry, whose payload is its value. It is good only while its reader is pinned, or,
  * on the partition's own loop, until the partition next changes.
  *
- * <p>Key, version and value never change once the index shows them. Readers raise the count of uses
- * without synchronizing: a lost update only makes eviction a little less well informed.
+ * <p>Key, version, time and value never change once the index shows them. Readers raise the count
+ * of uses without synchronizing: a lost update only makes eviction a little less well informed.
  */
 public final class Entry implements Payload {
   /** The count stops here, so that reading a hot key writes nothing. */
@@ -29,13 +29,14 @@ public final class Entry implements Payload {
 
   private static final int VERSION = 0;
   private static final int TENURE = 8;
-  private static final int POSITION = 16;
-  private static final int HASH = 24;
-  private static final int VALUE_LENGTH = 28;
-  private static final int KEY_LENGTH = 32;
-  private static final int USES = 34;
-  private static final int REMOVED = 35;
-  private static final int KEY = 36;
+  private static final int SINCE = 16;
+  private static final int POSITION = 24;
+  private static final int HASH = 32;
+  private static final int VALUE_LENGTH = 36;
+  private static final int KEY_LENGTH = 40;
+  private static final int USES = 42;
+  private static final int REMOVED = 43;
+  private static final int KEY = 44;
 
   private final MemorySegment memory;
   private final int segmentId;
@@ -58,7 +59,8 @@ public final class Entry implements Payload {
     return (KEY + keyLength + valueLength + ALIGNMENT - 1) & -ALIGNMENT;
   }
 
-  void write(Key key, Version version, Bytes value, long tenureId, int uses) {
+  void write(Key key, Version version, Bytes value, long sinceNanos, long tenureId, int uses) {
+    memory.set(JAVA_LONG_UNALIGNED, offset + SINCE, sinceNanos);
     memory.set(JAVA_LONG_UNALIGNED, offset + VERSION, version.value());
     memory.set(JAVA_LONG_UNALIGNED, offset + POSITION, key.position());
     memory.set(JAVA_INT_UNALIGNED, offset + HASH, key.hashCode());
@@ -78,6 +80,11 @@ public final class Entry implements Payload {
   /** {@link Version#ABSENT} records that the key has no value. */
   public Version version() {
     return new Version(memory.get(JAVA_LONG_UNALIGNED, offset + VERSION));
+  }
+
+  /** A time, on this server's clock, by which this had become storage's latest (S1). */
+  public long sinceNanos() {
+    return memory.get(JAVA_LONG_UNALIGNED, offset + SINCE);
   }
 
   /** The tenure in which this was known to be storage's latest. In any other it is only a hint. */

@@ -59,9 +59,11 @@ public final class Partition {
    * Replaces the key's entry. If there is no room, the key is left without one.
    *
    * @param value null if, and only if, the version is {@link Version#ABSENT}
+   * @param sinceNanos see {@link Entry#sinceNanos}
    * @param uses how often it is known to have been read, from 0 to {@link Entry#MAX_USES}
    */
-  public void put(Key key, Version version, @Nullable Bytes value, long tenureId, int uses) {
+  public void put(
+      Key key, Version version, @Nullable Bytes value, long sinceNanos, long tenureId, int uses) {
     remove(key);
     Bytes bytes = value == null ? Bytes.EMPTY : value;
     int size = Entry.size(key.length(), bytes.length());
@@ -70,7 +72,7 @@ public final class Partition {
     }
     Entry entry = append(uses > 0 || ghosts.contains(key.hashCode()) ? main : probation, size);
     if (entry != null) {
-      entry.write(key, version, bytes, tenureId, uses);
+      entry.write(key, version, bytes, sinceNanos, tenureId, uses);
       indexBytes += index.add(entry);
       liveBytes += size;
       entries++;

@@ -32,6 +32,7 @@ final class HeldTenure implements Tenure {
   private final Lease lease;
   private final IntervalMap<Phase> phases = new IntervalMap<>();
   private volatile @Nullable Node root;
+  private volatile long guardedSinceNanos;
 
   HeldTenure(long id, long firstEpoch, Lease lease, Interval interval) {
     this.id = id;
@@ -69,6 +70,19 @@ final class HeldTenure implements Tenure {
       }
     }
     return Phase.ENDED;
+  }
+
+  @Override
+  public long guardedSinceNanos() {
+    return guardedSinceNanos;
+  }
+
+  /** Serves the positions of {@code window} that were waiting for their guard. */
+  void guarded(Interval window, long nowNanos) {
+    if (phases.spans().stream().anyMatch(span -> span.value() == Phase.FENCING)) {
+      guardedSinceNanos = nowNanos;
+      advance(window, Phase.FENCING, Phase.SERVING);
+    }
   }
 
   /** Moves the positions of {@code window} that are in phase {@code from} on to the next phase. */

@@ -173,7 +173,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (range != null) {
       range.install = null;
       range.guardIn = true;
-      tenures.advance(claim.interval(), Phase.FENCING, Phase.SERVING);
+      tenures.guarded(claim.interval(), loop.clock().nanos());
       confirm(range);
       dataPath.get().writable(claim.interval());
     }

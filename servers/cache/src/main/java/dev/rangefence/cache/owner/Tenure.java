@@ -32,6 +32,12 @@ public interface Tenure {
   Phase phaseAt(long position);
 
   /**
+   * A time by which the guard was in, at every position that was seen to be {@linkplain #isUnbroken
+   * unbroken} before this call. Nobody else has written there since.
+   */
+  long guardedSinceNanos();
+
+  /**
    * Whether the guard went in and the position has not been given up since. Together with a valid
    * {@link #lease}, asked in either order, this is the check of C1.
    */

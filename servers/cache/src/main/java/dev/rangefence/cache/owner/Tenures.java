@@ -28,6 +28,10 @@ final class Tenures {
     }
   }
 
+  void guarded(Interval interval, long nowNanos) {
+    table.forEach(interval, (part, tenure) -> tenure.guarded(part, nowNanos));
+  }
+
   void advance(Interval interval, Phase from, Phase to) {
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
   }

@@ -33,10 +33,11 @@ public final class ClientSession implements Receiver<CacheMessage> {
   private final MapWatchers watchers;
   private final Supplier<CacheStats> stats;
   private final ReadLeaseHolder holder;
+  private final ClientPauses pauses;
   private final LateAnswers lateAnswers = new LateAnswers(this);
 
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
-  private final Queue<ReadCall> paused = new ArrayDeque<>();
+  private final Queue<ReadCall> awaitingRoom = new ArrayDeque<>();
 
   private Request.@Nullable AwaitMap awaitedMap;
   private long awaitedMapCall;
@@ -55,6 +56,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
     this.shards = shards;
     this.watchers = watchers;
     this.stats = stats;
+    this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
   }
 
@@ -71,10 +73,17 @@ public final class ClientSession implements Receiver<CacheMessage> {
 
   private boolean isAllowed(Request request) {
     return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _ -> link.peer().may(Right.READ);
+      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Pause _ ->
+          link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
-      case Request.Ping _, Request.Recalled _, Request.AwaitMap _, Request.Farewell _ -> true;
+      case Request.Ping _,
+          Request.Recalled _,
+          Request.AwaitMap _,
+          Request.Farewell _,
+          Request.Resume _,
+          Request.Unsupported _ ->
+          true;
     };
   }
 
@@ -89,6 +98,9 @@ public final class ClientSession implements Receiver<CacheMessage> {
               call,
               new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
       case Request.Recalled(long number) -> holder.completeRecalls(number);
+      case Request.Pause(long reader, long[] positions) -> pauses.pause(reader, positions);
+      case Request.Resume(long reader) -> pauses.resume(reader);
+      case Request.Unsupported _ -> refuse(call, Refusal.UNSUPPORTED);
       case Request.Farewell _ -> {
         holder.endLeases();
         link.close();
@@ -159,16 +171,17 @@ public final class ClientSession implements Receiver<CacheMessage> {
   @Override
   public void onWritable() {
     overdraftBytes = 0;
-    while (link.writable() && !paused.isEmpty()) {
-      paused.remove().resume();
+    while (link.writable() && !awaitingRoom.isEmpty()) {
+      awaitingRoom.remove().resume();
     }
-    link.pauseReads(!paused.isEmpty());
+    link.pauseReads(!awaitingRoom.isEmpty());
   }
 
   @Override
   public void onClosed(Closure why) {
     closed = true;
-    paused.clear();
+    awaitingRoom.clear();
+    pauses.resumeAll();
     watchers.remove(this);
   }
 
@@ -186,8 +199,8 @@ public final class ClientSession implements Receiver<CacheMessage> {
     return overdraftBytes <= MAX_OVERDRAFT_BYTES;
   }
 
-  void pause(ReadCall read) {
-    paused.add(read);
+  void awaitRoom(ReadCall read) {
+    awaitingRoom.add(read);
     link.pauseReads(true);
   }
 

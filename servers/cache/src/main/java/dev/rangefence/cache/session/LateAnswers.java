@@ -2,6 +2,7 @@ package dev.rangefence.cache.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -25,7 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * only answers that name the same version of the same key share their bytes.
  */
 final class LateAnswers {
-  private record Late(Miss miss, Stored stored) {}
+  private record Late(Miss miss, Stored stored, long sinceNanos) {}
 
   private record Identity(Key key, Version version) {}
 
@@ -38,8 +39,8 @@ final class LateAnswers {
   }
 
   /** From any thread. */
-  void add(Miss miss, Stored stored) {
-    arrived.add(new Late(miss, stored));
+  void add(Miss miss, Stored stored, long sinceNanos) {
+    arrived.add(new Late(miss, stored, sinceNanos));
     if (sendDue.compareAndSet(false, true)) {
       session.link().loop().execute(this::sendAll);
     }
@@ -51,11 +52,11 @@ final class LateAnswers {
     for (Late late = arrived.poll(); late != null; late = arrived.poll()) {
       Version version = late.stored().version();
       if (version.isAbsent() || version.equals(late.miss().held())) {
-        late.miss().deliver(late.stored());
+        late.miss().deliver(late.stored(), ageNanos(late));
         late.miss().done();
       } else {
         byValue
-            .computeIfAbsent(new Identity(late.miss().ask().key(), version), _ -> new ArrayList<>())
+            .computeIfAbsent(new Identity(late.miss().key(), version), _ -> new ArrayList<>())
             .add(late);
       }
     }
@@ -66,13 +67,17 @@ final class LateAnswers {
     }
   }
 
+  private long ageNanos(Late late) {
+    return Ages.of(session.shared().clock().nanos(), late.sinceNanos());
+  }
+
   private void send(List<Late> same) {
     Stored stored = same.getFirst().stored();
     Bytes value = requireNonNull(stored.value());
     if (!session.mayQueue(value.length())) {
       same.forEach(late -> late.miss().lookAgain());
     } else if (same.size() == 1) {
-      same.getFirst().miss().deliver(stored);
+      same.getFirst().miss().deliver(stored, ageNanos(same.getFirst()));
     } else {
       session
           .link()
@@ -80,6 +85,7 @@ final class LateAnswers {
               new Reply.SharedValue(
                   session.mapEpoch(),
                   session.extendLeases(session.shared().ownership().lease().nanosLeft()),
+                  ageNanos(same.getFirst()),
                   stored.version(),
                   value,
                   same.stream().map(late -> late.miss().asker()).toList()));

@@ -1,29 +1,32 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.protocol.Answer;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.store.Stored;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Objects;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
- * each frame checks the lease once, after its lookups (C1). Every other key goes to its own loop
- * and is answered by {@link LateAnswers}. Nothing here ever writes to the cache.
+ * each frame checks the lease once, after its lookups (C1). A frame of hits is as of one instant
+ * (S3). Every other key goes to its own loop and is answered by {@link LateAnswers}. Nothing here
+ * ever writes to the cache.
  *
  * <p>No value waits on the heap for a client that is slow to read: the key is looked up again once
  * the link has room.
@@ -40,10 +43,11 @@ final class ReadCall {
   private final Link<CacheMessage> link;
   private final long call;
   private final Request.Read request;
+  private final AskBatch asks;
   private final BitSet toLookUp;
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
-  private boolean paused;
+  private boolean awaitingRoom;
   private boolean replied;
   private boolean timed;
   private long startNanos;
@@ -54,38 +58,42 @@ final class ReadCall {
     this.link = session.link();
     this.call = call;
     this.request = request;
-    this.toLookUp = new BitSet(request.keys().size());
+    this.asks = request.asks();
+    this.toLookUp = new BitSet(asks.size());
   }
 
   void start() {
-    int size = request.keys().size();
+    int size = asks.size();
     shared.counters().add(Count.READS, size);
     int firstSample = link.loop().random().nextInt(SAMPLE_ONE_IN);
     timed = firstSample == 0;
     startNanos = timed ? shared.readLatencies().start() : 0;
     for (int i = firstSample; i < size; i += SAMPLE_ONE_IN) {
-      shared.samples().record(request.keys().get(i).key(), SAMPLE_ONE_IN);
+      shared.samples().record(asks.key(i), SAMPLE_ONE_IN);
     }
     toLookUp.set(0, size);
     resume();
   }
 
   void resume() {
-    paused = false;
+    awaitingRoom = false;
     advance();
-    if (!replied && !paused) {
+    if (!replied && !awaitingRoom) {
       // The client takes a read with no reply for a queue at the server, and holds others back.
-      send(List.of(), 0);
+      send(new AnswerBatch(0), false, 0);
     }
   }
 
   private void advance() {
-    while (!toLookUp.isEmpty() && missesOut < missesAllowed && !paused && !session.isClosed()) {
+    while (!toLookUp.isEmpty()
+        && missesOut < missesAllowed
+        && !awaitingRoom
+        && !session.isClosed()) {
       if (link.writable()) {
         sendFrame();
       } else {
-        paused = true;
-        session.pause(this);
+        awaitingRoom = true;
+        session.awaitRoom(this);
       }
     }
     if (timed && missesOut == 0 && toLookUp.isEmpty()) {
@@ -94,32 +102,40 @@ final class ReadCall {
   }
 
   private void sendFrame() {
-    List<Answer> answers = new ArrayList<>(toLookUp.cardinality());
-    List<Integer> misses = new ArrayList<>();
+    AnswerBatch answers = new AnswerBatch(toLookUp.cardinality());
+    BitSet misses = new BitSet();
+    int missCount = 0;
+    long instantNanos = shared.clock().nanos();
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
       if (index == 0) {
-        hits.prefetch(request.keys(), Request.Ask::key);
+        hits.prefetch(asks.keys());
       }
-      while (index >= 0 && bytes < FRAME_BYTES && missesOut + misses.size() < missesAllowed) {
+      while (index >= 0 && bytes < FRAME_BYTES && missesOut + missCount < missesAllowed) {
         toLookUp.clear(index);
-        Entry entry = hits.find(request.keys().get(index).key());
-        if (entry == null) {
-          misses.add(index);
+        Key key = asks.key(index);
+        long place = hits.locate(key);
+        long sinceNanos = place == Entries.NOWHERE ? 0 : hits.sinceNanos(key, place);
+        // S3: an entry that another loop made after the frame's instant goes the way of a miss.
+        if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
+          misses.set(index);
+          missCount++;
         } else {
-          Answer answer = answer(index, entry.version(), entry, hits);
-          answers.add(answer);
-          bytes += answer instanceof Answer.Found ? entry.length() : 0;
+          Entry entry = shared.entries().at(place);
+          long ageNanos = Ages.of(instantNanos, sinceNanos);
+          bytes += answer(answers, index, entry.version(), entry, ageNanos, hits);
         }
         index = toLookUp.nextSetBit(index);
       }
       long leaseNanosLeft = hits.leaseNanosLeft();
       if (leaseNanosLeft <= 0) {
-        answers.forEach(answer -> misses.add(answer.index()));
-      } else if (!answers.isEmpty()) {
+        for (int row = 0; row < answers.size(); row++) {
+          misses.set(answers.index(row));
+        }
+      } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
-        send(answers, leaseNanosLeft);
+        send(answers, true, leaseNanosLeft);
       }
     }
     if (!misses.isEmpty()) {
@@ -127,16 +143,20 @@ final class ReadCall {
     }
   }
 
-  private Answer answer(int index, Version version, Payload value, Hits hits) {
-    Request.Ask ask = request.keys().get(index);
-    boolean leased = ask.wantsLease() && grantLease(ask.key(), version, hits);
+  /** Adds one answer, and returns how many bytes of value it carries. */
+  private int answer(
+      AnswerBatch answers, int index, Version version, Payload value, long ageNanos, Hits hits) {
+    boolean leased = asks.wantsLease(index) && grantLease(asks.key(index), version, hits);
     if (version.isAbsent()) {
-      return new Answer.Absent(index, leased);
-    } else if (version.equals(ask.held())) {
+      answers.absent(index, leased, ageNanos);
+      return 0;
+    } else if (version.value() == asks.heldVersion(index)) {
       shared.counters().add(Count.UNCHANGED);
-      return new Answer.Unchanged(index, leased);
+      answers.unchanged(index, leased, ageNanos);
+      return 0;
     }
-    return new Answer.Found(index, leased, version, value);
+    answers.found(index, leased, ageNanos, version.value(), value);
+    return value.length();
   }
 
   /** The second look is the one that counts: a write may have come and gone before registering. */
@@ -149,13 +169,13 @@ final class ReadCall {
     return granted;
   }
 
-  private void dispatch(List<Integer> misses) {
-    List<Answer> redirects = new ArrayList<>();
-    for (int index : misses) {
-      Key key = request.keys().get(index).key();
+  private void dispatch(BitSet misses) {
+    AnswerBatch redirects = new AnswerBatch(0);
+    for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
+      Key key = asks.key(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
-        redirects.add(new Answer.Declined(index, Refusal.WRONG_OWNER));
+        redirects.declined(index, Refusal.WRONG_OWNER);
       } else {
         if (!owned && request.backup()) {
           shared.ownership().ownerSilent(key.position());
@@ -164,17 +184,19 @@ final class ReadCall {
         session.shards().read(key, new Miss(index));
       }
     }
-    if (!redirects.isEmpty()) {
+    if (redirects.size() > 0) {
       shared.counters().add(Count.REDIRECTS, redirects.size());
-      send(redirects, 0);
+      send(redirects, false, 0);
     }
   }
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
-  private void send(List<Answer> answers, long leaseNanosLeft) {
+  private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft) {
     replied = true;
     link.send(
-        call, new Reply.Answers(session.mapEpoch(), session.extendLeases(leaseNanosLeft), answers));
+        call,
+        new Reply.Answers(
+            session.mapEpoch(), session.extendLeases(leaseNanosLeft), simultaneous, answers));
   }
 
   /** A key of this read that was not a hit. */
@@ -187,25 +209,25 @@ final class ReadCall {
 
     @Override
     public Version held() {
-      return ask().held();
+      return new Version(asks.heldVersion(index));
     }
 
     @Override
-    public void found(Stored stored) {
-      session.lateAnswers().add(this, stored);
+    public void found(Stored stored, long sinceNanos) {
+      session.lateAnswers().add(this, stored, sinceNanos);
     }
 
     @Override
     public void declined(Refusal why) {
       link.loop()
           .execute(() -> {
-            send(List.of(new Answer.Declined(index, why)), 0);
+            send(new AnswerBatch(1).declined(index, why), false, 0);
             done();
           });
     }
 
-    Request.Ask ask() {
-      return request.keys().get(index);
+    Key key() {
+      return asks.key(index);
     }
 
     Reply.Asker asker() {
@@ -218,11 +240,12 @@ final class ReadCall {
       missesAllowed = MISSES_WHEN_SLOW;
     }
 
-    void deliver(Stored stored) {
-      Bytes value = stored.value();
+    void deliver(Stored stored, long ageNanos) {
+      Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
+      AnswerBatch one = new AnswerBatch(1);
       try (Hits hits = shared.hits()) {
-        Answer answer = answer(index, stored.version(), value == null ? Bytes.EMPTY : value, hits);
-        send(List.of(answer), hits.leaseNanosLeft());
+        answer(one, index, stored.version(), value, ageNanos, hits);
+        send(one, false, hits.leaseNanosLeft());
       }
     }
 

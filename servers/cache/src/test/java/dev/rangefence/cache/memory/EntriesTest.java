@@ -44,7 +44,7 @@ final class EntriesTest {
         byte[] value = new byte[random.nextInt(1 << random.nextInt(19))];
         random.nextBytes(value);
         model.put(key, Bytes.wrap(value));
-        partition.put(key, new Version(step + 1L), model.get(key), 1, 0);
+        partition.put(key, new Version(step + 1L), model.get(key), 0, 1, 0);
       } else if (choice == 4) {
         model.remove(key);
         partition.remove(key);
@@ -103,7 +103,7 @@ final class EntriesTest {
 
   @Test
   void aPinnedReaderKeepsItsValueAndCostsOnlyNewEntries() {
-    partition.put(Key.of("k"), new Version(1), Bytes.utf8("mine"), 1, 0);
+    partition.put(Key.of("k"), new Version(1), Bytes.utf8("mine"), 0, 1, 0);
     int pin = entries.pin();
     Entry held = entries.find(Key.of("k"));
     partition.remove(Key.of("k"));
@@ -143,6 +143,6 @@ final class EntriesTest {
   }
 
   private void put(String key, int valueBytes) {
-    partition.put(Key.of(key), new Version(1), Bytes.wrap(new byte[valueBytes]), 1, 0);
+    partition.put(Key.of(key), new Version(1), Bytes.wrap(new byte[valueBytes]), 0, 1, 0);
   }
 }

@@ -55,8 +55,14 @@ final class RangefenceDriver implements Driver {
   public Map<Count, Long> totals() {
     List<ClientStats> stats = clients.stream().map(RangefenceClient::stats).toList();
     return Map.of(
-        Count.READS_LOCAL, stats.stream().mapToLong(ClientStats::local).sum(),
-        Count.READS_REVALIDATED, stats.stream().mapToLong(ClientStats::revalidated).sum());
+        Count.READS_LOCAL,
+        stats.stream().mapToLong(ClientStats::local).sum(),
+        Count.READS_REVALIDATED,
+        stats.stream().mapToLong(ClientStats::revalidated).sum(),
+        Count.CLIENT_QUERIES,
+        stats.stream().mapToLong(ClientStats::queries).sum(),
+        Count.SECOND_ROUNDS,
+        stats.stream().mapToLong(ClientStats::secondRounds).sum());
   }
 
   @Override

@@ -8,6 +8,10 @@ public enum Count {
   READS_LOCAL,
   /** Reads for which the server confirmed the client's copy instead of sending the value. */
   READS_REVALIDATED,
+  /** Reads of one or more keys that clients were given. */
+  CLIENT_QUERIES,
+  /** Queries that had to ask again, to be sure of one instant. */
+  SECOND_ROUNDS,
   READ_BYTES,
   STALE_READS,
   WRONG_READS,

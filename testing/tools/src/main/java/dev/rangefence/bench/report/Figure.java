@@ -4,12 +4,14 @@ import static dev.rangefence.bench.load.Count.CACHE_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.CACHE_HITS;
 import static dev.rangefence.bench.load.Count.CACHE_READS;
 import static dev.rangefence.bench.load.Count.CLIENT_CPU_NANOS;
+import static dev.rangefence.bench.load.Count.CLIENT_QUERIES;
 import static dev.rangefence.bench.load.Count.CONTROLLER_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.READS;
 import static dev.rangefence.bench.load.Count.READS_LOCAL;
 import static dev.rangefence.bench.load.Count.READS_NOT_FOUND;
 import static dev.rangefence.bench.load.Count.READS_REVALIDATED;
 import static dev.rangefence.bench.load.Count.READ_BYTES;
+import static dev.rangefence.bench.load.Count.SECOND_ROUNDS;
 import static dev.rangefence.bench.load.Count.STORAGE_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.STORAGE_READS;
 
@@ -85,6 +87,10 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "  sent whole",
                       step -> 1 - perRead(step, READS_LOCAL) - perRead(step, READS_REVALIDATED)),
                   highest(
+                      "highest_load_second_round_share",
+                      "share of queries with a second round",
+                      step -> secondRoundShare(step.tally())),
+                  highest(
                       "not_found_share",
                       "share of reads not found",
                       step -> perRead(step, READS_NOT_FOUND)),
@@ -126,6 +132,10 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                           tally.get(CACHE_READS) > 0
                               ? tally.get(STORAGE_READS) / some(tally.watched.answered())
                               : Double.NaN),
+                  timed(
+                      "second_round_share",
+                      "share of queries with a second round",
+                      Figure::secondRoundShare),
                   timed("write_p50_ms", "write p50, ms", tally -> tally.writes.millisAt(50)),
                   timed("write_p99_ms", "write p99, ms", tally -> tally.writes.millisAt(99)),
                   new Figure(
@@ -183,6 +193,10 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
   private static Figure killed(String name, String label, ToDoubleFunction<Kill> formula) {
     return new Figure(
         name, label, run -> run.kill() == null ? Double.NaN : formula.applyAsDouble(run.kill()));
+  }
+
+  private static double secondRoundShare(Tally tally) {
+    return tally.get(SECOND_ROUNDS) / some(tally.get(CLIENT_QUERIES));
   }
 
   private static double perCore(Measurement step) {

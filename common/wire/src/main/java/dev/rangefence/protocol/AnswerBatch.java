@@ -1,0 +1,224 @@
+package dev.rangefence.protocol;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Payload;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers to some keys of one read, as rows of numbers. A received batch leaves its values in the
+ * frame, and lends them.
+ *
+ * <p>Each answer was storage's latest at some moment after the request arrived. Its <em>age</em> is
+ * a lower bound, on any clock, on the time since it became so (S1). If it is <em>leased</em>, the
+ * client may give the same answer without asking, until the key is recalled or the link's leases
+ * lapse.
+ *
+ * <p>On the wire it is a count, and for each answer 16 bits (kind, lease and index) and then either
+ * a refusal with its cause, or the age in microseconds. A value follows as version, length and
+ * bytes. Those three have fixed widths and don't depend on who asks, so that a server can store
+ * them ready to send.
+ */
+public final class AnswerBatch {
+  public static final Codec<AnswerBatch> CODEC =
+      Codec.of(AnswerBatch::writeTo, AnswerBatch::readFrom);
+
+  /** The order is part of the wire format. */
+  public enum Kind {
+    FOUND,
+    /** The version that the client said it held is the latest. */
+    UNCHANGED,
+    ABSENT,
+    DECLINED
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final Refusal[] REFUSALS = Refusal.values();
+  private static final Codec<Refusal> REFUSAL = Codec.of(Refusal.class);
+  private static final Codec<String> CAUSE = Codec.of(String.class);
+  private static final Payload[] NO_VALUES = {};
+
+  private static final int KIND_SHIFT = 14;
+  private static final int LEASED = 1 << 13;
+  private static final int INDEX = LEASED - 1;
+
+  // A row: the head above the age or the refusal; the version; the value's offset above its length.
+  private static final int HEAD = 0;
+  private static final int VERSION = 1;
+  private static final int PLACE = 2;
+  private static final int ROW = 3;
+
+  private final @Nullable ByteBuf frame;
+  private long[] rows;
+  private Payload[] attached = NO_VALUES;
+  private int size;
+
+  /** Grows past {@code expectedSize} as needed. */
+  public AnswerBatch(int expectedSize) {
+    this(expectedSize, null);
+  }
+
+  private AnswerBatch(int expectedSize, @Nullable ByteBuf frame) {
+    this.rows = new long[expectedSize * ROW];
+    this.frame = frame;
+  }
+
+  public AnswerBatch found(int index, boolean leased, long ageNanos, long version, Payload value) {
+    return add(head(Kind.FOUND, leased, index), micros(ageNanos), version, 0).attach(value);
+  }
+
+  /** Gives the last row a value to send, or a cause. */
+  private AnswerBatch attach(Payload bytes) {
+    if (attached.length < size) {
+      attached = Arrays.copyOf(attached, rows.length / ROW);
+    }
+    attached[size - 1] = bytes;
+    return this;
+  }
+
+  public AnswerBatch unchanged(int index, boolean leased, long ageNanos) {
+    return add(head(Kind.UNCHANGED, leased, index), micros(ageNanos), 0, 0);
+  }
+
+  public AnswerBatch absent(int index, boolean leased, long ageNanos) {
+    return add(head(Kind.ABSENT, leased, index), micros(ageNanos), 0, 0);
+  }
+
+  public AnswerBatch declined(int index, Refusal why) {
+    return declined(index, why, "");
+  }
+
+  /**
+   * @param cause in storage's own words, or empty
+   */
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the form on the wire.
+  public AnswerBatch declined(int index, Refusal why, String cause) {
+    return add(head(Kind.DECLINED, false, index), why.ordinal(), 0, 0).attach(Bytes.utf8(cause));
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the form on the wire.
+  private static int head(Kind kind, boolean leased, int index) {
+    return (kind.ordinal() << KIND_SHIFT) | (leased ? LEASED : 0) | (index & INDEX);
+  }
+
+  /** Rounds down, and stops at about half an hour. */
+  private static int micros(long ageNanos) {
+    return (int) Math.max(0, Math.min(Integer.MAX_VALUE, ageNanos / 1000));
+  }
+
+  private AnswerBatch add(int head, int detail, long version, long place) {
+    int at = size++ * ROW;
+    if (at == rows.length) {
+      rows = Arrays.copyOf(rows, 2 * at + ROW);
+    }
+    rows[at + HEAD] = pair(head, detail);
+    rows[at + VERSION] = version;
+    rows[at + PLACE] = place;
+    return this;
+  }
+
+  private static long pair(int high, int low) {
+    return ((long) high << Integer.SIZE) | Integer.toUnsignedLong(low);
+  }
+
+  private int high(int row, int column) {
+    return (int) (rows[row * ROW + column] >>> Integer.SIZE);
+  }
+
+  private int low(int row, int column) {
+    return (int) rows[row * ROW + column];
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public Kind kind(int row) {
+    return KINDS[high(row, HEAD) >>> KIND_SHIFT];
+  }
+
+  /** The key's index in the request. */
+  public int index(int row) {
+    return high(row, HEAD) & INDEX;
+  }
+
+  public boolean leased(int row) {
+    return (high(row, HEAD) & LEASED) != 0;
+  }
+
+  /** For any kind but {@link Kind#DECLINED}. */
+  public long ageNanos(int row) {
+    return Integer.toUnsignedLong(low(row, HEAD)) * 1000;
+  }
+
+  /** For {@link Kind#DECLINED}. */
+  public Refusal refusal(int row) {
+    return REFUSALS[low(row, HEAD)];
+  }
+
+  /** For {@link Kind#DECLINED}. */
+  public String cause(int row) {
+    return ((Bytes) attached[row]).toUtf8();
+  }
+
+  /** 0 unless the kind is {@link Kind#FOUND}. */
+  public long version(int row) {
+    return rows[row * ROW + VERSION];
+  }
+
+  /** Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}. */
+  public Payload value(int row) {
+    if (kind(row) != Kind.FOUND) {
+      return Bytes.EMPTY;
+    }
+    return frame == null ? attached[row] : new LentBytes(frame, high(row, PLACE), low(row, PLACE));
+  }
+
+  private void writeTo(ByteBuf out) {
+    Lengths.write(size, out);
+    for (int row = 0; row < size; row++) {
+      out.writeShort(high(row, HEAD));
+      Kind kind = kind(row);
+      if (kind == Kind.DECLINED) {
+        REFUSAL.write(refusal(row), out);
+        CAUSE.write(cause(row), out);
+      } else {
+        out.writeInt(low(row, HEAD));
+      }
+      if (kind == Kind.FOUND) {
+        Payload value = value(row);
+        value.writeTo(out.writeLong(version(row)).writeInt(value.length()));
+      }
+    }
+  }
+
+  private static AnswerBatch readFrom(ByteBuf in) {
+    int count = Lengths.read(in, Limits.MAX_KEYS_PER_READ, Short.BYTES);
+    AnswerBatch answers = new AnswerBatch(count, in);
+    for (int row = 0; row < count; row++) {
+      int head = in.readUnsignedShort();
+      switch (KINDS[head >>> KIND_SHIFT]) {
+        case FOUND -> answers.readFound(head, in);
+        case UNCHANGED, ABSENT -> answers.add(head, in.readInt(), 0, 0);
+        case DECLINED -> answers.declined(head & INDEX, REFUSAL.read(in), CAUSE.read(in));
+      }
+    }
+    return answers;
+  }
+
+  private void readFound(int head, ByteBuf in) {
+    int ageMicros = in.readInt();
+    long version = in.readLong();
+    int length = in.readInt();
+    if (version <= 0 || length < 0 || length > Limits.MAX_VALUE_BYTES) {
+      throw new MalformedException("a value of " + length + " bytes with the version " + version);
+    }
+    add(head, ageMicros, version, pair(in.readerIndex(), length));
+    in.skipBytes(length);
+  }
+}

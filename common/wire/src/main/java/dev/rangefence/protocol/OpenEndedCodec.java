@@ -1,0 +1,44 @@
+package dev.rangefence.protocol;
+
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.UnknownCaseException;
+import dev.rangefence.core.internal.Limits;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Lets the cache protocol grow within one version, so that applications need not upgrade together
+ * with the servers.
+ *
+ * <ul>
+ *   <li>Any message may end with optional fields, each a number (one byte), a length and that many
+ *       bytes. A reader skips those that it does not know, which today is all of them. A field that
+ *       says something of each key is a column, in the order of the keys.
+ *   <li>A message of an unknown type, or with an unknown case inside, is read as {@link
+ *       Request.Unsupported}. A server refuses that request and keeps the link. A client closes the
+ *       link, since the message could be a recall: a server may send a new type of reply only to a
+ *       client that has asked for it.
+ * </ul>
+ */
+record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> {
+  @Override
+  public void write(CacheMessage message, ByteBuf out) {
+    known.write(message, out);
+  }
+
+  @Override
+  public CacheMessage read(ByteBuf in) {
+    CacheMessage message;
+    try {
+      message = known.read(in);
+    } catch (UnknownCaseException e) {
+      in.skipBytes(in.readableBytes());
+      return new Request.Unsupported();
+    }
+    while (in.isReadable()) {
+      in.skipBytes(1);
+      in.skipBytes(Lengths.read(in, Limits.MAX_FRAME_BYTES, 1));
+    }
+    return message;
+  }
+}

@@ -1,0 +1,70 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.Request;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Asks owners to pause the writes that keep spoiling one read, and tells them when that read has
+ * ended (S5). A pause that is lost, or sent to the wrong server, costs the read another round.
+ */
+final class PauseRequests {
+  private final Reads reads;
+  private final CompletableFuture<?> read;
+  private volatile boolean on;
+
+  // On the loop.
+  private final Set<Connection> asked = new LinkedHashSet<>();
+  private long number;
+
+  PauseRequests(Reads reads, CompletableFuture<?> read) {
+    this.reads = reads;
+    this.read = read;
+  }
+
+  /** From any thread. */
+  void turnOn() {
+    on = true;
+  }
+
+  boolean isOn() {
+    return on && !read.isDone();
+  }
+
+  /** On the loop, before these keys are asked for. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The callback only queues a task.
+  void request(List<Key> keys) {
+    if (number == 0) {
+      number = reads.nextNumber();
+      read.whenComplete((result, failure) -> reads.loop().execute(this::resume));
+    }
+    Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
+    for (Key key : keys) {
+      Connection owner = reads.router().owner(key);
+      if (owner != null) {
+        byOwner.computeIfAbsent(owner, same -> new LinkedHashSet<>()).add(key.position());
+      }
+    }
+    byOwner.forEach(this::request);
+  }
+
+  private void request(Connection owner, Set<Long> positions) {
+    asked.add(owner);
+    long[] all = positions.stream().mapToLong(Long::longValue).toArray();
+    for (int from = 0; from < all.length; from += Limits.MAX_KEYS_PER_READ) {
+      int to = Math.min(all.length, from + Limits.MAX_KEYS_PER_READ);
+      owner.tell(new Request.Pause(number, Arrays.copyOfRange(all, from, to)));
+    }
+  }
+
+  private void resume() {
+    asked.forEach(owner -> owner.tell(new Request.Resume(number)));
+  }
+}

@@ -1,0 +1,189 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Payload;
+import dev.rangefence.protocol.LentBytes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that must be read as of one instant, and the latest answer for each. A key is known by
+ * its <em>slot</em>. One thread at a time uses a set: the caller's, or the loop while a {@link
+ * Query} is open on it.
+ */
+final class ReadSet {
+  /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
+  private static final long WALL_SLACK_MILLIS = 2;
+
+  private final Spans spans;
+  private Key[] keys;
+  private long[] versions;
+
+  /** Null until the slot's first answer. Empty for no value. */
+  private @Nullable Payload[] values;
+
+  /** The slots whose answers a caller has seen, if any. */
+  private @Nullable BitSet shown;
+
+  private boolean contradicted;
+  private long clockCheckNanos;
+  private long clockCheckMillis;
+
+  /** Takes the clocks as they were at the start of the read, the wall clock read first. */
+  ReadSet(Key[] keys, long startNanos, long startMillis) {
+    this.keys = keys;
+    this.versions = new long[keys.length];
+    this.values = new Payload[keys.length];
+    this.spans = new Spans(keys.length, startNanos);
+    this.clockCheckNanos = startNanos;
+    this.clockCheckMillis = startMillis;
+  }
+
+  void add(Key[] more) {
+    int before = keys.length;
+    keys = Arrays.copyOf(keys, before + more.length);
+    System.arraycopy(more, 0, keys, before, more.length);
+    versions = Arrays.copyOf(versions, keys.length);
+    values = Arrays.copyOf(values, keys.length);
+    spans.grow(keys.length);
+  }
+
+  int size() {
+    return keys.length;
+  }
+
+  Key key(int slot) {
+    return keys[slot];
+  }
+
+  boolean isAnswered(int slot) {
+    return values[slot] != null;
+  }
+
+  /** 0 if the key has no value, or no answer yet. */
+  long version(int slot) {
+    return versions[slot];
+  }
+
+  /** Empty if the key has no value, or no answer yet. It may be {@link LentBytes}. */
+  Payload value(int slot) {
+    Payload value = values[slot];
+    return value == null ? Bytes.EMPTY : value;
+  }
+
+  long heldBytes() {
+    long bytes = 0;
+    for (int slot = 0; slot < keys.length; slot++) {
+      bytes += value(slot).length();
+    }
+    return bytes;
+  }
+
+  /** Takes an answer, with the times and the group that {@link Spans} describes. */
+  void record(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+    boolean same = isAnswered(slot) && versions[slot] == version;
+    // A version never comes back, but between two absences the key may have had a value.
+    if (same && version != 0) {
+      spans.extend(slot, fromNanos, untilNanos, group);
+    } else {
+      spans.set(slot, fromNanos, untilNanos, group);
+    }
+    if (!same) {
+      contradicted |= shown != null && shown.get(slot);
+      versions[slot] = version;
+      values[slot] = value;
+    }
+  }
+
+  /** Takes a copy that was found leased after {@code nowNanos}. */
+  void record(int slot, Copy leased, long nowNanos) {
+    record(slot, leased.version(), leased.value(), leased.sinceNanos, nowNanos, Spans.ALONE);
+  }
+
+  /** Copies the slot's value out of its frame, if it is still there. */
+  Bytes keep(int slot) {
+    Bytes kept = onHeap(value(slot));
+    values[slot] = kept;
+    return kept;
+  }
+
+  static Bytes onHeap(Payload value) {
+    return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
+  }
+
+  Versioned versioned(int slot) {
+    return versions[slot] == 0
+        ? Versioned.ABSENT
+        : new Versioned(keep(slot), new Version(versions[slot]));
+  }
+
+  List<Versioned> allVersioned() {
+    Versioned[] all = new Versioned[keys.length];
+    for (int slot = 0; slot < all.length; slot++) {
+      all[slot] = versioned(slot);
+    }
+    return Arrays.asList(all);
+  }
+
+  /** Shows each value where it lies, and returns how many keys have one. */
+  int lendTo(ValueReader reader) {
+    int found = 0;
+    for (int slot = 0; slot < keys.length; slot++) {
+      if (versions[slot] == 0) {
+        reader.missing(slot);
+      } else {
+        found++;
+        reader.found(slot, new Version(versions[slot]), view(value(slot)));
+      }
+    }
+    return found;
+  }
+
+  private static ByteBuffer view(Payload value) {
+    return value instanceof LentBytes lent
+        ? lent.view()
+        : ByteBuffer.wrap(((Bytes) value).unsafeArray());
+  }
+
+  /** From now on, another answer for this slot {@linkplain #isContradicted contradicts} the set. */
+  void markShown(int slot) {
+    if (shown == null) {
+      shown = new BitSet();
+    }
+    shown.set(slot);
+  }
+
+  /** Whether a key has changed whose answer a caller has seen. */
+  boolean isContradicted() {
+    return contradicted;
+  }
+
+  /** Whether the answers, of which none may be missing, are known to be of one instant. */
+  boolean isSnapshot() {
+    return spans.review();
+  }
+
+  /** After {@link #isSnapshot} has said no: whether this key must be asked for again. */
+  boolean needsConfirming(int slot) {
+    return spans.needsConfirming(slot);
+  }
+
+  /**
+   * Ages are set against the monotonic clock, which stands still while the machine is suspended. So
+   * if the wall clock has got ahead of it, the times so far prove nothing.
+   */
+  void checkClocks(long nowNanos, long nowMillis) {
+    long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockCheckNanos);
+    if (nowMillis - clockCheckMillis > monotonicMillis + WALL_SLACK_MILLIS) {
+      spans.forgetTimes(nowNanos);
+      clockCheckNanos = nowNanos;
+      clockCheckMillis = nowMillis;
+    }
+  }
+}

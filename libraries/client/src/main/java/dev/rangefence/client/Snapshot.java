@@ -1,0 +1,34 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Key;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The data as of one instant, for a read whose later keys depend on earlier values. It is good for
+ * one run of the function that {@link RangefenceClient#snapshot} gave it to.
+ *
+ * <p>A step that cannot keep to the instant, because a key that the function has seen has changed,
+ * fails with a {@link ReadException}. The function is then run again, whatever it makes of that.
+ * Steps are taken one after another, so ask for keys together where you can.
+ */
+public interface Snapshot {
+  /** The most distinct keys that one run may read. */
+  int MAX_KEYS = 8192;
+
+  /** Reads one key. */
+  default Versioned get(Key key) {
+    return getAll(List.of(key)).get(0);
+  }
+
+  /** Reads up to 1,024 keys, and answers in their order. */
+  List<Versioned> getAll(List<Key> keys);
+
+  /** As {@link #get}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Versioned> getAsync(Key key) {
+    return getAllAsync(List.of(key)).thenApply(answers -> answers.get(0));
+  }
+
+  /** As {@link #getAll}. The future fails only with a {@link ReadException}. */
+  CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys);
+}

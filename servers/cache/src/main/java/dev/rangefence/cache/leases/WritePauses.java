@@ -1,0 +1,98 @@
+package dev.rangefence.cache.leases;
+
+import dev.rangefence.core.time.Loop;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Holds new writes back for readers whose snapshots they keep spoiling (S5). Any thread.
+ *
+ * <p>Readers and writers take turns. The first write to find a position paused waits for the pauses
+ * that are there at that moment, and later writes wait with it. A pause that begins meanwhile does
+ * not hold those writes, but holds all that come after they have gone. So a write waits for one
+ * {@link #TERM} at most, and a reader sees one burst of writes at most before the position is
+ * still. No reader waits for a write that is held here, so there is no deadlock.
+ *
+ * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
+ */
+public final class WritePauses {
+  /** A pause ends by itself after this. It allows for a few round trips between continents. */
+  public static final Duration TERM = Duration.ofMillis(400);
+
+  /** One request for a pause. */
+  public static final class Pause {
+    private final long[] positions;
+
+    public Pause(long[] positions) {
+      this.positions = LongStream.of(positions).distinct().toArray();
+    }
+
+    public int size() {
+      return positions.length;
+    }
+  }
+
+  /** A position with at least one pause. */
+  private static final class Gate {
+    final Set<Pause> pauses = new HashSet<>();
+
+    /** Those of the pauses that the held writes wait for. */
+    final Set<Pause> awaited = new HashSet<>();
+
+    /** Bounded by the server's limit on waiting writes. */
+    final List<Runnable> held = new ArrayList<>();
+  }
+
+  private final Map<Long, Gate> gates = new HashMap<>();
+  private volatile boolean any;
+
+  /** Runs {@code write} on {@code loop}, once it is the writers' turn at {@code position}. */
+  public void pass(long position, Loop loop, Runnable write) {
+    if (!any || !hold(position, () -> loop.execute(write))) {
+      loop.execute(write);
+    }
+  }
+
+  private synchronized boolean hold(long position, Runnable release) {
+    Gate gate = gates.get(position);
+    if (gate == null) {
+      return false;
+    }
+    if (gate.held.isEmpty()) {
+      gate.awaited.addAll(gate.pauses);
+    }
+    gate.held.add(release);
+    return true;
+  }
+
+  /** The caller must {@link #end} it, once, within {@link #TERM}. */
+  public synchronized void begin(Pause pause) {
+    for (long position : pause.positions) {
+      gates.computeIfAbsent(position, _ -> new Gate()).pauses.add(pause);
+    }
+    any = !gates.isEmpty();
+  }
+
+  public synchronized void end(Pause pause) {
+    for (long position : pause.positions) {
+      Gate gate = Objects.requireNonNull(gates.get(position));
+      gate.pauses.remove(pause);
+      gate.awaited.remove(pause);
+      if (gate.awaited.isEmpty()) {
+        gate.held.forEach(Runnable::run);
+        gate.held.clear();
+      }
+      if (gate.pauses.isEmpty()) {
+        gates.remove(position);
+      }
+    }
+    any = !gates.isEmpty();
+  }
+}
