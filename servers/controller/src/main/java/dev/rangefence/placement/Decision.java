@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.TabletRoute;
 import java.util.List;
 
@@ -29,4 +30,9 @@ sealed interface Decision {
 
   @Tag(5)
   record Learn(List<TabletRoute> tablets) implements Decision {}
+
+  /** Marks that have risen, and witnesses that have come or gone. */
+  @Tag(6)
+  record Witnessed(List<GroupMark> marks, List<String> joined, List<String> left)
+      implements Decision {}
 }

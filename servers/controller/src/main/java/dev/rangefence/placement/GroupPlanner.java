@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupPlanner {
   private static final int FIRST_TABLETS_PER_GROUP = 8;
 
-  private final NodeReports survey;
+  private final NodeReports reports;
   private final Plan plan;
   private final Set<Integer> busy;
   private final List<Step> steps = new ArrayList<>();
@@ -35,11 +34,11 @@ final class GroupPlanner {
   /** How many replicas each node that stays will have, once all that is planned has happened. */
   private final Map<String, Integer> load = new TreeMap<>();
 
-  private GroupPlanner(NodeReports survey, Set<Integer> busy) {
-    this.survey = survey;
-    this.plan = survey.plan;
+  private GroupPlanner(NodeReports reports, Set<Integer> busy) {
+    this.reports = reports;
+    this.plan = reports.plan;
     this.busy = busy;
-    survey.staying().forEach(node -> load.put(node, 0));
+    reports.staying().forEach(node -> load.put(node, 0));
     for (GroupPlan group : plan.groups.values()) {
       if (group.stage() != Stage.RETIRING) {
         group.staying().forEach(node -> load.computeIfPresent(node, (_, n) -> n + 1));
@@ -48,9 +47,13 @@ final class GroupPlanner {
   }
 
   /** Plans nothing for the {@code busy} groups, and at most one step for each of the others. */
-  static List<Step> steps(NodeReports survey, int initialNodes, Set<Integer> busy) {
-    GroupPlanner planner = new GroupPlanner(survey, busy);
-    if (survey.plan.groups.isEmpty()) {
+  static List<Step> steps(NodeReports reports, int initialNodes, Set<Integer> busy) {
+    List<Step> corrections = AdoptionPlanner.steps(reports, busy);
+    if (!corrections.isEmpty()) {
+      return corrections;
+    }
+    GroupPlanner planner = new GroupPlanner(reports, busy);
+    if (reports.plan.groups.isEmpty()) {
       planner.found(initialNodes);
     } else if (!planner.resize()) {
       planner.idleGroups().forEach(planner::tend);
@@ -69,7 +72,7 @@ final class GroupPlanner {
   private void found(int initialNodes) {
     boolean hasData =
         plan.nodes.keySet().stream()
-            .flatMap(node -> survey.lastReport(node).stream())
+            .flatMap(node -> reports.lastReport(node).stream())
             .anyMatch(report -> !report.replicas().isEmpty());
     if (load.size() >= initialNodes && allUp() && !hasData) {
       create(
@@ -81,17 +84,24 @@ final class GroupPlanner {
 
   private boolean resize() {
     long groups = plan.groups.values().stream().filter(g -> g.stage() != Stage.RETIRING).count();
-    if (groups < load.size() && allUp()) {
+    if (groups < load.size() && allUp() && knowsEveryGroup()) {
       create(Collections.nCopies(load.size() - (int) groups, List.of()));
     } else if (groups > Math.max(load.size(), GroupPlan.COPIES)) {
       idleGroups().stream()
-          .filter(group -> group.stage() == Stage.ACTIVE && survey.lead(group) != null)
+          .filter(group -> group.stage() == Stage.ACTIVE && reports.lead(group) != null)
           .min(
               Comparator.comparingLong(
-                  group -> group.members().stream().filter(survey::stays).count()))
+                  group -> group.members().stream().filter(reports::stays).count()))
           .ifPresent(group -> decide(group.at(Stage.RETIRING)));
     }
     return !steps.isEmpty();
+  }
+
+  /** An old plan must not give a new group the id of one that it has not heard of yet. */
+  private boolean knowsEveryGroup() {
+    return reports.holders().keySet().stream()
+            .allMatch(id -> plan.groups.containsKey(id) || plan.ended.contains(id))
+        && reports.isAtRest();
   }
 
   private void create(List<List<Interval>> seeds) {
@@ -110,7 +120,7 @@ final class GroupPlanner {
   }
 
   private void tend(GroupPlan group) {
-    Lead lead = survey.lead(group);
+    Lead lead = reports.lead(group);
     if (group.stage() == Stage.FORMING) {
       form(group, lead);
     } else if (lead != null && !retire(group, lead) && !followPlan(group, lead)) {
@@ -122,7 +132,9 @@ final class GroupPlanner {
     if (lead != null) {
       steps.add(
           new Send(group.id(), new Order.Seed(group.seed()), PutGroups.of(group.at(Stage.ACTIVE))));
-    } else if (group.seed().isEmpty() && !group.members().stream().allMatch(survey::stays)) {
+    } else if (group.seed().isEmpty()
+        && !group.members().stream().allMatch(reports::stays)
+        && reports.isAtRest()) {
       steps.add(new Decide(new EndGroup(group.id())));
     }
   }
@@ -131,23 +143,23 @@ final class GroupPlanner {
     boolean empty =
         group.stage() == Stage.RETIRING
             && lead.report().tablets().isEmpty()
-            && plan.directory.routes(Interval.ALL).stream().noneMatch(r -> r.group() == group.id());
+            && !plan.routesTo(group.id());
     return empty && steps.add(new Send(group.id(), new Order.Retire(), new EndGroup(group.id())));
   }
 
   /** Brings the group's own idea of its members into line. False if it is in line already. */
   private boolean followPlan(GroupPlan group, Lead lead) {
-    List<String> voters = lead.report().voters();
-    for (String node : Stream.concat(voters.stream(), lead.report().learners().stream()).toList()) {
+    List<String> voters = lead.report().voterNames();
+    for (String node : lead.report().learners()) {
       if (!group.members().contains(node)) {
         return steps.add(new Send(group.id(), new Order.RemoveReplica(node)));
       }
     }
     for (String node : group.staying()) {
       if (!voters.contains(node)) {
-        if (!survey.stays(node)) {
+        if (!reports.stays(node)) {
           decide(group.without(node));
-        } else if (survey.replica(node, group.id()).isPresent()) {
+        } else if (reports.replica(node, group.id()).isPresent()) {
           steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
         }
         return true;
@@ -161,17 +173,17 @@ final class GroupPlanner {
 
   private void release(GroupPlan group, Lead lead, String leaving) {
     List<String> staying = group.staying();
-    Optional<String> lost = staying.stream().filter(survey::isGone).findFirst();
-    if (lost.isPresent() && !survey.isGone(leaving)) {
+    Optional<String> lost = staying.stream().filter(reports::isGone).findFirst();
+    if (lost.isPresent() && !reports.isGone(leaving)) {
       // Better the one that was to leave than one that never answers.
       decide(new GroupPlan(group.id(), group.stage(), group.members(), lost.get(), List.of()));
     } else if (lead.node().equals(leaving)) {
       staying.stream()
-          .filter(node -> survey.isHealthyVoter(node, group, lead))
+          .filter(node -> reports.isHealthyVoter(node, group, lead))
           .findFirst()
           .ifPresent(node -> steps.add(new Send(group.id(), new Order.TransferLead(node))));
-    } else if (survey.isGone(leaving)
-        || staying.stream().allMatch(node -> survey.isHealthyVoter(node, group, lead))) {
+    } else if (reports.isGone(leaving)
+        || staying.stream().allMatch(node -> reports.isHealthyVoter(node, group, lead))) {
       steps.add(
           new Send(
               group.id(), new Order.RemoveReplica(leaving), PutGroups.of(group.without(leaving))));
@@ -182,14 +194,18 @@ final class GroupPlanner {
   private void repair(GroupPlan group) {
     Optional<String> unwanted =
         group.members().stream()
-            .filter(survey::isGone)
+            .filter(reports::isGone)
             .findFirst()
             .or(() ->
                 group.members().stream()
-                    .filter(node -> !survey.stays(node))
-                    .filter(node -> group.stage() != Stage.RETIRING || !survey.isReporting(node))
+                    .filter(node -> !reports.stays(node))
+                    .filter(node -> group.stage() != Stage.RETIRING || !reports.isReporting(node))
                     .findFirst());
-    if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
+    if (group.members().size() > GroupPlan.COPIES) {
+      // It was adopted in the middle of a replacement.
+      String leaving = unwanted.orElse(group.members().getFirst());
+      decide(new GroupPlan(group.id(), group.stage(), group.members(), leaving, List.of()));
+    } else if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
       recruit(group.members()).ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));
     }
   }
@@ -200,7 +216,7 @@ final class GroupPlanner {
       return;
     }
     for (GroupPlan group : idleGroups()) {
-      if (group.stage() == Stage.ACTIVE && survey.isWhole(group)) {
+      if (group.stage() == Stage.ACTIVE && reports.isWhole(group)) {
         String fullest = Collections.max(group.members(), Comparator.comparingInt(this::loadOf));
         if (emptiest(group.members())
             .filter(node -> loadOf(node) + 1 < loadOf(fullest))
@@ -214,7 +230,7 @@ final class GroupPlanner {
 
   private void forgetNodes() {
     for (String node : plan.nodes.keySet()) {
-      if (survey.isGone(node) && plan.groupsOn(node).isEmpty()) {
+      if (reports.isGone(node) && plan.groupsOn(node).isEmpty()) {
         steps.add(new Decide(new Forget(node)));
       }
     }
@@ -228,7 +244,7 @@ final class GroupPlanner {
 
   private Optional<String> emptiest(List<String> except) {
     return load.keySet().stream()
-        .filter(node -> !except.contains(node) && survey.isUp(node))
+        .filter(node -> !except.contains(node) && reports.isUp(node))
         .min(Comparator.comparingInt(this::loadOf));
   }
 
@@ -237,7 +253,7 @@ final class GroupPlanner {
   }
 
   private boolean allUp() {
-    return load.keySet().stream().allMatch(survey::isUp);
+    return load.keySet().stream().allMatch(reports::isUp);
   }
 
   private List<GroupPlan> idleGroups() {

@@ -24,21 +24,21 @@ import java.util.function.IntPredicate;
  * worse off and leaves a shorter chain for the next round.
  */
 final class LeaderPlanner {
-  private final NodeReports survey;
+  private final NodeReports reports;
   private final IntPredicate unavailable;
   private final Map<String, List<GroupPlan>> led = new TreeMap<>();
   private final Set<String> visited = new HashSet<>();
 
-  private LeaderPlanner(NodeReports survey, IntPredicate unavailable) {
-    this.survey = survey;
+  private LeaderPlanner(NodeReports reports, IntPredicate unavailable) {
+    this.reports = reports;
     this.unavailable = unavailable;
   }
 
-  static List<Step> steps(NodeReports survey, IntPredicate unavailable) {
-    LeaderPlanner planner = new LeaderPlanner(survey, unavailable);
-    for (GroupPlan group : survey.plan.groups.values()) {
-      Lead lead = survey.lead(group);
-      if (lead == null && group.members().stream().allMatch(survey::isUp)) {
+  static List<Step> steps(NodeReports reports, IntPredicate unavailable) {
+    LeaderPlanner planner = new LeaderPlanner(reports, unavailable);
+    for (GroupPlan group : reports.plan.groups.values()) {
+      Lead lead = reports.lead(group);
+      if (lead == null && group.members().stream().allMatch(reports::isUp)) {
         return List.of(); // It is about to have a leader, and the counts would be wrong till then.
       } else if (lead != null && group.stage() == GroupPlan.Stage.ACTIVE) {
         planner.led.computeIfAbsent(lead.node(), _ -> new ArrayList<>()).add(group);
@@ -72,18 +72,18 @@ final class LeaderPlanner {
 
   /** A change of leader would abort a tablet's move, and start a snapshot's copy all over again. */
   private List<String> heirs(GroupPlan group) {
-    Lead lead = requireNonNull(survey.lead(group));
+    Lead lead = requireNonNull(reports.lead(group));
     if (unavailable.test(group.id())
         || group.leaving() != null
         || lead.isMovingTablets()
-        || group.members().stream().anyMatch(node -> survey.isCatchingUp(node, group))) {
+        || group.members().stream().anyMatch(node -> reports.isCatchingUp(node, group))) {
       return List.of();
     }
     return group.members().stream()
         .filter(node ->
             !node.equals(lead.node())
-                && survey.isUp(node)
-                && survey.isHealthyVoter(node, group, lead))
+                && reports.isUp(node)
+                && reports.isHealthyVoter(node, group, lead))
         .toList();
   }
 

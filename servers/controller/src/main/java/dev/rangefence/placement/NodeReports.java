@@ -2,6 +2,8 @@ package dev.rangefence.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
@@ -10,6 +12,7 @@ import dev.rangefence.store.directory.StorageOverview.NodeState;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NodeReports {
   static final Duration SILENT_AFTER = Duration.ofSeconds(2);
+
+  /** Longer than a replica takes to open its files. */
+  private static final Duration EMPTY_AFTER = Duration.ofSeconds(15);
 
   /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
   private static final int REPORTS_KEPT = 4;
@@ -46,7 +52,8 @@ final class NodeReports {
     }
   }
 
-  private record Heard(List<NodeReport> newestFirst, long atNanos) {
+  private record Heard(
+      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos) {
     NodeReport report() {
       return newestFirst.getFirst();
     }
@@ -84,11 +91,19 @@ final class NodeReports {
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
             : List.of();
+    Map<Integer, Long> wasEmpty =
+        earlier.isEmpty() ? Map.of() : requireNonNull(heard.get(report.name())).emptySinceNanos();
+    Map<Integer, Long> emptySinceNanos = new TreeMap<>();
+    report.replicas().stream()
+        .filter(replica -> replica.appliedIndex() == 0)
+        .forEach(empty ->
+            emptySinceNanos.put(empty.group(), wasEmpty.getOrDefault(empty.group(), nowNanos)));
     heard.put(
         report.name(),
         new Heard(
             Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
-            nowNanos));
+            nowNanos,
+            emptySinceNanos));
   }
 
   void forget(String node) {
@@ -141,14 +156,75 @@ final class NodeReports {
 
   /** The member that claims to lead in the highest term. */
   @Nullable Lead lead(GroupPlan group) {
+    return leadAmong(group.members(), group.id());
+  }
+
+  /** The leader of each group that any node reports, whether or not the plan has it there. */
+  Map<Integer, Lead> everyLead() {
+    Map<Integer, Lead> leads = new TreeMap<>();
+    holders()
+        .forEach((group, nodes) -> {
+          Lead lead = leadAmong(nodes, group);
+          if (lead != null) {
+            leads.put(group, lead);
+          }
+        });
+    return leads;
+  }
+
+  /** The nodes that report a replica, for each group. */
+  Map<Integer, List<String>> holders() {
+    Map<Integer, List<String>> holders = new TreeMap<>();
+    heard.forEach((node, last) -> {
+      if (isReporting(node)) {
+        last.report()
+            .replicas()
+            .forEach(
+                each -> holders.computeIfAbsent(each.group(), _ -> new ArrayList<>()).add(node));
+      }
+    });
+    return holders;
+  }
+
+  /**
+   * Whether leaders of the plan's groups serve every position, and none is moving a tablet. No
+   * other group can then have any data that matters, however out of date the plan is.
+   */
+  boolean isAtRest() {
+    IntervalMap<Boolean> served = new IntervalMap<>();
+    for (GroupPlan group : plan.groups.values()) {
+      Lead lead = lead(group);
+      if (lead != null && lead.isMovingTablets()) {
+        return false;
+      } else if (lead != null) {
+        lead.owned().forEach(tablet -> served.put(tablet.route().bounds(), true));
+      }
+    }
+    return served.gaps(Interval.ALL).isEmpty();
+  }
+
+  /** Whether the group was once seeded, and each member has long reported an empty replica. */
+  boolean hasNoData(GroupPlan group) {
+    return group.stage() != GroupPlan.Stage.FORMING
+        && group.members().stream()
+            .allMatch(node -> {
+              Long since =
+                  isReporting(node)
+                      ? requireNonNull(heard.get(node)).emptySinceNanos().get(group.id())
+                      : null;
+              return since == null ? isGone(node) : nowNanos - since > EMPTY_AFTER.toNanos();
+            });
+  }
+
+  private @Nullable Lead leadAmong(List<String> nodes, int group) {
     Lead lead = null;
     long term = -1;
-    for (String member : group.members()) {
-      ReplicaReport replica = replica(member, group.id()).orElse(null);
+    for (String member : nodes) {
+      ReplicaReport replica = replica(member, group).orElse(null);
       if (replica != null && replica.leader() != null && replica.term() > term) {
         term = replica.term();
         NodeReport oldest = requireNonNull(heard.get(member)).newestFirst().getLast();
-        long earlierIndex = replicaIn(oldest, group.id()).orElse(replica).appliedIndex();
+        long earlierIndex = replicaIn(oldest, group).orElse(replica).appliedIndex();
         lead = new Lead(member, earlierIndex, replica.leader());
       }
     }
@@ -157,7 +233,7 @@ final class NodeReports {
 
   /** Whether the node votes, has no trouble, and is less than a second behind the leader. */
   boolean isHealthyVoter(String node, GroupPlan group, Lead lead) {
-    return lead.report().voters().contains(node)
+    return lead.report().voterNames().contains(node)
         && replica(node, group.id())
             .filter(own -> own.healthy() && own.appliedIndex() >= lead.earlierIndex())
             .isPresent();

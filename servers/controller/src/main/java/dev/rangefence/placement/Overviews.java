@@ -19,40 +19,40 @@ import java.util.Map;
 final class Overviews {
   private Overviews() {}
 
-  static StorageOverview of(NodeReports survey, boolean settled) {
+  static StorageOverview of(NodeReports reports, boolean settled) {
     List<Group> groups = new ArrayList<>();
     Map<TabletRoute, TabletInfo> reported = new HashMap<>();
-    for (GroupPlan group : survey.plan.groups.values()) {
-      Lead lead = survey.lead(group);
+    for (GroupPlan group : reports.plan.groups.values()) {
+      Lead lead = reports.lead(group);
       if (lead == null) {
         groups.add(new Group(group.id(), group.members(), null, false, 0));
       } else {
         groups.add(
             new Group(
-                group.id(), group.members(), lead.node(), survey.isWhole(group), lead.bytes()));
+                group.id(), group.members(), lead.node(), reports.isWhole(group), lead.bytes()));
         lead.report().tablets().forEach(tablet -> reported.put(tablet.route(), tablet));
       }
     }
     List<TabletInfo> tablets =
-        survey.plan.directory.routes(Interval.ALL).stream()
+        reports.plan.directory.routes(Interval.ALL).stream()
             .map(route ->
                 reported.getOrDefault(route, new TabletInfo(route, TabletPhase.SERVING, 0, 0)))
             .toList();
     List<Node> nodes =
-        survey.plan.nodes.values().stream().map(node -> describe(node, groups, survey)).toList();
+        reports.plan.nodes.values().stream().map(node -> describe(node, groups, reports)).toList();
     return new StorageOverview(nodes, groups, tablets, settled);
   }
 
-  private static Node describe(Plan.Node node, List<Group> groups, NodeReports survey) {
+  private static Node describe(Plan.Node node, List<Group> groups, NodeReports reports) {
     List<Group> held =
         groups.stream().filter(group -> group.members().contains(node.name())).toList();
     return new Node(
         node.name(),
         node.address(),
-        survey.state(node.name()),
+        reports.state(node.name()),
         held.size(),
         (int) held.stream().filter(group -> node.name().equals(group.leader())).count(),
         held.stream().mapToLong(Group::bytes).sum(),
-        survey.lastReport(node.name()).map(NodeReport::counters).orElse(StorageCounters.ZERO));
+        reports.lastReport(node.name()).map(NodeReport::counters).orElse(StorageCounters.ZERO));
   }
 }

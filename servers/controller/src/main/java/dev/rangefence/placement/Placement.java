@@ -18,9 +18,12 @@ import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
+import dev.rangefence.store.directory.PlacementMessage.FindGroup;
 import dev.rangefence.store.directory.PlacementMessage.Lookup;
+import dev.rangefence.store.directory.PlacementMessage.Marks;
 import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Report;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
@@ -29,6 +32,7 @@ import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -41,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Placement implements AutoCloseable {
   private static final String GROUP = "placement";
+  private static final Set<Role> WITNESS_ROLES = Set.of(Role.CACHE, Role.STORAGE, Role.CONTROLLER);
   private static final int ROUTES_PER_PAGE = 512;
   private static final Duration MEMBERSHIP_PAUSE = Duration.ofMillis(500);
 
@@ -50,7 +55,7 @@ public final class Placement implements AutoCloseable {
   private final Plan plan = new Plan(this::setLeading);
   private final Caller<NodeMessage> adminCalls;
   private final CompletableFuture<Replica<Decision, Boolean>> replica = new CompletableFuture<>();
-  private @Nullable PlacementLeader steward;
+  private volatile @Nullable PlacementLeader leader;
   private boolean changingMembers;
   private Timer follower = Timer.NONE;
 
@@ -86,7 +91,13 @@ public final class Placement implements AutoCloseable {
 
   /** Why the group cannot count on this replica just now, if it cannot. Any thread may ask. */
   public Optional<String> trouble() {
-    return Optional.ofNullable(replica().status().trouble());
+    return Optional.ofNullable(replica().status().trouble())
+        .or(() -> Optional.ofNullable(leader).flatMap(PlacementLeader::trouble));
+  }
+
+  /** Throws if this replica's plan contradicts itself. Call it on the loop. */
+  public void checkInvariants() {
+    plan.checkInvariants();
   }
 
   /** Passes the lead, if this replica has it, to another. */
@@ -106,18 +117,25 @@ public final class Placement implements AutoCloseable {
   }
 
   private CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
+    PlacementLeader leader = this.leader;
     if (request instanceof Lookup(long position)) {
       return completedFuture(routesFrom(position));
-    } else if (steward == null) {
+    } else if (request instanceof FindGroup(int group)) {
+      return completedFuture(new Routes(List.of(), routesOf(Stream.of(group)), addresses()));
+    } else if (leader == null) {
       return completedFuture(notLeader());
+    } else if (request instanceof Marks marks && WITNESS_ROLES.contains(caller.role())) {
+      return leader.witnesses.hear(caller.name(), marks);
+    } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
+      return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {
       return caller.role() == Role.STORAGE && caller.name().equals(report.name())
-          ? duties(steward, report)
+          ? duties(leader, report)
           : completedFuture(
               new Failed(
                   StorageAdminException.Kind.REFUSED, "a storage node reports only for itself"));
     }
-    return new StorageAdminRequests(steward, adminCalls).answer(caller, request);
+    return new StorageAdminRequests(leader, adminCalls).answer(caller, request);
   }
 
   /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
@@ -129,28 +147,29 @@ public final class Placement implements AutoCloseable {
     return leads.thenApply(confirmed ->
         confirmed
             ? new Duties(
-                leader.dutiesOf(node),
+                leader.dutiesOf(report),
                 leader.surplusOf(report),
-                leader.survey.isNeeded(node),
+                leader.reports.isNeeded(node),
                 addresses())
             : notLeader());
   }
 
   private Routes routesFrom(long position) {
     List<TabletRoute> page = plan.directory.page(position, ROUTES_PER_PAGE);
-    List<GroupRoute> groups =
-        page.stream()
-            .map(TabletRoute::group)
-            .distinct()
-            .flatMap(id -> Stream.ofNullable(plan.groups.get(id)))
-            .map(plan::routeOf)
-            .toList();
-    return new Routes(page, groups, addresses());
+    return new Routes(page, routesOf(page.stream().map(TabletRoute::group)), addresses());
+  }
+
+  private List<GroupRoute> routesOf(Stream<Integer> groups) {
+    return groups
+        .distinct()
+        .flatMap(id -> Stream.ofNullable(plan.groups.get(id)))
+        .map(plan::routeOf)
+        .toList();
   }
 
   /** Adds before it removes, one member at a time. */
   private void follow(List<Member> controllers) {
-    if (steward == null || changingMembers || controllers.isEmpty()) {
+    if (leader == null || changingMembers || controllers.isEmpty()) {
       return;
     }
     Membership own = replica().membership();
@@ -171,10 +190,10 @@ public final class Placement implements AutoCloseable {
   }
 
   private void setLeading(boolean leads) {
-    if (steward != null) {
-      steward.end();
+    if (leader != null) {
+      leader.end();
     }
-    steward = leads ? new PlacementLeader(plan, replica(), loop, network, settings) : null;
+    leader = leads ? new PlacementLeader(plan, replica(), loop, network, settings) : null;
   }
 
   private NotLeader notLeader() {

@@ -27,9 +27,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Placement's leader, for one term: it hears the nodes' reports, and carries out what the planners
@@ -51,7 +53,8 @@ final class PlacementLeader {
    */
   private static final Duration TRANSFER_REST = NodeReports.SILENT_AFTER;
 
-  final NodeReports survey;
+  final NodeReports reports;
+  final WitnessRequests witnesses;
   private final Plan plan;
   private final Replica<Decision, Boolean> replica;
   private final Loop loop;
@@ -64,6 +67,7 @@ final class PlacementLeader {
   private int undecided;
   private int openTransfers;
   private boolean over;
+  private volatile @Nullable String trouble;
 
   PlacementLeader(
       Plan plan,
@@ -76,7 +80,15 @@ final class PlacementLeader {
     this.loop = loop;
     this.nodes = new Caller<>(network, NodeMessage.PROTOCOL, loop);
     this.initialNodes = settings.initialNodes();
-    this.survey = new NodeReports(plan, loop.clock(), settings.goneAfter());
+    this.reports = new NodeReports(plan, loop.clock(), settings.goneAfter());
+    this.witnesses =
+        new WitnessRequests(
+            plan,
+            loop,
+            decision ->
+                over
+                    ? completedFuture(false)
+                    : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
   }
@@ -88,16 +100,10 @@ final class PlacementLeader {
   }
 
   void hear(NodeReport report) {
-    survey.hear(report);
+    reports.hear(report);
     Plan.Node known = plan.nodes.get(report.name());
     if (known == null || !known.address().equals(report.address())) {
       decide(new Decision.Enrol(report.name(), report.address()));
-      if (plan.groups.isEmpty() && !report.replicas().isEmpty()) {
-        LOG.log(
-            Level.ERROR,
-            "{0} holds data that these controllers know nothing of; restore their disks",
-            report.name());
-      }
     }
     for (NodeReport.ReplicaReport each : report.replicas()) {
       if (each.leader() != null && plan.groups.containsKey(each.group())) {
@@ -121,7 +127,8 @@ final class PlacementLeader {
     return decide(new Decision.Learn(news));
   }
 
-  List<Duty> dutiesOf(String node) {
+  List<Duty> dutiesOf(NodeReport report) {
+    String node = report.name();
     List<Duty> duties = new ArrayList<>();
     for (GroupPlan group : plan.groupsOn(node)) {
       // A node that is not on its own list cannot found the group anew, should it return wiped.
@@ -134,16 +141,46 @@ final class PlacementLeader {
                   .map(member -> new NodeName(member, plan.addressOf(member)))
                   .toList()));
     }
+    // Until it is adopted, a group that the plan lacks needs its peers' addresses to elect a
+    // leader.
+    for (NodeReport.ReplicaReport held : report.replicas()) {
+      if (!plan.groups.containsKey(held.group()) && !plan.ended.contains(held.group())) {
+        duties.add(
+            new Duty(
+                held.group(),
+                reports.holders().getOrDefault(held.group(), List.of()).stream()
+                    .filter(peer -> !peer.equals(node) && plan.nodes.containsKey(peer))
+                    .map(peer -> new NodeName(peer, plan.addressOf(peer)))
+                    .toList()));
+      }
+    }
     return duties;
   }
 
-  /** The node's replicas that this placement made and no longer wants. */
+  /**
+   * The node's replicas that can be deleted. The plan may be out of date, so storage must agree.
+   */
   List<Integer> surplusOf(NodeReport report) {
-    List<Integer> wanted = plan.groupsOn(report.name()).stream().map(GroupPlan::id).toList();
     return report.replicas().stream()
         .map(NodeReport.ReplicaReport::group)
-        .filter(id -> id < plan.nextGroup() && !wanted.contains(id))
+        .filter(id -> isSurplus(report.name(), id))
         .toList();
+  }
+
+  private boolean isSurplus(String node, int id) {
+    GroupPlan group = plan.groups.get(id);
+    if (group == null) {
+      return plan.ended.contains(id) && reports.isAtRest();
+    }
+    NodeReports.Lead lead = group.members().contains(node) ? null : reports.lead(group);
+    return lead != null
+        && !lead.report().voterNames().contains(node)
+        && !lead.report().learners().contains(node);
+  }
+
+  /** What only an operator can mend, as of the last tick. Any thread may ask. */
+  Optional<String> trouble() {
+    return Optional.ofNullable(trouble);
   }
 
   /** Whether every group is whole, and nothing is under way or still to be done. */
@@ -152,10 +189,10 @@ final class PlacementLeader {
         && busy.isEmpty()
         && plan.groups.values().stream()
             .allMatch(group ->
-                survey.isWhole(group) && !requireNonNull(survey.lead(group)).isMovingTablets())
-        && GroupPlanner.steps(survey, initialNodes, busy).isEmpty()
-        && TabletPlanner.steps(survey, busy).isEmpty()
-        && LeaderPlanner.steps(survey, busy::contains).isEmpty();
+                reports.isWhole(group) && !requireNonNull(reports.lead(group)).isMovingTablets())
+        && GroupPlanner.steps(reports, initialNodes, busy).isEmpty()
+        && TabletPlanner.steps(reports, busy).isEmpty()
+        && LeaderPlanner.steps(reports, busy::contains).isEmpty();
   }
 
   /** Fails with a {@link StorageAdminException} unless the decision is committed. */
@@ -178,7 +215,7 @@ final class PlacementLeader {
               "placement: {0}",
               decision);
           switch (decision) {
-            case Decision.Forget(String node) -> survey.forget(node);
+            case Decision.Forget(String node) -> reports.forget(node);
             case Decision.EndGroup(int id) -> learned.remove(id);
             default -> {}
           }
@@ -189,7 +226,7 @@ final class PlacementLeader {
   CompletableFuture<Void> order(
       Caller<NodeMessage> caller, int group, Order order, Duration timeout) {
     GroupPlan target = plan.groups.get(group);
-    NodeReports.Lead lead = target == null ? null : survey.lead(target);
+    NodeReports.Lead lead = target == null ? null : reports.lead(target);
     if (lead == null) {
       return CompletableFuture.failedFuture(
           new StorageAdminException(Kind.UNAVAILABLE, "group " + group + " has no leader"));
@@ -207,16 +244,25 @@ final class PlacementLeader {
 
   /** Plans only on state that every earlier decision has reached. */
   private void tick() {
-    survey.readClock();
+    reports.readClock();
+    witnesses.tick();
+    trouble =
+        plan.groups.values().stream()
+            .filter(group -> reports.hasNoData(group) && plan.routesTo(group.id()))
+            .findFirst()
+            .map(group ->
+                "storage group %d has no data left on %s: bring back their disks, or empty the controllers' folders too to start a new cluster"
+                    .formatted(group.id(), group.members()))
+            .orElse(null);
     if (undecided == 0) {
-      GroupPlanner.steps(survey, initialNodes, busy).forEach(this::take);
+      GroupPlanner.steps(reports, initialNodes, busy).forEach(this::take);
     }
     if (undecided == 0) {
       if (openTransfers == 0) {
-        LeaderPlanner.steps(survey, group -> busy.contains(group) || brake.isResting(group))
+        LeaderPlanner.steps(reports, group -> busy.contains(group) || brake.isResting(group))
             .forEach(this::take);
       }
-      TabletPlanner.steps(survey, busy).forEach(this::take);
+      TabletPlanner.steps(reports, busy).forEach(this::take);
     }
   }
 

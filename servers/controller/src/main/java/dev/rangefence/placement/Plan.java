@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.placement.Decision.EndGroup;
 import dev.rangefence.placement.Decision.Enrol;
 import dev.rangefence.placement.Decision.Forget;
@@ -14,6 +15,7 @@ import dev.rangefence.placement.Decision.SetDraining;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.store.directory.Directory;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
 import java.io.IOException;
@@ -23,12 +25,15 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
-/** Placement's replicated state: the storage nodes, the groups and the directory. */
+/** Placement's replicated state: the storage nodes, the groups, the directory and the marks. */
 final class Plan implements StateMachine<Decision, Boolean> {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final String FILE = "placement";
   private static final Codec<Decision> DECISIONS = Codec.of(Decision.class);
   private static final Codec<Image> IMAGE = Codec.of(Image.class);
@@ -40,11 +45,35 @@ final class Plan implements StateMachine<Decision, Boolean> {
       int nextGroup,
       List<Node> nodes,
       List<GroupPlan> groups,
-      List<TabletRoute> tablets) {}
+      List<TabletRoute> tablets,
+      List<Integer> ended,
+      List<GroupMark> marks,
+      List<String> witnesses) {}
+
+  /** It had no marks, and took any group that it did not list below {@code nextGroup} for ended. */
+  private record Format1(
+      int format,
+      int nextGroup,
+      List<Node> nodes,
+      List<GroupPlan> groups,
+      List<TabletRoute> tablets) {
+    Image upgrade() {
+      List<Integer> ended =
+          IntStream.range(1, nextGroup)
+              .filter(id -> groups.stream().noneMatch(group -> group.id() == id))
+              .boxed()
+              .toList();
+      return new Image(
+          FORMAT_VERSION, nextGroup, nodes, groups, tablets, ended, List.of(), List.of());
+    }
+  }
 
   final Map<String, Node> nodes = new TreeMap<>();
   final Map<Integer, GroupPlan> groups = new TreeMap<>();
   final Directory directory = new Directory();
+  final Set<Integer> ended = new TreeSet<>();
+  final Map<Integer, GroupMark> marks = new TreeMap<>();
+  final Set<String> witnesses = new TreeSet<>();
   private final Consumer<Boolean> onLeading;
   private int nextGroup = 1;
 
@@ -65,6 +94,11 @@ final class Plan implements StateMachine<Decision, Boolean> {
     return new GroupRoute(group.id(), group.members().stream().map(this::addressOf).toList());
   }
 
+  /** Whether the directory sends any position to the group. */
+  boolean routesTo(int group) {
+    return directory.routes(Interval.ALL).stream().anyMatch(route -> route.group() == group);
+  }
+
   List<GroupPlan> groupsOn(String node) {
     return groups.values().stream().filter(group -> group.members().contains(node)).toList();
   }
@@ -76,7 +110,9 @@ final class Plan implements StateMachine<Decision, Boolean> {
 
   @Override
   public void open(Path folder) {
-    load(new Image(FORMAT_VERSION, 1, List.of(), List.of(), List.of()));
+    load(
+        new Image(
+            FORMAT_VERSION, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
   }
 
   @Override
@@ -97,14 +133,49 @@ final class Plan implements StateMachine<Decision, Boolean> {
         }
       }
       case PutGroups(List<GroupPlan> plans) -> plans.forEach(this::put);
-      case EndGroup(int id) -> groups.remove(id);
+      case EndGroup(int id) -> {
+        groups.remove(id);
+        marks.remove(id);
+        ended.add(id);
+        noteUsed(id);
+      }
+      case Decision.Witnessed(List<GroupMark> risen, List<String> joined, List<String> left) -> {
+        risen.forEach(this::raise);
+        witnesses.addAll(joined);
+        left.forEach(witnesses::remove);
+      }
       case Learn(List<TabletRoute> tablets) -> tablets.forEach(directory::learn);
     }
   }
 
   private void put(GroupPlan group) {
     groups.put(group.id(), group);
-    nextGroup = Math.max(nextGroup, group.id() + 1);
+    ended.remove(group.id());
+    noteUsed(group.id());
+  }
+
+  /** A plan that was restored or rebuilt may hear of a group from a witness first. */
+  private void raise(GroupMark mark) {
+    if (!ended.contains(mark.group())) {
+      marks.merge(mark.group(), mark, GroupMark::merge);
+      noteUsed(mark.group());
+    }
+  }
+
+  private void noteUsed(int group) {
+    nextGroup = Math.max(nextGroup, group + 1);
+  }
+
+  /** Throws if the plan contradicts itself. */
+  void checkInvariants() {
+    for (GroupPlan group : groups.values()) {
+      List<String> members = group.members();
+      Invariant.check(group.id() < nextGroup && !ended.contains(group.id()), "an id is used once");
+      Invariant.check(nodes.keySet().containsAll(members), "every member has an address");
+      Invariant.check(Set.copyOf(members).size() == members.size(), "members are distinct");
+      Invariant.check(
+          group.leaving() == null || members.contains(group.leaving()), "only a member leaves");
+    }
   }
 
   @Override
@@ -115,7 +186,10 @@ final class Plan implements StateMachine<Decision, Boolean> {
             nextGroup,
             List.copyOf(nodes.values()),
             List.copyOf(groups.values()),
-            directory.routes(Interval.ALL));
+            directory.routes(Interval.ALL),
+            List.copyOf(ended),
+            List.copyOf(marks.values()),
+            List.copyOf(witnesses));
     return folder -> Files.write(folder.resolve(FILE), IMAGE.encode(image));
   }
 
@@ -123,24 +197,30 @@ final class Plan implements StateMachine<Decision, Boolean> {
   public void restore(Path folder) throws IOException {
     byte[] bytes = Files.readAllBytes(folder.resolve(FILE));
     int format = ByteBuffer.wrap(bytes).getInt();
-    if (format != FORMAT_VERSION) {
+    if (format != FORMAT_VERSION && format != 1) {
       throw new IOException(
           "placement's snapshot is in format "
               + format
-              + ", and this program reads only "
+              + ", and this program reads up to "
               + FORMAT_VERSION);
     }
-    load(IMAGE.decode(bytes));
+    load(format == 1 ? Codec.of(Format1.class).decode(bytes).upgrade() : IMAGE.decode(bytes));
   }
 
   private void load(Image image) {
     nodes.clear();
     groups.clear();
     directory.clear();
+    ended.clear();
+    marks.clear();
+    witnesses.clear();
     nextGroup = image.nextGroup();
     image.nodes().forEach(node -> nodes.put(node.name(), node));
     image.groups().forEach(this::put);
     image.tablets().forEach(directory::learn);
+    ended.addAll(image.ended());
+    image.marks().forEach(this::raise);
+    witnesses.addAll(image.witnesses());
   }
 
   @Override

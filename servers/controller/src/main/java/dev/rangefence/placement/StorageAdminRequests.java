@@ -35,17 +35,17 @@ final class StorageAdminRequests {
   private static final Duration COMMIT = Duration.ofSeconds(15);
   private static final Duration COPY = Duration.ofMinutes(9);
 
-  private final PlacementLeader steward;
-  private final NodeReports survey;
+  private final PlacementLeader leader;
+  private final NodeReports reports;
   private final Plan plan;
 
-  /** Not the steward's, whose links are replaced when its short timeouts pass. */
+  /** Not the leader's, whose links are replaced when its short timeouts pass. */
   private final Caller<NodeMessage> nodes;
 
-  StorageAdminRequests(PlacementLeader steward, Caller<NodeMessage> nodes) {
-    this.steward = steward;
-    this.survey = steward.survey;
-    this.plan = survey.plan;
+  StorageAdminRequests(PlacementLeader leader, Caller<NodeMessage> nodes) {
+    this.leader = leader;
+    this.reports = leader.reports;
+    this.plan = reports.plan;
     this.nodes = nodes;
   }
 
@@ -56,10 +56,10 @@ final class StorageAdminRequests {
       return fail(
           Kind.REFUSED, "that needs the " + needed.name().toLowerCase(Locale.ROOT) + " right");
     }
-    survey.readClock();
+    reports.readClock();
     return switch (request) {
       case GetOverview _ ->
-          completedFuture(new Overview(Overviews.of(survey, steward.isSettled())));
+          completedFuture(new Overview(Overviews.of(reports, leader.isSettled())));
       case SplitTablet(long position) -> orderFor(position, _ -> new Order.Split(position), COMMIT);
       case MoveTablet(long position, int group) -> move(position, group);
       case DropGuards(boolean floorToo) -> dropGuards(floorToo);
@@ -80,7 +80,7 @@ final class StorageAdminRequests {
         : orderFor(position, route -> new Order.Move(route, plan.routeOf(target)), COPY)
             // So that the directory shows the move before the operator hears of it.
             .thenCompose(reply ->
-                steward.order(nodes, group, new Order.Describe(), QUICK).handle((_, _) -> reply));
+                leader.order(nodes, group, new Order.Describe(), QUICK).handle((_, _) -> reply));
   }
 
   private CompletableFuture<PlacementMessage> orderFor(
@@ -88,19 +88,19 @@ final class StorageAdminRequests {
     TabletRoute tablet = plan.directory.at(position);
     return tablet == null
         ? fail(Kind.UNAVAILABLE, "storage has not started yet")
-        : outcomeOf(steward.order(nodes, tablet.group(), order.apply(tablet), timeout));
+        : outcomeOf(leader.order(nodes, tablet.group(), order.apply(tablet), timeout));
   }
 
   private CompletableFuture<PlacementMessage> dropGuards(boolean floorToo) {
-    if (!Overviews.of(survey, false).ready()) {
+    if (!Overviews.of(reports, false).ready()) {
       return fail(Kind.UNAVAILABLE, "some tablets have no leader");
     }
     return outcomeOf(
         CompletableFuture.allOf(
             plan.groups.values().stream()
-                .filter(group -> survey.lead(group) != null)
+                .filter(group -> reports.lead(group) != null)
                 .map(group ->
-                    steward.order(nodes, group.id(), new Order.DropGuards(floorToo), COMMIT))
+                    leader.order(nodes, group.id(), new Order.DropGuards(floorToo), COMMIT))
                 .toArray(CompletableFuture<?>[]::new)));
   }
 
@@ -108,7 +108,7 @@ final class StorageAdminRequests {
     if (!plan.nodes.containsKey(node)) {
       return fail(Kind.REFUSED, "there is no storage node called " + node);
     }
-    long others = survey.staying().stream().filter(other -> !other.equals(node)).count();
+    long others = reports.staying().stream().filter(other -> !other.equals(node)).count();
     int copies =
         plan.groupsOn(node).stream().mapToInt(group -> group.staying().size()).max().orElse(0);
     if (draining && others < copies) {
@@ -122,7 +122,7 @@ final class StorageAdminRequests {
               + copies
               + " copies; add a node first");
     }
-    return outcomeOf(steward.decide(new Decision.SetDraining(node, draining)));
+    return outcomeOf(leader.decide(new Decision.SetDraining(node, draining)));
   }
 
   private CompletableFuture<PlacementMessage> refusals(long position) {

@@ -32,18 +32,18 @@ final class TabletPlanner {
     }
   }
 
-  private final NodeReports survey;
+  private final NodeReports reports;
   private final List<Step> steps = new ArrayList<>();
 
-  private TabletPlanner(NodeReports survey) {
-    this.survey = survey;
+  private TabletPlanner(NodeReports reports) {
+    this.reports = reports;
   }
 
-  static List<Step> steps(NodeReports survey, Set<Integer> busy) {
-    TabletPlanner planner = new TabletPlanner(survey);
+  static List<Step> steps(NodeReports reports, Set<Integer> busy) {
+    TabletPlanner planner = new TabletPlanner(reports);
     List<Load> free = new ArrayList<>();
-    for (GroupPlan group : survey.plan.groups.values()) {
-      Lead lead = survey.lead(group);
+    for (GroupPlan group : reports.plan.groups.values()) {
+      Lead lead = reports.lead(group);
       if (lead == null || busy.contains(group.id())) {
         continue;
       }
@@ -51,7 +51,7 @@ final class TabletPlanner {
         planner.clearLeftover(group, lead);
       } else if (group.stage() == Stage.RETIRING
           ? !lead.owned().isEmpty()
-          : survey.isWhole(group)) {
+          : reports.isWhole(group)) {
         free.add(
             new Load(
                 group, lead.owned(), lead.owned().stream().mapToDouble(planner::weight).sum()));
@@ -64,7 +64,7 @@ final class TabletPlanner {
   private void clearLeftover(GroupPlan group, Lead lead) {
     lead.report().tablets().stream()
         .filter(tablet ->
-            !tablet.phase().isOwned() && survey.plan.directory.hasOvertaken(tablet.route()))
+            !tablet.phase().isOwned() && reports.plan.directory.hasOvertaken(tablet.route()))
         .findFirst()
         .ifPresent(tablet -> steps.add(new Send(group.id(), new Order.Discard(tablet.route()))));
   }
@@ -107,22 +107,22 @@ final class TabletPlanner {
     steps.add(
         new Send(
             tablet.route().group(),
-            new Order.Move(tablet.route(), survey.plan.routeOf(to.group()))));
+            new Order.Move(tablet.route(), reports.plan.routeOf(to.group()))));
   }
 
   private double meanWeight() {
     long bytes =
-        survey.plan.groups.values().stream()
-            .flatMap(group -> Stream.ofNullable(survey.lead(group)))
+        reports.plan.groups.values().stream()
+            .flatMap(group -> Stream.ofNullable(reports.lead(group)))
             .mapToLong(Lead::bytes)
             .sum();
     long lasting =
-        survey.plan.groups.values().stream().filter(g -> g.stage() != Stage.RETIRING).count();
-    return (bytes + SHARE_BYTES * survey.plan.groups.size()) / lasting;
+        reports.plan.groups.values().stream().filter(g -> g.stage() != Stage.RETIRING).count();
+    return (bytes + SHARE_BYTES * reports.plan.groups.size()) / lasting;
   }
 
   private double weight(TabletInfo tablet) {
     return tablet.bytes()
-        + tablet.route().bounds().share() * SHARE_BYTES * survey.plan.groups.size();
+        + tablet.route().bounds().share() * SHARE_BYTES * reports.plan.groups.size();
   }
 }

@@ -4,6 +4,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.storage.group.Outside;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Duty;
 import java.lang.System.Logger;
@@ -23,12 +24,14 @@ final class Groups {
   private static final Logger LOG = System.getLogger(Groups.class.getName());
 
   private final GroupContext context;
+  private final Outside outside;
   private final List<Loop> loops;
   private final Map<Integer, Group> open = new ConcurrentSkipListMap<>();
   private final Set<Integer> deleting = ConcurrentHashMap.newKeySet();
 
   /** Opens what the disk holds, so that a restart needs no controller. */
-  Groups(GroupContext context, List<Loop> loops) {
+  Groups(GroupContext context, Outside outside, List<Loop> loops) {
+    this.outside = outside;
     this.context = context;
     this.loops = loops;
     context.consensus().storedGroups().forEach(name -> hold(Group.idOf(name), List.of()));
@@ -67,7 +70,8 @@ final class Groups {
               id,
               peers,
               Collections.min(loops, Comparator.comparingLong(this::groupsOn)),
-              context));
+              context,
+              outside));
     }
   }
 

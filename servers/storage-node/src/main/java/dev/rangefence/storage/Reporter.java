@@ -29,18 +29,18 @@ final class Reporter {
   private final Loop loop;
   private final PlacementCaller placement;
   private final Groups groups;
-  private final RequestCounts ledger;
+  private final RequestCounts counts;
   private final CompletableFuture<Void> mayStop = new CompletableFuture<>();
   private long answeredNanos;
   private volatile boolean stopping;
   private volatile boolean closed;
 
-  Reporter(Member self, Loop loop, PlacementCaller placement, Groups groups, RequestCounts ledger) {
+  Reporter(Member self, Loop loop, PlacementCaller placement, Groups groups, RequestCounts counts) {
     this.self = self;
     this.loop = loop;
     this.placement = placement;
     this.groups = groups;
-    this.ledger = ledger;
+    this.counts = counts;
     this.answeredNanos = loop.clock().nanos();
   }
 
@@ -61,7 +61,7 @@ final class Reporter {
   void report() {
     List<NodeReport.ReplicaReport> replicas = groups.all().stream().map(Group::report).toList();
     NodeReport report =
-        new NodeReport(self.name(), self.address(), stopping, replicas, ledger.counters());
+        new NodeReport(self.name(), self.address(), stopping, replicas, counts.counters());
     placement
         .call(new Report(report), TIMEOUT)
         .whenComplete((reply, _) -> {

@@ -9,18 +9,22 @@ import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.storage.group.Outside;
+import dev.rangefence.storage.group.PlacementQueries;
 import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
-import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.Witness;
+import dev.rangefence.store.directory.WitnessReporter;
 import dev.rangefence.store.replicated.StorageMessage;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A storage node, made of nothing but the interfaces that it is handed. */
 public final class StorageServer {
+  /** The longest that a position which this node has answered from goes unreported. */
+  private static final Duration MARK_PAUSE = Duration.ofMillis(50);
 
   /**
    * Where a node's work runs. All may be one and the same loop.
@@ -41,18 +47,27 @@ public final class StorageServer {
   private final Member self;
   private final Loop loop;
   private final Groups groups;
-  private final RequestCounts ledger;
+  private final RequestCounts counts;
   private final PlacementCaller placement;
+  private final PlacementCaller queries;
+  private final WitnessReporter witnessReporter;
   private final Reporter reporter;
 
   private StorageServer(
       GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
     self = context.consensus().self();
     loop = threads.links().getFirst();
-    groups = new Groups(context, threads.groups());
-    ledger = new RequestCounts(self.name(), loop.clock(), meters);
     placement = new PlacementCaller(context.network(), loop, controllers);
-    reporter = new Reporter(self, loop, placement, groups, ledger);
+    Witness witness = new Witness();
+    witnessReporter =
+        WitnessReporter.start(
+            witness, new PlacementCaller(context.network(), loop, controllers), loop, MARK_PAUSE);
+    queries = new PlacementCaller(context.network(), loop, controllers);
+    groups =
+        new Groups(
+            context, new Outside(witness, new PlacementQueries(queries, loop)), threads.groups());
+    counts = new RequestCounts(self.name(), loop.clock(), meters);
+    reporter = new Reporter(self, loop, placement, groups, counts);
   }
 
   public static StorageServer start(
@@ -65,7 +80,7 @@ public final class StorageServer {
     server.serve(
         StorageMessage.PROTOCOL,
         threads.links(),
-        link -> new DataLink(link, node.groups, node.ledger));
+        link -> new DataLink(link, context.network(), node.groups, node.counts));
     server.answer(NodeMessage.PROTOCOL, node.loop, (_, request) -> node.answer(request));
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));
@@ -101,6 +116,8 @@ public final class StorageServer {
   /** Stops reporting. The replicas close with their {@link Consensus}. */
   public void close() {
     reporter.close();
+    witnessReporter.close();
+    queries.close();
   }
 
   private Stream<NodeReport.LeaderReport> led() {
@@ -110,7 +127,7 @@ public final class StorageServer {
   private CompletableFuture<NodeMessage> answer(NodeMessage request) {
     return switch (request) {
       case NodeMessage.GetRefusals(long position) ->
-          completedFuture(new NodeMessage.Refusals(ledger.refusalsAt(position)));
+          completedFuture(new NodeMessage.Refusals(counts.refusalsAt(position)));
       case NodeMessage.ToGroup(int id, Order order) -> obey(groups.get(id), order);
       default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
     };
@@ -131,10 +148,10 @@ public final class StorageServer {
   }
 
   private CompletableFuture<TransferMessage> receive(TransferMessage request) {
-    if (request instanceof Deliver(Command.Arrival step)) {
-      Group group = groups.get(step.tablet().group());
+    if (request instanceof Deliver delivery) {
+      Group group = groups.get(delivery.step().tablet().group());
       if (group != null) {
-        return group.receive(step);
+        return group.receive(delivery);
       }
     }
     return completedFuture(new TryAgain(null));

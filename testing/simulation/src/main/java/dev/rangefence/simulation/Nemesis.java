@@ -132,7 +132,8 @@ final class Nemesis {
       case CUT_OWNER_FROM_CONTROLLERS -> holdOneWay(owner(), "controller-*");
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
       case STALL_WRITE -> stall(Nemesis::isWrite);
-      case STALL_READ_REPLY -> stall(message -> message instanceof StorageMessage.Found);
+      case STALL_READ_REPLY ->
+          stall(message -> message instanceof StorageMessage.FromLeader(_, StorageMessage.Found _));
       case DELAY -> delay(pick(everybody));
       case RESET -> world.wires().reset(pick(everybody), "*");
       case CLOCK -> upsetClock(random.nextBoolean() ? owner() : pick(everybody));

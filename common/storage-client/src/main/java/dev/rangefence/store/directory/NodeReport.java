@@ -1,6 +1,7 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,5 +22,9 @@ public record NodeReport(
 
   /** What only a group's leader reports. */
   public record LeaderReport(
-      GroupLife life, List<String> voters, List<String> learners, List<TabletInfo> tablets) {}
+      GroupLife life, List<NodeName> voters, List<String> learners, List<TabletInfo> tablets) {
+    public List<String> voterNames() {
+      return voters.stream().map(NodeName::name).toList();
+    }
+  }
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What placement is asked, on the controllers' port, and what it answers. */
 public sealed interface PlacementMessage {
   Protocol<PlacementMessage> PROTOCOL =
-      Protocol.of("placement", 1, PlacementMessage.class, Role.values())
+      Protocol.of("placement", 2, PlacementMessage.class, Role.values())
           .servedBy(Role.CONTROLLER)
           .openTo(Protocol.Audience.NEWCOMERS)
           .withMaxFrameBytes(8 << 20);
@@ -75,4 +75,38 @@ public sealed interface PlacementMessage {
   @Tag(14)
   record NotLeader(@Nullable Address leader, List<Address> controllers)
       implements PlacementMessage {}
+
+  /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
+  @Tag(20)
+  record FindGroup(int group) implements PlacementMessage {}
+
+  /**
+   * A witness's report (G11).
+   *
+   * @param receipt that of the last {@link Promises}, all of which the witness has made
+   */
+  @Tag(21)
+  record Marks(@Nullable Receipt receipt, boolean enrolled, List<GroupMark> marks)
+      implements PlacementMessage {}
+
+  /** The groups that were asked about since the witness's last receipt, with their promises. */
+  @Tag(22)
+  record Promises(Receipt receipt, boolean enrolled, List<GroupMark> groups)
+      implements PlacementMessage {}
+
+  /** A moment by the clock of one term's leader, which {@code leader} names by a random number. */
+  record Receipt(long leader, long nanos) {}
+
+  /**
+   * A starting replica's question. It is repeated with the same {@code id} until it is answered.
+   *
+   * @param term what the witnesses are to promise first
+   * @param everyWitness whether to wait for all of them, or only for a moment
+   */
+  @Tag(23)
+  record AskWitnesses(long id, int group, long term, boolean everyWitness)
+      implements PlacementMessage {}
+
+  @Tag(24)
+  record Witnessed(GroupMark mark) implements PlacementMessage {}
 }

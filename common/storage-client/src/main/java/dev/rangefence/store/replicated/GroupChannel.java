@@ -5,6 +5,9 @@ import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.Witness;
+import dev.rangefence.store.replicated.StorageMessage.FromLeader;
 import dev.rangefence.store.replicated.StorageMessage.InDoubt;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
@@ -20,19 +23,19 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The errands that one store has with one group. An errand waits here until a leader is known, and
+ * The requests that one store has with one group. A request waits here until a leader is known, and
  * a read or a write also until there is room for it, so that no store can flood storage.
  *
  * <p>While any request is slow, the search for a leader goes on beside it. So a successor is found
  * as soon as it is elected, with no wait for the old leader's requests to time out.
  */
-final class GroupChannel {
-  /** Hears how each errand's attempt ended. */
+final class GroupChannel implements LeaderSearch.Listener {
+  /** Hears how each request's attempt ended. */
   interface Listener {
-    void answered(PendingRequest errand, Reply reply);
+    void answered(PendingRequest pending, Reply reply);
 
     /** The attempt had no effect, or may be repeated whatever effect it had. */
-    void retry(PendingRequest errand);
+    void retry(PendingRequest pending);
   }
 
   private static final int MAX_READS_IN_FLIGHT = 256;
@@ -43,12 +46,14 @@ final class GroupChannel {
 
   private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
   private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
+  private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private record Attempt(PendingRequest errand, Address to, long sentNanos) {}
+  private record Attempt(PendingRequest pending, LeaderPath to, long sentNanos) {}
 
   private final int group;
   private final Loop loop;
   private final Caller<StorageMessage> caller;
+  private final Witness witness;
   private final Listener listener;
   private final LeaderSearch search;
   private final WriteWindow window;
@@ -62,12 +67,14 @@ final class GroupChannel {
   private long probedNanos;
   private boolean searching;
 
-  GroupChannel(int group, Loop loop, Caller<StorageMessage> caller, Listener listener) {
+  GroupChannel(
+      int group, Loop loop, Caller<StorageMessage> caller, Witness witness, Listener listener) {
+    this.witness = witness;
     this.group = group;
     this.loop = loop;
     this.caller = caller;
     this.listener = listener;
-    this.search = new LeaderSearch(group, caller, this::onNewLeader, this::onNotLeading);
+    this.search = new LeaderSearch(group, caller, loop.clock(), witness, this);
     this.probedNanos = loop.clock().nanos();
     this.window = new WriteWindow(probedNanos);
   }
@@ -76,15 +83,15 @@ final class GroupChannel {
     search.suggest(members);
   }
 
-  void submit(PendingRequest errand) {
-    (errand.isRead() ? reads : errand.isWrite() ? writes : installs).add(errand);
+  void submit(PendingRequest pending) {
+    (pending.isRead() ? reads : pending.isWrite() ? writes : installs).add(pending);
     flush();
   }
 
   /**
    * Gives up on what is overdue, and keeps up the search.
    *
-   * @return an errand that has no leader to go to, whose route may therefore be out of date
+   * @return a request that has no leader to go to, whose route may therefore be out of date
    */
   @Nullable PendingRequest tick() {
     long now = loop.clock().nanos();
@@ -93,10 +100,14 @@ final class GroupChannel {
     if (slow) {
       reviewAttempts(now);
     }
-    boolean leaderless = search.leader() == null;
+    LeaderPath leader = search.leader();
+    boolean leaderless = leader == null;
     PendingRequest waiting = queues.stream().flatMap(Deque::stream).findFirst().orElse(null);
     searching = leaderless && waiting != null;
-    if (searching || (slow && now - probedNanos >= PROBE_PAUSE_NANOS)) {
+    boolean relayed = leader != null && leader.relayed();
+    if (searching
+        || (slow && now - probedNanos >= PROBE_PAUSE_NANOS)
+        || (relayed && now - probedNanos >= RELAYED_PROBE_PAUSE_NANOS)) {
       probedNanos = now;
       search.askAll();
     }
@@ -108,7 +119,7 @@ final class GroupChannel {
     return null;
   }
 
-  /** Hands back every errand that has not been sent, to be routed anew. */
+  /** Hands back every request that has not been sent, to be routed anew. */
   void handBack() {
     for (Deque<PendingRequest> queue : queues) {
       while (!queue.isEmpty()) {
@@ -118,14 +129,14 @@ final class GroupChannel {
   }
 
   private static void shedOverdue(Deque<PendingRequest> queue, long now) {
-    Predicate<PendingRequest> tooOld = errand -> errand.isOverdue(now);
+    Predicate<PendingRequest> tooOld = pending -> pending.isOverdue(now);
     List<PendingRequest> shed = queue.stream().filter(tooOld).toList();
     queue.removeIf(tooOld);
-    shed.forEach(errand -> errand.reply.complete(new Shed(WriteResult.Reason.OVERLOADED)));
+    shed.forEach(pending -> pending.reply.complete(new Shed(WriteResult.Reason.OVERLOADED)));
   }
 
   private void flush() {
-    Address leader = search.leader();
+    LeaderPath leader = search.leader();
     if (leader == null) {
       if (!searching) {
         searching = true;
@@ -146,41 +157,43 @@ final class GroupChannel {
     }
   }
 
-  private void send(PendingRequest errand, Address leader) {
+  private void send(PendingRequest pending, LeaderPath leader) {
     long id = ++lastAttempt;
-    inFlight.put(id, new Attempt(errand, leader, loop.clock().nanos()));
+    inFlight.put(id, new Attempt(pending, leader, loop.clock().nanos()));
     caller
         .call(
-            leader,
-            new ToGroup(group, errand.request),
-            errand.isWrite() ? WRITE_TIMEOUT : CALL_TIMEOUT)
+            leader.member(),
+            leader.wrap(new ToGroup(group, pending.request)),
+            pending.isWrite() ? WRITE_TIMEOUT : CALL_TIMEOUT)
         .whenComplete((reply, failure) -> {
           if (end(id)) {
-            hear(errand, leader, reply, failure);
+            hear(pending, leader, reply, failure);
             flush();
           }
         });
   }
 
   private void hear(
-      PendingRequest errand,
-      Address from,
+      PendingRequest pending,
+      LeaderPath from,
       @Nullable StorageMessage reply,
       @Nullable Throwable failure) {
-    if (reply instanceof Reply answer && !(reply instanceof Standing || reply instanceof InDoubt)) {
+    if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
+      search.confirm(from);
       // A write that was reported doubtful is its sender's again, and must not be routed on.
-      if (!errand.reply.isDone()) {
-        listener.answered(errand, answer);
+      if (!pending.reply.isDone()) {
+        listener.answered(pending, answer);
       }
     } else {
       search.doubt(from);
       abandon(
-          errand,
+          pending,
           reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));
     }
   }
 
-  private void onNewLeader() {
+  @Override
+  public void onNewLeader() {
     searching = false;
     reviewAttempts(loop.clock().nanos());
   }
@@ -188,11 +201,12 @@ final class GroupChannel {
   /**
    * A replica that is deleted may leave calls unanswered, and a group that ends has no successor.
    */
-  private void onNotLeading(Address member) {
+  @Override
+  public void onNotLeading(LeaderPath path) {
     for (Map.Entry<Long, Attempt> open : List.copyOf(inFlight.entrySet())) {
       Attempt attempt = open.getValue();
-      if (attempt.to().equals(member) && !attempt.errand().isWrite() && end(open.getKey())) {
-        abandon(attempt.errand(), false);
+      if (attempt.to().equals(path) && !attempt.pending().isWrite() && end(open.getKey())) {
+        abandon(attempt.pending(), false);
       }
     }
   }
@@ -200,35 +214,35 @@ final class GroupChannel {
   /** Abandons what is stuck at a former leader, and reports writes that are overdue at this one. */
   private void reviewAttempts(long now) {
     for (Map.Entry<Long, Attempt> open : List.copyOf(inFlight.entrySet())) {
-      PendingRequest errand = open.getValue().errand();
+      PendingRequest pending = open.getValue().pending();
       long ageNanos = now - open.getValue().sentNanos();
       boolean superseded = search.leader() != null && !open.getValue().to().equals(search.leader());
       // A former leader that is alive answers a write by itself, and more definitely than we could.
-      if (superseded && (!errand.isWrite() || ageNanos > SLOW_NANOS) && end(open.getKey())) {
-        abandon(errand, false);
-      } else if (errand.isWrite() && ageNanos > CALL_TIMEOUT.toNanos()) {
-        abandon(errand, false);
+      if (superseded && (!pending.isWrite() || ageNanos > SLOW_NANOS) && end(open.getKey())) {
+        abandon(pending, false);
+      } else if (pending.isWrite() && ageNanos > CALL_TIMEOUT.toNanos()) {
+        abandon(pending, false);
       }
     }
     flush();
   }
 
   /** C6: a write that may have been taken is never sent again from here. */
-  private void abandon(PendingRequest errand, boolean hadNoEffect) {
-    if (errand.isWrite() && !hadNoEffect) {
-      errand.reply.complete(new InDoubt());
-    } else if (!errand.reply.isDone()) {
-      listener.retry(errand);
+  private void abandon(PendingRequest pending, boolean hadNoEffect) {
+    if (pending.isWrite() && !hadNoEffect) {
+      pending.reply.complete(new InDoubt());
+    } else if (!pending.reply.isDone()) {
+      listener.retry(pending);
     }
   }
 
   /** Returns false if the attempt had been given up already. */
   private boolean end(long id) {
     Attempt attempt = inFlight.remove(id);
-    if (attempt != null && attempt.errand().isRead()) {
+    if (attempt != null && attempt.pending().isRead()) {
       readsInFlight--;
-    } else if (attempt != null && attempt.errand().isWrite()) {
-      window.ended(attempt.errand().writeBytes(), attempt.sentNanos(), loop.clock().nanos());
+    } else if (attempt != null && attempt.pending().isWrite()) {
+      window.ended(attempt.pending().writeBytes(), attempt.sentNanos(), loop.clock().nanos());
     }
     return attempt != null;
   }

@@ -7,6 +7,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Forward;
 import dev.rangefence.store.replicated.StorageMessage.Later;
@@ -19,22 +20,24 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes each errand to the group that has its tablet, and follows the tablet if it has moved. */
+/** Takes each request to the group that has its tablet, and follows the tablet if it has moved. */
 final class GroupRouter implements GroupChannel.Listener {
   private static final Duration TICK = Duration.ofMillis(25);
-  private static final int MAX_OPEN_ERRANDS = 32_768;
+  private static final int MAX_OPEN_REQUESTS = 32_768;
   private static final long MAX_OPEN_WRITE_BYTES = 128 << 20;
 
   final Routes routes;
   private final Loop loop;
+  private final Witness witness;
   private final Caller<StorageMessage> caller;
   private final Map<Integer, GroupChannel> channels = new TreeMap<>();
-  private int openErrands;
+  private int openRequests;
   private long openWriteBytes;
   private boolean ticking;
   private boolean closed;
 
-  GroupRouter(Network network, Loop loop, List<Address> controllers) {
+  GroupRouter(Network network, Loop loop, List<Address> controllers, Witness witness) {
+    this.witness = witness;
     this.loop = loop;
     this.caller = new Caller<>(network, StorageMessage.PROTOCOL, loop);
     this.routes =
@@ -46,52 +49,52 @@ final class GroupRouter implements GroupChannel.Listener {
 
   /** The future completes on the loop, never inside this call. */
   CompletableFuture<Reply> send(long position, Request request) {
-    PendingRequest errand = new PendingRequest(position, request, loop.clock().nanos());
-    int bytes = errand.writeBytes();
+    PendingRequest pending = new PendingRequest(position, request, loop.clock().nanos());
+    int bytes = pending.writeBytes();
     // Reads stop at half, so that a flood of misses cannot shut out writes and installs.
-    int limit = errand.isRead() ? MAX_OPEN_ERRANDS / 2 : MAX_OPEN_ERRANDS;
-    if (openErrands >= limit || openWriteBytes + bytes > MAX_OPEN_WRITE_BYTES) {
-      shed(errand, WriteResult.Reason.OVERLOADED);
-      return errand.reply;
+    int limit = pending.isRead() ? MAX_OPEN_REQUESTS / 2 : MAX_OPEN_REQUESTS;
+    if (openRequests >= limit || openWriteBytes + bytes > MAX_OPEN_WRITE_BYTES) {
+      shed(pending, WriteResult.Reason.OVERLOADED);
+      return pending.reply;
     }
-    openErrands++;
+    openRequests++;
     openWriteBytes += bytes;
     if (!ticking) {
       ticking = true;
       loop.schedule(TICK, this::tick);
     }
-    dispatch(errand);
-    return errand.reply.whenComplete((_, _) -> {
-      openErrands--;
+    dispatch(pending);
+    return pending.reply.whenComplete((_, _) -> {
+      openRequests--;
       openWriteBytes -= bytes;
     });
   }
 
   @Override
-  public void answered(PendingRequest errand, Reply reply) {
+  public void answered(PendingRequest pending, Reply reply) {
     switch (reply) {
-      case Later _ -> retry(errand);
+      case Later _ -> retry(pending);
       case Elsewhere(long position, Forward forward) -> {
         if (forward != null && routes.directory.learn(forward.tablet())) {
           channel(forward.tablet().group()).suggest(forward.members());
-        } else if (position == errand.position) {
+        } else if (position == pending.position) {
           routes.doubt(position);
         }
-        if (position == errand.position) {
-          retry(errand);
+        if (position == pending.position) {
+          retry(pending);
         } else {
           // One of several keys has moved, and only the sender can part it from the others.
           routes.doubt(position);
-          errand.reply.complete(reply);
+          pending.reply.complete(reply);
         }
       }
-      default -> errand.reply.complete(reply);
+      default -> pending.reply.complete(reply);
     }
   }
 
   @Override
-  public void retry(PendingRequest errand) {
-    loop.schedule(errand.nextPauseNanos(), () -> dispatch(errand));
+  public void retry(PendingRequest pending) {
+    loop.schedule(pending.nextPauseNanos(), () -> dispatch(pending));
   }
 
   void close() {
@@ -101,20 +104,22 @@ final class GroupRouter implements GroupChannel.Listener {
     channels.values().forEach(GroupChannel::handBack);
   }
 
-  private void dispatch(PendingRequest errand) {
-    TabletRoute route = routes.directory.at(errand.position);
-    if (closed || errand.isOverdue(loop.clock().nanos())) {
-      shed(errand, WriteResult.Reason.UNAVAILABLE);
+  private void dispatch(PendingRequest pending) {
+    TabletRoute route = routes.directory.at(pending.position);
+    if (closed || pending.isOverdue(loop.clock().nanos())) {
+      shed(pending, WriteResult.Reason.UNAVAILABLE);
+    } else if (!witness.isEnrolled()) {
+      retry(pending);
     } else if (route == null) {
-      routes.doubt(errand.position);
-      retry(errand);
+      routes.doubt(pending.position);
+      retry(pending);
     } else {
-      channel(route.group()).submit(errand);
+      channel(route.group()).submit(pending);
     }
   }
 
-  private void shed(PendingRequest errand, WriteResult.Reason reason) {
-    loop.execute(() -> errand.reply.complete(new Shed(reason)));
+  private void shed(PendingRequest pending, WriteResult.Reason reason) {
+    loop.execute(() -> pending.reply.complete(new Shed(reason)));
   }
 
   private void tick() {
@@ -126,13 +131,14 @@ final class GroupRouter implements GroupChannel.Listener {
         channel.handBack();
       }
     }
-    ticking = openErrands > 0;
+    ticking = openRequests > 0;
     if (ticking) {
       loop.schedule(TICK, this::tick);
     }
   }
 
   private GroupChannel channel(int group) {
-    return channels.computeIfAbsent(group, _ -> new GroupChannel(group, loop, caller, this));
+    return channels.computeIfAbsent(
+        group, _ -> new GroupChannel(group, loop, caller, witness, this));
   }
 }

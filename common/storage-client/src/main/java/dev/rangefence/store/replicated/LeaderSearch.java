@@ -2,45 +2,67 @@ package dev.rangefence.store.replicated;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
 import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a group's leader by asking all members at once. Only a member's claim about itself counts,
  * since followers go on naming a leader that is paused or cut off. The higher term wins.
+ *
+ * <p>A leader that its followers hear but this process does not is never replaced. So once no
+ * leader has been heard for a second, the question is also relayed through each member, and
+ * requests take whichever path brings an answer (G12). The direct path wins again once it works
+ * steadily.
  */
 final class LeaderSearch {
+  /** Hears what the search finds. */
+  interface Listener {
+    void onNewLeader();
+
+    void onNotLeading(LeaderPath path);
+  }
+
   private static final Duration TIMEOUT = Duration.ofMillis(500);
+  private static final int STEADY_ANSWERS = 5;
+  private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final int group;
   private final Caller<StorageMessage> caller;
-  private final Runnable onNewLeader;
-  private final Consumer<Address> onNotLeading;
-  private final Set<Address> asking = new HashSet<>();
+  private final Clock clock;
+  private final Witness witness;
+  private final Listener listener;
+  private final Set<LeaderPath> asking = new HashSet<>();
+  private final Map<Address, Integer> answersInARow = new HashMap<>();
   private List<Address> listed = List.of();
   private List<Address> reported = List.of();
-  private @Nullable Address leader;
+  private @Nullable LeaderPath leader;
   private long term;
+  private boolean relaying;
+
+  /** When the first question went out that no word from the leader has followed. */
+  private @Nullable Long unansweredSinceNanos;
 
   LeaderSearch(
-      int group,
-      Caller<StorageMessage> caller,
-      Runnable onNewLeader,
-      Consumer<Address> onNotLeading) {
+      int group, Caller<StorageMessage> caller, Clock clock, Witness witness, Listener listener) {
     this.group = group;
     this.caller = caller;
-    this.onNewLeader = onNewLeader;
-    this.onNotLeading = onNotLeading;
+    this.clock = clock;
+    this.witness = witness;
+    this.listener = listener;
   }
 
-  @Nullable Address leader() {
+  @Nullable LeaderPath leader() {
     return leader;
   }
 
@@ -49,41 +71,84 @@ final class LeaderSearch {
     listed = members;
   }
 
-  void doubt(Address node) {
-    if (node.equals(leader)) {
+  void doubt(LeaderPath path) {
+    if (path.equals(leader)) {
       leader = null;
     }
   }
 
-  void askAll() {
-    listed.forEach(this::ask);
-    reported.forEach(this::ask);
+  /** Notes that a leader has answered on {@code path}. */
+  void confirm(LeaderPath path) {
+    if (path.equals(leader)) {
+      unansweredSinceNanos = null;
+    }
   }
 
-  private void ask(Address member) {
-    if (asking.add(member)) {
+  void askAll() {
+    if (unansweredSinceNanos == null) {
+      unansweredSinceNanos = clock.nanos();
+    }
+    boolean relayToo = relaying || isSilent();
+    for (Address member : Stream.concat(listed.stream(), reported.stream()).toList()) {
+      ask(new LeaderPath(member, false));
+      if (relayToo) {
+        ask(new LeaderPath(member, true));
+      }
+    }
+  }
+
+  /**
+   * Each change of path leaves writes in doubt, so a link that works now and then is not enough.
+   */
+  private boolean isSteady(Address member) {
+    return answersInARow.getOrDefault(member, 0) >= STEADY_ANSWERS;
+  }
+
+  private boolean isSilent() {
+    return unansweredSinceNanos != null && clock.nanos() - unansweredSinceNanos >= SILENCE_NANOS;
+  }
+
+  private void ask(LeaderPath path) {
+    if (asking.add(path)) {
       caller
-          .call(member, new ToGroup(group, new WhoLeads()), TIMEOUT)
+          .call(path.member(), path.wrap(new ToGroup(group, new WhoLeads())), TIMEOUT)
           .whenComplete((reply, _) -> {
-            asking.remove(member);
+            asking.remove(path);
+            if (!path.relayed()) {
+              answersInARow.compute(
+                  path.member(), (_, n) -> reply == null ? null : n == null ? 1 : n + 1);
+            }
             if (reply instanceof Standing standing) {
-              heard(member, standing);
+              heard(path, standing);
             }
           });
     }
   }
 
-  private void heard(Address member, Standing standing) {
+  private void heard(LeaderPath path, Standing standing) {
     if (standing.term() >= term && !standing.members().isEmpty()) {
       reported = standing.members();
     }
-    if (!standing.leading()) {
-      doubt(member);
-      onNotLeading.accept(member);
-    } else if (leader == null || standing.term() > term) {
-      leader = member;
+    // The witness would refuse every answer from a term below its promise.
+    if (!standing.leading() || standing.term() < witness.markOf(group).promisedTerm()) {
+      doubt(path);
+      listener.onNotLeading(path);
+    } else if (isBetter(path, standing.term())) {
+      leader = path;
+      relaying = path.relayed();
+      answersInARow.clear();
       term = standing.term();
-      onNewLeader.run();
+      confirm(path);
+      listener.onNewLeader();
+    } else {
+      confirm(path);
     }
+  }
+
+  private boolean isBetter(LeaderPath path, long itsTerm) {
+    if (leader == null || itsTerm != term) {
+      return leader == null || itsTerm > term;
+    }
+    return !path.equals(leader) && (path.relayed() ? isSilent() : isSteady(path.member()));
   }
 }

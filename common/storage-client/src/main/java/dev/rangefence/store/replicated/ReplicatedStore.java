@@ -27,6 +27,7 @@ import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.Directory;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Found;
@@ -52,6 +53,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,19 +64,26 @@ public final class ReplicatedStore implements Store {
 
   private final Loop loop;
   private final GroupRouter router;
+  private final Consumer<Store> onClose;
 
-  private ReplicatedStore(Network network, Loop loop, List<Address> controllers) {
+  ReplicatedStore(
+      Network network,
+      Loop loop,
+      List<Address> controllers,
+      Witness witness,
+      Consumer<Store> onClose) {
     this.loop = loop;
-    this.router = new GroupRouter(network, loop, controllers);
+    this.router = new GroupRouter(network, loop, controllers, witness);
+    this.onClose = onClose;
+    loop.execute(() -> router.routes.doubt(Long.MIN_VALUE));
   }
 
-  /** Any one of {@code controllers} is enough to find storage, and none is needed after that. */
+  /**
+   * Makes the stores of one process. They start to work once they have reached the controllers'
+   * leader by way of any one of {@code controllers}, and need no controller after that.
+   */
   public static Opener opener(Network network, List<Address> controllers) {
-    return loop -> {
-      ReplicatedStore store = new ReplicatedStore(network, loop, controllers);
-      loop.execute(() -> store.router.routes.doubt(Long.MIN_VALUE));
-      return store;
-    };
+    return new ReplicatedOpener(network, controllers);
   }
 
   @Override
@@ -232,6 +241,7 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public void close() {
+    onClose.accept(this);
     loop.run(router::close);
   }
 

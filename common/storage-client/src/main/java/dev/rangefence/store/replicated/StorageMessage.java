@@ -19,6 +19,7 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.TabletRoute;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +27,19 @@ import org.jspecify.annotations.Nullable;
 /** The data path between a store and a storage node. */
 public sealed interface StorageMessage {
   Protocol<StorageMessage> PROTOCOL =
-      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER)
+      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER, Role.STORAGE)
           .servedBy(Role.STORAGE);
 
   @Tag(0)
   record ToGroup(int group, Request request) implements StorageMessage {}
+
+  /** Asks a replica to pass a request on to its leader, which the sender cannot reach (G12). */
+  @Tag(30)
+  record Relay(ToGroup request) implements StorageMessage {}
+
+  /** A leader's reply, and the position in its log that the reply rests on (G11). */
+  @Tag(31)
+  record FromLeader(GroupMark position, Reply reply) implements StorageMessage {}
 
   /** What one group is asked. Only its leader acts on it. */
   sealed interface Request {}

@@ -9,6 +9,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
+import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
@@ -38,9 +39,13 @@ final class GroupChannelTest implements GroupChannel.Listener {
     node.answer(StorageMessage.PROTOCOL, node.loop(), (_, message) -> answerOnlyProbes(message));
     GroupChannel channel =
         new GroupChannel(
-            1, cache.loop(), new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()), this);
-    PendingRequest read = errand(new Read(KEY));
-    PendingRequest write = errand(new Apply(Write.of(KEY, Version.of(new Token(1), 1), null)));
+            1,
+            cache.loop(),
+            new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
+            new Witness(),
+            this);
+    PendingRequest read = pending(new Read(KEY));
+    PendingRequest write = pending(new Apply(Write.of(KEY, Version.of(new Token(1), 1), null)));
     cache.run(() -> {
       channel.suggest(List.of(node.address()));
       channel.submit(read);
@@ -65,17 +70,17 @@ final class GroupChannelTest implements GroupChannel.Listener {
         : new CompletableFuture<>();
   }
 
-  private PendingRequest errand(Request request) {
+  private PendingRequest pending(Request request) {
     return new PendingRequest(KEY.position(), request, cache.loop().clock().nanos());
   }
 
   @Override
-  public void answered(PendingRequest errand, Reply reply) {
-    errand.reply.complete(reply);
+  public void answered(PendingRequest pending, Reply reply) {
+    pending.reply.complete(reply);
   }
 
   @Override
-  public void retry(PendingRequest errand) {
-    retried.add(errand);
+  public void retry(PendingRequest pending) {
+    retried.add(pending);
   }
 }

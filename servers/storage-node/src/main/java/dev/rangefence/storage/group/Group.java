@@ -8,11 +8,13 @@ import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.ReplicaStatus;
+import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.Delivered;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
 import dev.rangefence.storage.tablet.Command;
@@ -20,15 +22,20 @@ import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.store.Write;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
 import dev.rangefence.store.directory.NodeReport.ReplicaReport;
 import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
+import dev.rangefence.store.replicated.StorageMessage.FromLeader;
+import dev.rangefence.store.replicated.StorageMessage.InDoubt;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Read;
@@ -52,6 +59,9 @@ import org.jspecify.annotations.Nullable;
  * it; the work is done on the group's loop.
  */
 public final class Group {
+  /** How long a replica waits for its leader to answer what it has relayed. */
+  public static final Duration RELAY_TIMEOUT = Duration.ofSeconds(5);
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   private record Leading(
@@ -64,6 +74,7 @@ public final class Group {
   private final int id;
   private final Loop loop;
   private final GroupContext context;
+  private final Outside outside;
   private final TabletMachine machine;
   private final Caller<TransferMessage> transfers;
   private final CompletableFuture<Replica<Command, Result>> replica = new CompletableFuture<>();
@@ -71,13 +82,17 @@ public final class Group {
   private volatile @Nullable LeaderReport leaderReport;
 
   /** Opens the replica. {@code peers} is as for {@link Consensus#open}. */
-  public Group(int id, List<Member> peers, Loop loop, GroupContext context) {
+  public Group(int id, List<Member> peers, Loop loop, GroupContext context, Outside outside) {
+    this.outside = outside;
     this.id = id;
     this.loop = loop;
     this.context = context;
     this.transfers = new Caller<>(context.network(), TransferMessage.PROTOCOL, loop);
     this.machine = new TabletMachine(id, context.engines(), this::setLeading);
-    replica.complete(context.consensus().open(nameOf(id), peers, machine, loop));
+    replica.complete(
+        context
+            .consensus()
+            .open(nameOf(id), peers, machine, loop, outside.placement().witnessesOf(id)));
   }
 
   public static String nameOf(int id) {
@@ -92,36 +107,70 @@ public final class Group {
     return loop;
   }
 
-  public CompletableFuture<Reply> answer(Request request) {
+  /** Where the leader listens, if it is known and is not this replica. */
+  public Optional<Address> otherLeader() {
+    String self = context.consensus().self().name();
+    return replica().leader().filter(member -> !member.name().equals(self)).map(Member::address);
+  }
+
+  public CompletableFuture<StorageMessage> answer(Request request) {
     if (request instanceof WhoLeads) {
       return completedFuture(standing(replica().leading()));
     }
-    return onLoop(() -> {
-      Leading now = leading;
-      return now == null
-          ? completedFuture(standing(false))
-          : switch (request) {
-            case Read read -> now.reads().read(read);
-            case ReadVersions read -> now.reads().versions(read);
-            case Scan scan -> now.reads().scan(scan);
-            case ReadTogether read -> now.reads().together(read);
-            case ListKeys list -> now.reads().list(list);
-            case ReadHighestToken read -> now.reads().highestToken(read);
-            case Apply(Write write) -> now.committer().write(write);
-            case Install install -> now.committer().install(install);
-            case WhoLeads _ -> completedFuture(standing(true));
-          };
-    });
+    return onLoop(() -> serve(request).thenApply(this::withPosition));
   }
 
-  public CompletableFuture<TransferMessage> receive(Command.Arrival step) {
-    return onLoop(() ->
-        replica()
-            .submit(step)
-            .<TransferMessage>thenApply(outcome ->
-                outcome instanceof Outcome.Applied<Result>(Result result)
-                    ? new Delivered(result.accepted())
-                    : new TryAgain(replica().leader().map(Member::address).orElse(null))));
+  private CompletableFuture<Reply> serve(Request request) {
+    Leading now = leading;
+    return now == null
+        ? completedFuture(standing(false))
+        : switch (request) {
+          case Read read -> now.reads().read(read);
+          case ReadVersions read -> now.reads().versions(read);
+          case Scan scan -> now.reads().scan(scan);
+          case ReadTogether read -> now.reads().together(read);
+          case ListKeys list -> now.reads().list(list);
+          case ReadHighestToken read -> now.reads().highestToken(read);
+          case Apply(Write write) -> now.committer().write(write);
+          case Install install -> now.committer().install(install);
+          case WhoLeads _ -> completedFuture(standing(true));
+        };
+  }
+
+  /** This node remembers the position too, since it tells placement sooner than the stores do. */
+  private StorageMessage withPosition(Reply reply) {
+    if (reply instanceof Standing || reply instanceof InDoubt) {
+      return reply;
+    }
+    GroupMark position = positionOf(id, replica());
+    outside.witness().remember(position);
+    return new FromLeader(position, reply);
+  }
+
+  static GroupMark positionOf(int group, Replica<?, ?> replica) {
+    LogPosition position = replica.position();
+    return GroupMark.at(group, position.term(), position.index());
+  }
+
+  public CompletableFuture<TransferMessage> receive(Deliver delivery) {
+    return onLoop(() -> {
+      Optional<Address> leader = otherLeader();
+      TransferMessage tryAgain = new TryAgain(leader.orElse(null));
+      if (delivery.relay() && leader.isPresent()) {
+        return transfers
+            .call(
+                leader.get(), new Deliver(delivery.step(), delivery.sender(), false), RELAY_TIMEOUT)
+            .exceptionally(_ -> tryAgain);
+      } else if (!outside.witness().accept(delivery.sender())) {
+        return completedFuture(tryAgain);
+      }
+      return replica()
+          .submit(delivery.step())
+          .thenApply(outcome ->
+              outcome instanceof Outcome.Applied<Result>(Result result)
+                  ? new Delivered(result.accepted(), positionOf(id, replica()))
+                  : tryAgain);
+    });
   }
 
   /** Yields the group's tablets afterwards, or fails with a {@link StorageAdminException}. */
@@ -195,7 +244,7 @@ public final class Group {
       leading = null;
     }
     if (leads) {
-      LeaderTerm term = new LeaderTerm(loop, replica(), machine, context.readers());
+      LeaderTerm term = new LeaderTerm(id, loop, replica(), machine, context.readers(), outside);
       Committer committer = new Committer(term, () -> standing(false));
       TabletMaintenance upkeep = new TabletMaintenance(term, context, transfers);
       Timer ticker =
@@ -220,7 +269,7 @@ public final class Group {
             ? null
             : new LeaderReport(
                 machine.tablets().life(),
-                members.voters().stream().map(Member::name).toList(),
+                members.voters().stream().map(m -> new NodeName(m.name(), m.address())).toList(),
                 members.learners().stream().map(Member::name).toList(),
                 tabletInfos());
   }

@@ -9,6 +9,7 @@ import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.storage.tablet.Tablets;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.io.UncheckedIOException;
@@ -23,11 +24,21 @@ import java.util.function.Function;
 final class LeaderTerm {
   final Loop loop;
   final Replica<Command, Result> replica;
+  final Outside outside;
+  private final int group;
   private final TabletMachine machine;
   private final Executor readers;
   private boolean over;
 
-  LeaderTerm(Loop loop, Replica<Command, Result> replica, TabletMachine machine, Executor readers) {
+  LeaderTerm(
+      int group,
+      Loop loop,
+      Replica<Command, Result> replica,
+      TabletMachine machine,
+      Executor readers,
+      Outside outside) {
+    this.group = group;
+    this.outside = outside;
     this.loop = loop;
     this.replica = replica;
     this.machine = machine;
@@ -40,6 +51,10 @@ final class LeaderTerm {
 
   boolean isOver() {
     return over;
+  }
+
+  GroupMark position() {
+    return Group.positionOf(group, replica);
   }
 
   Tablets tablets() {

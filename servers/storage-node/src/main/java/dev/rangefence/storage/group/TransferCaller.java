@@ -7,6 +7,7 @@ import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.Delivered;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
 import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -14,18 +15,25 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Delivers the steps of one move to whoever leads the receiving group. */
+/**
+ * Delivers the steps of one move to whoever leads the receiving group. Once a member has failed to
+ * answer, it has the others relay (G12), and asks placement whether the group has new addresses.
+ */
 final class TransferCaller {
   private static final Duration PAUSE = Duration.ofMillis(20);
 
   private final LeaderTerm term;
   private final Caller<TransferMessage> caller;
-  private final List<Address> members;
+  private final int group;
+  private List<Address> members;
   private Address target;
+  private boolean relay;
+  private boolean locating;
 
   TransferCaller(LeaderTerm term, Caller<TransferMessage> caller, GroupRoute destination) {
     this.term = term;
     this.caller = caller;
+    this.group = destination.group();
     this.members = destination.members();
     this.target = members.getFirst();
   }
@@ -56,13 +64,15 @@ final class TransferCaller {
       target = member;
       term.loop.schedule(PAUSE, () -> attempt(step, patience, done));
     });
-    Timer silence = term.loop.schedule(patience.dividedBy(3), () -> next.complete(after(asked)));
+    Timer silence = term.loop.schedule(patience.dividedBy(3), () -> next.complete(passOver(asked)));
     caller
-        .call(asked, new Deliver(step), patience)
+        .call(asked, new Deliver(step, term.position(), relay), patience)
         .whenComplete((reply, _) -> {
           silence.cancel();
           switch (reply) {
-            case Delivered(boolean accepted) when accepted -> {
+            case Delivered(_, GroupMark position) when !term.outside.witness().accept(position) ->
+                next.complete(after(asked));
+            case Delivered(boolean accepted, _) when accepted -> {
               target = asked;
               done.complete(null);
             }
@@ -70,10 +80,28 @@ final class TransferCaller {
                 done.completeExceptionally(
                     new StorageAdminException(
                         Kind.REFUSED, "the receiving group refused the tablet"));
-            case TryAgain(Address leader) when leader != null -> next.complete(leader);
-            case null, default -> next.complete(after(asked));
+            case TryAgain(Address leader) when leader != null && !relay -> next.complete(leader);
+            case null -> next.complete(passOver(asked));
+            default -> next.complete(relay ? passOver(asked) : after(asked));
           }
         });
+  }
+
+  private Address passOver(Address silent) {
+    relay = true;
+    if (!locating) {
+      locating = true;
+      term.outside
+          .placement()
+          .membersOf(group)
+          .thenAcceptAsync(
+              found -> {
+                locating = false;
+                members = found.isEmpty() ? members : found;
+              },
+              term.loop);
+    }
+    return after(silent);
   }
 
   private Address after(Address member) {

@@ -5,19 +5,25 @@ import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.store.directory.GroupMark;
 import org.jspecify.annotations.Nullable;
 
 /** How the group that sends a tablet gets entries into the log of the group that receives it. */
 public sealed interface TransferMessage {
   Protocol<TransferMessage> PROTOCOL =
-      Protocol.of("tablet-transfer", 1, TransferMessage.class, Role.STORAGE);
+      Protocol.of("tablet-transfer", 2, TransferMessage.class, Role.STORAGE);
 
+  /**
+   * @param sender the position in the sending group's log that the step rests on (G11)
+   * @param relay whether a replica that does not lead should pass it on (G12)
+   */
   @Tag(0)
-  record Deliver(Command.Arrival step) implements TransferMessage {}
+  record Deliver(Command.Arrival step, GroupMark sender, boolean relay)
+      implements TransferMessage {}
 
-  /** The step was applied. */
+  /** The step was applied, at or before {@code position}. */
   @Tag(1)
-  record Delivered(boolean accepted) implements TransferMessage {}
+  record Delivered(boolean accepted, GroupMark position) implements TransferMessage {}
 
   /** The step may or may not be applied. Every step may be repeated. */
   @Tag(2)

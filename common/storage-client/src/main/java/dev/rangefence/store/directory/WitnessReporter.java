@@ -1,0 +1,132 @@
+package dev.rangefence.store.directory;
+
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.store.directory.PlacementMessage.Marks;
+import dev.rangefence.store.directory.PlacementMessage.Promises;
+import dev.rangefence.store.directory.PlacementMessage.Receipt;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a {@link Witness} in touch with placement: reports its marks, and makes the promises that
+ * come back. The next report returns the reply's receipt, with the marks of the groups that the
+ * reply asked about, which shows placement that those marks were read after the promises.
+ */
+public final class WitnessReporter implements AutoCloseable {
+  /** The longest pause between two reports. */
+  public static final Duration PAUSE = Duration.ofMillis(250);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_UNASKED_MARKS = 64;
+
+  private final Witness witness;
+  private final PlacementCaller placement;
+  private final Loop loop;
+  private final Duration shortestPause;
+  private final Map<Integer, GroupMark> reported = new HashMap<>();
+  private final AtomicBoolean resting = new AtomicBoolean();
+  private List<GroupMark> asked = List.of();
+  private @Nullable Receipt receipt;
+  private Timer timer = Timer.NONE;
+  private volatile boolean closed;
+
+  private WitnessReporter(
+      Witness witness, PlacementCaller placement, Loop loop, Duration shortestPause) {
+    this.witness = witness;
+    this.placement = placement;
+    this.loop = loop;
+    this.shortestPause = shortestPause;
+  }
+
+  /**
+   * Starts to report, from any thread. Closing the reporter closes {@code placement}.
+   *
+   * @param shortestPause how soon after the last report a mark that has risen is reported
+   */
+  public static WitnessReporter start(
+      Witness witness, PlacementCaller placement, Loop loop, Duration shortestPause) {
+    WitnessReporter reporter = new WitnessReporter(witness, placement, loop, shortestPause);
+    witness.watch(reporter::wake);
+    loop.execute(reporter::report);
+    return reporter;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    placement.close();
+  }
+
+  private void report() {
+    timer.cancel();
+    List<GroupMark> marks = new ArrayList<>();
+    asked.forEach(question -> marks.add(witness.markOf(question.group())));
+    marks.addAll(someNews());
+    placement
+        .call(new Marks(receipt, witness.isEnrolled(), marks), TIMEOUT)
+        .whenComplete((reply, _) -> {
+          if (closed) {
+            return;
+          } else if (reply instanceof Promises promises) {
+            marks.forEach(mark -> reported.put(mark.group(), mark));
+            keep(promises);
+          } else {
+            timer = loop.schedule(RETRY_PAUSE, this::report);
+          }
+        });
+  }
+
+  private void keep(Promises promises) {
+    if (receipt == null || receipt.leader() != promises.receipt().leader()) {
+      reported.clear(); // The new leader may lack what the last one heard.
+    }
+    receipt = promises.receipt();
+    asked = promises.groups();
+    asked.forEach(question -> witness.promise(question.group(), question.promisedTerm()));
+    if (!promises.enrolled() || !asked.isEmpty()) {
+      timer = loop.schedule(Duration.ofMillis(1), this::report);
+    } else {
+      timer = loop.schedule(shortestPause, this::rest);
+    }
+    if (promises.enrolled()) {
+      witness.enrol();
+    }
+  }
+
+  private void rest() {
+    resting.set(true);
+    timer = loop.schedule(PAUSE.minus(shortestPause), this::wake);
+    if (news().findAny().isPresent()) {
+      wake();
+    }
+  }
+
+  private void wake() {
+    if (resting.get() && resting.compareAndSet(true, false)) {
+      loop.execute(this::report);
+    }
+  }
+
+  /** In a large cluster each witness reports a random few, and together they cover every group. */
+  private List<GroupMark> someNews() {
+    List<GroupMark> all = news().toList();
+    int excess = all.size() - MAX_UNASKED_MARKS;
+    int first = excess <= 0 ? 0 : loop.random().nextInt(all.size());
+    return Stream.concat(all.stream(), all.stream())
+        .skip(first)
+        .limit(Math.min(all.size(), MAX_UNASKED_MARKS))
+        .toList();
+  }
+
+  private Stream<GroupMark> news() {
+    return witness.marks().stream().filter(mark -> !mark.equals(reported.get(mark.group())));
+  }
+}

@@ -1,0 +1,68 @@
+package dev.rangefence.store.replicated;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.Witness;
+import dev.rangefence.store.directory.WitnessReporter;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** One process's stores. They share a witness, which reports on the loop of the oldest open one. */
+final class ReplicatedOpener implements Store.Opener {
+  private final Network network;
+  private final List<Address> controllers;
+  private final Witness witness = new Witness();
+  private final SequencedMap<Store, Loop> open = new LinkedHashMap<>();
+  private @Nullable WitnessReporter reporter;
+
+  ReplicatedOpener(Network network, List<Address> controllers) {
+    this.network = network;
+    this.controllers = controllers;
+  }
+
+  @Override
+  public synchronized Store open(Loop loop) {
+    Store store = new ReplicatedStore(network, loop, controllers, witness, this::closed);
+    open.put(store, loop);
+    keepReporting();
+    return store;
+  }
+
+  @Override
+  public synchronized void close() {
+    open.clear();
+    stopReporting();
+  }
+
+  private synchronized void closed(Store store) {
+    if (!open.isEmpty() && open.firstEntry().getKey().equals(store)) {
+      stopReporting();
+    }
+    open.remove(store);
+    keepReporting();
+  }
+
+  private void keepReporting() {
+    if (reporter == null && !open.isEmpty()) {
+      Loop loop = open.firstEntry().getValue();
+      reporter =
+          WitnessReporter.start(
+              witness,
+              new PlacementCaller(network, loop, controllers),
+              loop,
+              WitnessReporter.PAUSE);
+    }
+  }
+
+  private void stopReporting() {
+    if (reporter != null) {
+      reporter.close();
+      reporter = null;
+    }
+  }
+}

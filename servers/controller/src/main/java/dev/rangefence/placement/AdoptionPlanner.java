@@ -1,0 +1,73 @@
+package dev.rangefence.placement;
+
+import dev.rangefence.placement.Decision.EndGroup;
+import dev.rangefence.placement.Decision.Enrol;
+import dev.rangefence.placement.Decision.PutGroups;
+import dev.rangefence.placement.GroupPlan.Stage;
+import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.store.directory.GroupLife;
+import dev.rangefence.store.directory.PlacementMessage.NodeName;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Corrects the plan where the groups show it to be out of date, as it is after the controllers were
+ * restored from a copy or lost (G13). Each group's own log says who its members are, so the plan
+ * gives way, and is rebuilt whole from the nodes' reports if need be.
+ */
+final class AdoptionPlanner {
+  private AdoptionPlanner() {}
+
+  static List<Step> steps(NodeReports reports, Set<Integer> busy) {
+    Plan plan = reports.plan;
+    List<Decision> decisions = new ArrayList<>();
+    reports
+        .everyLead()
+        .forEach((id, lead) -> {
+          if (!busy.contains(id) && !plan.ended.contains(id)) {
+            decisions.addAll(follow(plan, id, lead));
+          }
+        });
+    // A restored plan opens empty replicas of groups that have ended since the copy was made.
+    for (GroupPlan group : plan.groups.values()) {
+      if (reports.hasNoData(group) && !plan.routesTo(group.id()) && reports.isAtRest()) {
+        decisions.add(new EndGroup(group.id()));
+      }
+    }
+    return decisions.stream().distinct().<Step>map(Step.Decide::new).toList();
+  }
+
+  private static List<Decision> follow(Plan plan, int id, Lead lead) {
+    GroupPlan planned = plan.groups.get(id);
+    List<String> voters = lead.report().voterNames();
+    if (lead.report().life() == GroupLife.RETIRED) {
+      return List.of(new EndGroup(id));
+    } else if (planned != null && planned.members().containsAll(voters)) {
+      return List.of();
+    }
+    List<Decision> strangers = new ArrayList<>();
+    for (NodeName voter : lead.report().voters()) {
+      if (!plan.nodes.containsKey(voter.name())) {
+        strangers.add(new Enrol(voter.name(), voter.address()));
+      }
+    }
+    return strangers.isEmpty() ? List.of(PutGroups.of(adopt(id, planned, lead))) : strangers;
+  }
+
+  private static GroupPlan adopt(int id, @Nullable GroupPlan planned, Lead lead) {
+    List<String> voters = lead.report().voterNames();
+    if (planned == null) {
+      Stage stage = lead.report().life() == GroupLife.FORMING ? Stage.FORMING : Stage.ACTIVE;
+      return new GroupPlan(id, stage, voters, null, List.of());
+    }
+    String unplanned =
+        voters.stream()
+            .filter(voter -> !planned.members().contains(voter))
+            .findFirst()
+            .orElseThrow();
+    String leaving = voters.size() > GroupPlan.COPIES ? unplanned : null;
+    return new GroupPlan(id, planned.stage(), voters, leaving, planned.seed());
+  }
+}

@@ -1,0 +1,230 @@
+package dev.rangefence.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.directory.GroupMark;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
+import dev.rangefence.store.directory.PlacementMessage.Failed;
+import dev.rangefence.store.directory.PlacementMessage.Marks;
+import dev.rangefence.store.directory.PlacementMessage.Promises;
+import dev.rangefence.store.directory.PlacementMessage.Receipt;
+import dev.rangefence.store.directory.PlacementMessage.Witnessed;
+import dev.rangefence.store.directory.StorageAdminException.Kind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Collects the witnesses' marks, and answers starting replicas from them, for one term (G11).
+ *
+ * <p>Stored marks lag. So a question is answered only once every enrolled witness has returned a
+ * receipt that was issued after it, and the result is committed. A witness that has returned no
+ * recent receipt is dropped, as its lease would be. What it knew is then covered only by the stored
+ * marks, which the storage leaders keep within about a tenth of a second.
+ */
+final class WitnessRequests {
+  private static final long DROP_AFTER_NANOS = Duration.ofSeconds(6).toNanos();
+
+  /** Several times the pause between a witness's reports, so each live one reports within it. */
+  private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private static final Duration SAVE_PAUSE = Duration.ofMillis(50);
+
+  private record Asker(String node, int group) {}
+
+  private record Asked(long id, long atNanos) {}
+
+  private record Waiting(
+      AskWitnesses question,
+      long askedNanos,
+      long deadlineNanos,
+      CompletableFuture<PlacementMessage> reply) {}
+
+  private final Plan plan;
+  private final Loop loop;
+  private final Function<Decision, CompletableFuture<Boolean>> commit;
+  private final long id;
+
+  /** The plan's marks, and those not committed yet. */
+  private final Map<Integer, GroupMark> marks;
+
+  /** The witnesses, each with the time of the latest receipt that it has returned. */
+  private final Map<String, Long> receipts = new TreeMap<>();
+
+  private final Map<Integer, Long> lastAskedNanos = new TreeMap<>();
+  private final Map<Asker, Asked> asked = new HashMap<>();
+  private final List<Waiting> waiting = new ArrayList<>();
+  private CompletableFuture<Boolean> nextSave = new CompletableFuture<>();
+  private boolean saveWanted;
+  private boolean saving;
+  private long tickedNanos;
+  private long listeningSinceNanos;
+
+  /**
+   * {@code commit} says whether the decision was applied, which also proves that this one leads.
+   */
+  WitnessRequests(Plan plan, Loop loop, Function<Decision, CompletableFuture<Boolean>> commit) {
+    this.plan = plan;
+    this.loop = loop;
+    this.commit = commit;
+    this.id = loop.random().nextLong();
+    this.marks = new TreeMap<>(plan.marks);
+    this.tickedNanos = loop.clock().nanos();
+    this.listeningSinceNanos = tickedNanos;
+    plan.witnesses.forEach(witness -> receipts.put(witness, tickedNanos));
+  }
+
+  CompletableFuture<PlacementMessage> hear(String witness, Marks report) {
+    report.marks().forEach(this::raise);
+    Receipt receipt = report.receipt();
+    if (receipt == null
+        || receipt.leader() != id
+        || loop.clock().nanos() - receipt.nanos() > DROP_AFTER_NANOS) {
+      return completedFuture(promises(false, this::everyPromise));
+    }
+    receipts.merge(witness, receipt.nanos(), (old, now) -> now - old > 0 ? now : old);
+    answerWaiting();
+    Supplier<List<GroupMark>> news = () -> askedSince(receipt.nanos());
+    // A new process acts on nothing before this commit shows that it has been told every promise.
+    return report.enrolled() && plan.witnesses.contains(witness)
+        ? completedFuture(promises(true, news))
+        : afterSaving(() -> promises(true, news));
+  }
+
+  CompletableFuture<PlacementMessage> ask(String node, AskWitnesses question) {
+    long now = loop.clock().nanos();
+    Asker asker = new Asker(node, question.group());
+    Asked first = asked.get(asker);
+    if (first == null || first.id() != question.id()) {
+      first = new Asked(question.id(), now);
+      asked.put(asker, first);
+      lastAskedNanos.put(question.group(), now);
+      raise(GroupMark.promise(question.group(), question.term()));
+    }
+    Waiting open =
+        new Waiting(question, first.atNanos(), now + ROUND_NANOS, new CompletableFuture<>());
+    waiting.add(open);
+    return open.reply();
+  }
+
+  void tick() {
+    long now = loop.clock().nanos();
+    if (now - tickedNanos > ROUND_NANOS) {
+      listeningSinceNanos = now; // This process was paused, which is no fault of the witnesses.
+    }
+    tickedNanos = now;
+    if (now - listeningSinceNanos > DROP_AFTER_NANOS
+        && receipts.values().removeIf(nanos -> now - nanos > DROP_AFTER_NANOS)) {
+      save();
+    }
+    answerWaiting();
+  }
+
+  private void answerWaiting() {
+    long now = loop.clock().nanos();
+    for (Waiting open : List.copyOf(waiting)) {
+      boolean all = open.question().everyWitness();
+      boolean overdue = now - open.deadlineNanos() >= 0;
+      List<String> missing = unheardSince(open.askedNanos());
+      // A restored plan lacks the newer witnesses, which enrol within a round.
+      boolean complete = missing.isEmpty() && (!all || now - listeningSinceNanos >= ROUND_NANOS);
+      if (complete || (overdue && !all)) {
+        waiting.remove(open);
+        // The mark is taken first, so that the commit covers it.
+        Witnessed answer = new Witnessed(markOf(open.question().group()));
+        afterSaving(() -> answer).thenAccept(open.reply()::complete);
+      } else if (overdue) {
+        waiting.remove(open);
+        open.reply()
+            .complete(
+                new Failed(Kind.UNAVAILABLE, "the controllers wait up to 6 s for " + missing));
+      }
+    }
+  }
+
+  private List<String> unheardSince(long nanos) {
+    return receipts.entrySet().stream()
+        .filter(witness -> witness.getValue() - nanos <= 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A group that has been seeded has a log, whoever remembers it, and is never founded again. */
+  private GroupMark markOf(int group) {
+    GroupPlan planned = plan.groups.get(group);
+    boolean seeded =
+        planned == null ? plan.ended.contains(group) : planned.stage() != GroupPlan.Stage.FORMING;
+    GroupMark least = seeded ? GroupMark.at(group, 1, 1) : GroupMark.none(group);
+    return least.merge(marks.getOrDefault(group, least));
+  }
+
+  private Promises promises(boolean enrolled, Supplier<List<GroupMark>> groups) {
+    return new Promises(new Receipt(id, loop.clock().nanos()), enrolled, groups.get());
+  }
+
+  private List<GroupMark> everyPromise() {
+    return marks.values().stream()
+        .filter(mark -> mark.promisedTerm() > 0 || lastAskedNanos.containsKey(mark.group()))
+        .toList();
+  }
+
+  private List<GroupMark> askedSince(long nanos) {
+    return lastAskedNanos.entrySet().stream()
+        .filter(group -> group.getValue() - nanos >= 0)
+        .map(group -> markOf(group.getKey()))
+        .toList();
+  }
+
+  private void raise(GroupMark mark) {
+    GroupMark old = marks.get(mark.group());
+    if (!plan.ended.contains(mark.group())
+        && !marks.merge(mark.group(), mark, GroupMark::merge).equals(old)) {
+      save();
+    }
+  }
+
+  private CompletableFuture<PlacementMessage> afterSaving(Supplier<PlacementMessage> reply) {
+    return save()
+        .thenApply(saved ->
+            saved ? reply.get() : new Failed(Kind.UNAVAILABLE, "the controllers could not commit"));
+  }
+
+  /** Commits all that the plan lacks: at once if the last commit is a while ago, or else soon. */
+  private CompletableFuture<Boolean> save() {
+    saveWanted = true;
+    if (!saving) {
+      saving = true;
+      loop.execute(this::submit);
+    }
+    return nextSave;
+  }
+
+  private void submit() {
+    saving = saveWanted;
+    if (!saveWanted) {
+      return;
+    }
+    CompletableFuture<Boolean> done = nextSave;
+    nextSave = new CompletableFuture<>();
+    saveWanted = false;
+    marks.keySet().removeAll(plan.ended);
+    commit
+        .apply(
+            new Decision.Witnessed(
+                marks.values().stream().filter(m -> !m.equals(plan.marks.get(m.group()))).toList(),
+                receipts.keySet().stream().filter(w -> !plan.witnesses.contains(w)).toList(),
+                plan.witnesses.stream().filter(w -> !receipts.containsKey(w)).toList()))
+        .thenAccept(saved -> {
+          loop.schedule(SAVE_PAUSE, this::submit);
+          done.complete(saved);
+        });
+  }
+}
