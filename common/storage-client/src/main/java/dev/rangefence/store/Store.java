@@ -44,12 +44,25 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<List<Version>> versions(List<Key> keys);
 
+  /** Like {@link #versions}, but also tells one absence of a key from another. */
+  default CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    return versions(keys)
+        .thenApply(
+            all -> all.stream().map(version -> new Stamp(!version.isAbsent(), version)).toList());
+  }
+
   /**
    * Like {@link #read} for the first {@code limit} keys at the prefix's position that begin with
    * {@code prefix} and whose bytes sort above those of {@code after}. The cost follows the page,
    * not the number of keys at the position.
    */
   CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit);
+
+  /** Like {@link #list}, at the further cost of looking at the position's tombstones. */
+  default CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+    return list(prefix, after, limit)
+        .thenApply(page -> new StampedPage(page, Stamp.UNKNOWN_ABSENCE));
+  }
 
   /**
    * Makes one attempt at {@code write}, whose token must already be installed at its position (G4).

@@ -32,6 +32,16 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    return real.stamps(keys);
+  }
+
+  @Override
+  public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+    return real.listStamped(prefix, after, limit);
+  }
+
+  @Override
   public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
     return real.list(prefix, after, limit);
   }

@@ -84,6 +84,23 @@ public final class MemoryStorage implements Store.Opener {
     return peek(key);
   }
 
+  private Stamp stamp(Key key) {
+    Row row = rows.getOrDefault(key, new Row(Version.ABSENT, null));
+    return row.value() == null
+        ? Stamp.ofAbsence(row.version(), guard(key.position()).max(floor))
+        : Stamp.ofValue(row.version());
+  }
+
+  private Stamp absences(long position) {
+    Version highestTombstone =
+        rows.entrySet().stream()
+            .filter(row -> row.getKey().position() == position && row.getValue().value() == null)
+            .map(row -> row.getValue().version())
+            .max(Version::compareTo)
+            .orElse(Version.ABSENT);
+    return Stamp.ofAbsence(highestTombstone, guard(position).max(floor));
+  }
+
   private WriteResult send(Write write) {
     if (down) {
       return new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE);
@@ -186,6 +203,18 @@ public final class MemoryStorage implements Store.Opener {
     @Override
     public CompletableFuture<List<Version>> versions(List<Key> keys) {
       return query(() -> keys.stream().map(key -> peek(key).version()).toList());
+    }
+
+    @Override
+    public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+      return query(() -> keys.stream().map(MemoryStorage.this::stamp).toList());
+    }
+
+    @Override
+    public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+      return query(() ->
+          new StampedPage(
+              MemoryStorage.this.list(prefix, after, limit), absences(prefix.position())));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -308,6 +309,29 @@ public abstract class StoreContract {
         .containsExactly("{house}01000", "{house}01001", "{house}02000");
     assertThat(page.more()).isTrue();
     assertThat(list("{house}", null, 4).more()).isFalse();
+  }
+
+  @Test
+  void stampsTellOneAbsenceFromAnother() {
+    Supplier<List<Stamp>> absences =
+        () ->
+            List.of(
+                await(store -> store.stamps(List.of(A))).getFirst(),
+                await(store -> store.listStamped(Key.of("{house}"), null, 10)).absences());
+    cover(Interval.ALL, 5);
+    assertThat(absences.get()).containsOnly(new Stamp(false, version(5, 0)));
+
+    write(A, version(5, 1), OPEN);
+    List<Stamp> present = await(store -> store.stamps(List.of(A)));
+    assertThat(present).containsExactly(Stamp.ofValue(version(5, 1)));
+    write(A, version(5, 2), null);
+    assertThat(absences.get()).containsOnly(new Stamp(false, version(5, 2)));
+
+    cover(Interval.ALL, 6); // The tombstone may go now.
+    assertThat(absences.get()).containsOnly(new Stamp(false, version(6, 0)));
+    dropGuards();
+    assertThat(absences.get())
+        .noneMatch(stamp -> stamp.isKnown() && version(6, 0).isAbove(stamp.lastWrite()));
   }
 
   @Test

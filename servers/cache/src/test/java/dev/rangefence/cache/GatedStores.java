@@ -7,6 +7,7 @@ import dev.rangefence.store.Cursor;
 import dev.rangefence.store.ForwardingStore;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
@@ -56,6 +57,11 @@ final class GatedStores implements Store.Opener {
       public CompletableFuture<Stored> read(Key key) {
         valuesRead++;
         return reads.pass(store.read(key));
+      }
+
+      @Override
+      public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+        return reads.pass(store.stamps(keys));
       }
 
       @Override

@@ -1,9 +1,9 @@
 package dev.rangefence.storage;
 
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.RefusedWrite;
@@ -67,7 +67,7 @@ final class RequestCounts {
         }
       }
       case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
-      case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Version> all) ->
+      case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Stamp> all) ->
           reads.increment(all.size());
       case StorageMessage.ReadTogether read when reply instanceof StorageMessage.FoundTogether ->
           reads.increment(read.keys().size());

@@ -19,6 +19,8 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
@@ -103,19 +105,33 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
+    return list(new ListKeys(prefix, after, limit, false)).thenApply(StampedPage::page);
+  }
+
+  @Override
+  public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+    return list(new ListKeys(prefix, after, limit, true));
+  }
+
+  private CompletableFuture<StampedPage> list(ListKeys request) {
     return router
-        .send(prefix.position(), new ListKeys(prefix, after, limit))
+        .send(request.prefix().position(), request)
         .thenApply(reply -> expect(Listed.class, reply).page());
   }
 
   @Override
   public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    Map<Key, Version> found = new HashMap<>();
+    return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    Map<Key, Stamp> found = new HashMap<>();
     return gather(keys, found, MAX_REGROUPINGS)
         .thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
   }
 
-  private CompletableFuture<Void> gather(List<Key> keys, Map<Key, Version> found, int regroupings) {
+  private CompletableFuture<Void> gather(List<Key> keys, Map<Key, Stamp> found, int regroupings) {
     Map<Integer, List<Key>> byGroup = new TreeMap<>();
     for (Key key : keys) {
       TabletRoute route = router.routes.directory.at(key.position());
@@ -132,17 +148,16 @@ public final class ReplicatedStore implements Store {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> askGroup(
-      List<Key> keys, Map<Key, Version> found, int regroupings) {
+  private CompletableFuture<Void> askGroup(List<Key> keys, Map<Key, Stamp> found, int regroupings) {
     return router
         .send(keys.getFirst().position(), new ReadVersions(keys))
         .thenCompose(reply -> {
           if (reply instanceof Elsewhere && regroupings > 0) {
             return gather(keys, found, regroupings - 1);
           }
-          List<Version> versions = expect(Versions.class, reply).versions();
+          List<Stamp> stamps = expect(Versions.class, reply).stamps();
           for (int i = 0; i < keys.size(); i++) {
-            found.put(keys.get(i), versions.get(i));
+            found.put(keys.get(i), stamps.get(i));
           }
           return completedFuture(null);
         });

@@ -4,7 +4,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
@@ -15,6 +14,8 @@ import dev.rangefence.store.Guard;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
@@ -72,7 +73,7 @@ public sealed interface StorageMessage {
   }
 
   @Tag(7)
-  record ListKeys(Key prefix, @Nullable Key after, int limit) implements Request {
+  record ListKeys(Key prefix, @Nullable Key after, int limit, boolean stamped) implements Request {
     public ListKeys {
       KeyPage.checkLimit(limit);
     }
@@ -89,7 +90,7 @@ public sealed interface StorageMessage {
   record Found(Stored stored) implements Reply {}
 
   @Tag(2)
-  record Versions(List<Version> versions) implements Reply {}
+  record Versions(List<Stamp> stamps) implements Reply {}
 
   @Tag(3)
   record Scanned(Page page) implements Reply {}
@@ -130,7 +131,7 @@ public sealed interface StorageMessage {
   record FoundTogether(Together together) implements Reply {}
 
   @Tag(12)
-  record Listed(KeyPage page) implements Reply {}
+  record Listed(StampedPage page) implements Reply {}
 
   /** The highest token that {@code tablets} have seen. */
   @Tag(13)

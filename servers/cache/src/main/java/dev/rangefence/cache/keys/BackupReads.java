@@ -6,6 +6,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
+import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,7 +62,9 @@ final class BackupReads {
 
     void start() {
       running = true;
-      if (copy() != null || !gathering.getFirst().held().isAbsent()) {
+      if (copy() != null
+          || shard.sightings().hasSeen(key)
+          || !gathering.getFirst().held().isAbsent()) {
         versions.ask(this);
       } else {
         values.read(key, this);
@@ -90,20 +93,19 @@ final class BackupReads {
     }
 
     @Override
-    public void checked(@Nullable Version version) {
-      if (version != null) {
-        answerFromCopies(version);
+    public void checked(@Nullable Stamp stamp) {
+      if (stamp != null) {
+        answerFromCopies(stamp.version(), sinceNanos(stamp));
       }
-      if (version != null && sent.isEmpty()) {
+      if (stamp != null && sent.isEmpty()) {
         endRound();
       } else {
         values.read(key, this);
       }
     }
 
-    private void answerFromCopies(Version version) {
+    private void answerFromCopies(Version version, long sinceNanos) {
       Stored whole = version.isAbsent() ? Stored.ABSENT : null;
-      long sinceNanos = sinceNanos(version);
       List<Reader> readers = takeSent();
       for (Reader reader : readers) {
         if (!version.isAbsent() && isConfirmed(reader.held(), version)) {
@@ -119,10 +121,13 @@ final class BackupReads {
       }
     }
 
-    /** A version is committed once, so any earlier sight of it gives its age (S2). */
-    private long sinceNanos(Version version) {
-      Entry copy = version.isAbsent() ? null : copy();
-      return copy != null && copy.version().equals(version)
+    /** S2: the age comes from an earlier sight of the same state, if there was one. */
+    private long sinceNanos(Stamp stamp) {
+      if (!stamp.present()) {
+        return shard.sightings().sinceNanos(key, key.length(), stamp, 0);
+      }
+      Entry copy = copy();
+      return copy != null && copy.version().equals(stamp.version())
           ? copy.sinceNanos()
           : shard.loop().clock().nanos();
     }
@@ -139,7 +144,7 @@ final class BackupReads {
     @Override
     public void found(Stored stored) {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
-      long sinceNanos = sinceNanos(stored.version());
+      long sinceNanos = sinceNanos(new Stamp(stored.value() != null, stored.version()));
       long ageNanos = Ages.of(shard.loop().clock().nanos(), sinceNanos);
       shard.hints().add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0)));
       takeSent().forEach(reader -> reader.found(stored, sinceNanos));

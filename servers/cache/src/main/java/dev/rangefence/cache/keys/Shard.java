@@ -34,6 +34,7 @@ final class Shard {
   private final Partition partition;
   private final KeyLister lister;
   private final RecentWrites recentWrites;
+  private final Sightings sightings;
   private final Hints hints = new Hints(this);
   private final ReadBudget fills;
   private final BackupReads backupReads;
@@ -56,6 +57,7 @@ final class Shard {
     this.partition = partition;
     this.lister = new KeyLister(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
+    this.sightings = new Sightings(loop.clock());
     this.fills = budget(CONCURRENT_FILLS);
     this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
     this.listings = new Listings(this, listingMemory);
@@ -189,6 +191,10 @@ final class Shard {
 
   RecentWrites recentWrites() {
     return recentWrites;
+  }
+
+  Sightings sightings() {
+    return sightings;
   }
 
   Hints hints() {

@@ -1,9 +1,9 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.store.Stamp;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,8 +36,8 @@ final class VersionChecks {
     /** Called just before it is sent. */
     void sending();
 
-    /** Takes storage's version, or null if that is not to be had soon. */
-    void checked(@Nullable Version version);
+    /** Takes storage's answer, or null if that is not to be had soon. */
+    void checked(@Nullable Stamp stamp);
   }
 
   private final Shard shard;
@@ -81,18 +81,18 @@ final class VersionChecks {
     }
     batch.forEach(Check::sending);
     shard.counters().add(Count.STORAGE_READS, batch.size());
-    CompletableFuture<@Nullable List<Version>> first = new CompletableFuture<>();
+    CompletableFuture<@Nullable List<Stamp>> first = new CompletableFuture<>();
     Timer stall = shard.loop().schedule(ReadBudget.STALLED_NANOS, () -> first.complete(null));
     shard
         .store()
-        .versions(batch.stream().map(Check::key).toList())
-        .whenComplete((versions, _) -> first.complete(versions));
+        .stamps(batch.stream().map(Check::key).toList())
+        .whenComplete((stamps, _) -> first.complete(stamps));
     Futures.whenDone(
         first,
         shard.loop(),
-        (versions, _) -> {
+        (stamps, _) -> {
           stall.cancel();
-          report(batch, versions, 0, shard.loop().clock().nanos());
+          report(batch, stamps, 0, shard.loop().clock().nanos());
         });
     sendSoon();
   }
@@ -102,15 +102,15 @@ final class VersionChecks {
    * The longer those took, the more keys follow, or an overloaded loop would starve them.
    */
   private void report(
-      List<Check> batch, @Nullable List<Version> versions, int from, long lastTurnNanos) {
+      List<Check> batch, @Nullable List<Stamp> stamps, int from, long lastTurnNanos) {
     long nowNanos = shard.loop().clock().nanos();
     long keys = MIN_KEYS_PER_TURN + (nowNanos - lastTurnNanos) / NANOS_PER_FURTHER_KEY;
     int to = (int) Math.min(batch.size(), from + keys);
     for (int i = from; i < to; i++) {
-      batch.get(i).checked(versions == null ? null : versions.get(i));
+      batch.get(i).checked(stamps == null ? null : stamps.get(i));
     }
     if (to < batch.size()) {
-      shard.loop().schedule(1, () -> report(batch, versions, to, nowNanos));
+      shard.loop().schedule(1, () -> report(batch, stamps, to, nowNanos));
     } else {
       batches--;
       sendSoon();

@@ -11,6 +11,8 @@ import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Together;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.Found;
@@ -35,6 +37,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +49,7 @@ final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
 
   /**
-   * QuorumReads that share a view and a thread. A few at a time, as any of them may wait for the
-   * disk.
+   * Reads that share a view and a thread. A few at a time, as any of them may wait for the disk.
    */
   private static final int CHUNK = 16;
 
@@ -80,7 +82,19 @@ final class QuorumReads {
   CompletableFuture<Reply> versions(ReadVersions read) {
     return admit(
         read.keys().stream().map(Key::position).toList(),
-        () -> records -> new Versions(read.keys().stream().map(records::version).toList()));
+        () -> {
+          List<Key> keys = read.keys();
+          List<Token> guards = keys.stream().map(this::guardOf).toList();
+          return records ->
+              new Versions(
+                  IntStream.range(0, keys.size())
+                      .mapToObj(i -> records.stamp(keys.get(i), guards.get(i)))
+                      .toList());
+        });
+  }
+
+  private Token guardOf(Key key) {
+    return requireNonNull(term.tablets().at(key.position())).guardOrFloor(key.position());
   }
 
   CompletableFuture<Reply> together(ReadTogether read) {
@@ -94,7 +108,16 @@ final class QuorumReads {
   CompletableFuture<Reply> list(ListKeys list) {
     return admit(
         List.of(list.prefix().position()),
-        () -> records -> new Listed(records.list(list.prefix(), list.after(), list.limit())));
+        () -> {
+          Token guard = guardOf(list.prefix());
+          return records ->
+              new Listed(
+                  new StampedPage(
+                      records.list(list.prefix(), list.after(), list.limit()),
+                      list.stamped()
+                          ? records.absences(list.prefix().position(), guard)
+                          : Stamp.UNKNOWN_ABSENCE));
+        });
   }
 
   CompletableFuture<Reply> highestToken(ReadHighestToken read) {

@@ -70,6 +70,11 @@ public final class Guards {
     return guard == null ? Token.NONE : guard.token();
   }
 
+  /** Never falls, unless the floor is lost, and no tombstone of this token has been dropped. */
+  Token atOrFloor(long position) {
+    return at(position).max(floor);
+  }
+
   /** G2, G3, G10. {@code interval} must start inside the tablet, and may reach past its end. */
   InstallResult install(Interval interval, Guard guard) {
     Token token = guard.token();

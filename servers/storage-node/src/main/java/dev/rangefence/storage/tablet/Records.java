@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -49,6 +52,28 @@ public final class Records implements AutoCloseable {
   public Version version(Key key) {
     Head head = head(key);
     return head == null || head.isTombstone() ? Version.ABSENT : head.version();
+  }
+
+  /** Takes the guard as it was when these records were. */
+  public Stamp stamp(Key key, Token guard) {
+    Head head = head(key);
+    return head == null || head.isTombstone()
+        ? Stamp.ofAbsence(head == null ? Version.ABSENT : head.version(), guard)
+        : Stamp.ofValue(head.version());
+  }
+
+  /** See {@link StampedPage#absences}. */
+  public Stamp absences(long position, Token guard) {
+    List<Version> tombstones = new ArrayList<>();
+    heads(
+        Rows.TOMBSTONE,
+        Cursor.over(Interval.at(position)),
+        (_, head) ->
+            tombstones.add(head.version()) && tombstones.size() <= StampedPage.MAX_TOMBSTONES);
+    return tombstones.size() > StampedPage.MAX_TOMBSTONES
+        ? Stamp.UNKNOWN_ABSENCE
+        : Stamp.ofAbsence(
+            tombstones.stream().max(Version::compareTo).orElse(Version.ABSENT), guard);
   }
 
   /** See {@link dev.rangefence.store.Store#list}. */

@@ -68,6 +68,11 @@ public final class Tablet {
     return guards.highest();
   }
 
+  /** What a {@link dev.rangefence.store.Stamp} needs to know of the guard. */
+  public Token guardOrFloor(long position) {
+    return guards.atOrFloor(position);
+  }
+
   /** G5: a tombstone is needed only as long as an older write under its token could be admitted. */
   public boolean mayForget(long position, Version tombstone) {
     return phase == TabletPhase.SERVING && guards.at(position).isAbove(tombstone.token());
