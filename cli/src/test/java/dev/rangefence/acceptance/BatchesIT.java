@@ -26,6 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -68,6 +72,7 @@ final class BatchesIT {
       theLargestBatchesCommit();
       aLongListingComesFromMemoryAndCanBeCheckedByTheNextOwner();
       createAndDropIfEmptyNeverBothSucceed();
+      aSnapshotOfManyPagesSeesEachRenamedKeyOnce();
       listingGoesOnWhileTheOwnerIsDead();
     }
   }
@@ -113,18 +118,18 @@ final class BatchesIT {
   }
 
   private void aLongListingComesFromMemoryAndCanBeCheckedByTheNextOwner() throws Exception {
-    Prefix tables = Prefix.of("{shop}/table/");
+    ListCursor tables = ListCursor.of(Prefix.of("{shop}/table/")).limit(700);
     for (int from = 0; from < 2500; from += 500) {
       Batch batch = new Batch();
       keys("{shop}/table/", from, from + 500).forEach(key -> batch.put(key, VALUE));
       client.commit(batch);
     }
-    assertThat(keysOf(pages(client, tables))).isEqualTo(keys("{shop}/table/", 0, 2500));
+    assertThat(keysOf(pages(client::list, tables))).isEqualTo(keys("{shop}/table/", 0, 2500));
     long fetches = app.serverStats().count(Count.STORAGE_LISTINGS);
 
     client.commit(
         new Batch().delete(key("{shop}/table/", 0)).put(key("{shop}/table/", 2500), VALUE));
-    List<Listing> pages = pages(app, tables);
+    List<Listing> pages = pages(app::list, tables);
 
     assertThat(keysOf(pages)).isEqualTo(keys("{shop}/table/", 1, 2501));
     assertThat(app.serverStats().count(Count.STORAGE_LISTINGS)).isPositive().isEqualTo(fetches);
@@ -161,6 +166,32 @@ final class BatchesIT {
     }
   }
 
+  private void aSnapshotOfManyPagesSeesEachRenamedKeyOnce() throws Exception {
+    String names = "{shop}/name/";
+    Batch create = new Batch();
+    keys(names, 0, 30).forEach(key -> create.put(key, VALUE));
+    client.commit(create);
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      Future<?> renames =
+          thread.submit(() -> {
+            for (int i = 0; i < 300; i++) {
+              client.commit(new Batch().delete(key(names, i)).put(key(names, i + 30), VALUE));
+              if (i % 100 == 50) {
+                giveShopTo(i == 150 ? "app" : "cache-1");
+              }
+            }
+            return null;
+          });
+      do {
+        List<Versioned> values =
+            app.snapshot(view ->
+                view.getAll(keysOf(pages(view::list, ListCursor.of(Prefix.of(names)).limit(8)))));
+        assertThat(values).hasSize(30).allMatch(Versioned::found);
+      } while (!renames.isDone());
+      renames.get();
+    }
+  }
+
   private void listingGoesOnWhileTheOwnerIsDead() throws Exception {
     Key last = Key.of("{shop}/last/key");
     giveShopTo("cache-1");
@@ -175,10 +206,10 @@ final class BatchesIT {
     cluster.up();
   }
 
-  private static List<Listing> pages(RangefenceClient through, Prefix prefix) {
-    List<Listing> pages = new ArrayList<>(List.of(through.list(ListCursor.of(prefix).limit(700))));
+  private static List<Listing> pages(Function<ListCursor, Listing> list, ListCursor first) {
+    List<Listing> pages = new ArrayList<>(List.of(list.apply(first)));
     while (pages.getLast().next().isPresent()) {
-      pages.add(through.list(pages.getLast().next().orElseThrow()));
+      pages.add(list.apply(pages.getLast().next().orElseThrow()));
     }
     return pages;
   }

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.protocol.Reply;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ final class Query<T> extends Operation<T> {
     }
     reads.counters().queries.increment();
     reads.counters().local.add(newKeys.length - openCount);
+    for (int slot : set.pageSlots()) {
+      if (!set.isAnswered(slot)) {
+        open(slot);
+      }
+    }
     if (openCount == 0 && set.isSnapshot()) {
       deliver();
     }
@@ -125,6 +131,15 @@ final class Query<T> extends Operation<T> {
   void answer(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
     int grownBytes = value.length() - set.value(slot).length();
     set.record(slot, version, value, fromNanos, untilNanos, group);
+    answered(slot, grownBytes);
+  }
+
+  /** Takes a page that is {@link #needed}. */
+  void answer(int slot, Reply.Listed page, long fromNanos, long untilNanos) {
+    answered(slot, set.record(slot, page, fromNanos, untilNanos));
+  }
+
+  private void answered(int slot, long grownBytes) {
     open[slot] = false;
     gather(grownBytes);
     if (!done() && (--openCount == 0 || set.isContradicted())) {
@@ -165,7 +180,8 @@ final class Query<T> extends Operation<T> {
   /** Says whether that was enough to end the query. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
     for (int slot = 0; slot < open.length; slot++) {
-      Copy copy = set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
+      boolean isKey = set.pageRequest(slot) == null;
+      Copy copy = isKey && set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
       if (copy != null && copy.isLeased(nowNanos, nowMillis)) {
         set.record(slot, copy, nowNanos);
       }

@@ -5,17 +5,23 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.protocol.LentBytes;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that must be read as of one instant, and the latest answer for each. A key is known by
- * its <em>slot</em>. One thread at a time uses a set: the caller's, or the loop while a {@link
- * Query} is open on it.
+ * its <em>slot</em>. A page of a listing has a slot too, with its prefix for a key. One thread at a
+ * time uses a set: the caller's, or the loop while a {@link Query} is open on it.
  */
 final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
@@ -27,6 +33,9 @@ final class ReadSet {
 
   /** Null until the slot's first answer. Empty for no value. */
   private @Nullable Payload[] values;
+
+  /** By slot. Most sets have none. */
+  private Map<Integer, PageSlot> pages = Map.of();
 
   /** The slots whose answers a caller has seen, if any. */
   private @Nullable BitSet shown;
@@ -52,6 +61,24 @@ final class ReadSet {
     versions = Arrays.copyOf(versions, keys.length);
     values = Arrays.copyOf(values, keys.length);
     spans.grow(keys.length);
+  }
+
+  /** Returns the page's slot. */
+  int add(PageRequest page) {
+    add(new Key[] {page.prefix().asKey()});
+    pages = pages.isEmpty() ? new LinkedHashMap<>() : pages;
+    pages.put(keys.length - 1, new PageSlot(page));
+    return keys.length - 1;
+  }
+
+  Set<Integer> pageSlots() {
+    return pages.keySet();
+  }
+
+  /** Null if the slot is a key's. */
+  @Nullable PageRequest pageRequest(int slot) {
+    PageSlot page = pages.isEmpty() ? null : pages.get(slot);
+    return page == null ? null : page.request;
   }
 
   int size() {
@@ -82,6 +109,9 @@ final class ReadSet {
     for (int slot = 0; slot < keys.length; slot++) {
       bytes += value(slot).length();
     }
+    for (PageSlot page : pages.values()) {
+      bytes += page.bytes;
+    }
     return bytes;
   }
 
@@ -99,6 +129,25 @@ final class ReadSet {
       versions[slot] = version;
       values[slot] = value;
     }
+  }
+
+  /**
+   * Takes a page, and returns how many bytes more the set now holds. As with an absent key, an
+   * equal answer says nothing of the time in between: a key may have come and gone.
+   */
+  long record(int slot, Reply.Listed answer, long fromNanos, long untilNanos) {
+    PageSlot page = Objects.requireNonNull(pages.get(slot));
+    long bytesBefore = page.bytes;
+    spans.set(slot, fromNanos, untilNanos, Spans.ALONE);
+    values[slot] = Bytes.EMPTY;
+    contradicted |= page.replace(answer) && shown != null && shown.get(slot);
+    return page.bytes - bytesBefore;
+  }
+
+  /** The answer in the slot of {@code cursor}'s page. */
+  Listing listing(int slot, ListCursor cursor) {
+    PageSlot page = Objects.requireNonNull(pages.get(slot));
+    return new Listing(cursor, page.items, page.more);
   }
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
@@ -184,6 +233,31 @@ final class ReadSet {
       spans.forgetTimes(nowNanos);
       clockCheckNanos = nowNanos;
       clockCheckMillis = nowMillis;
+    }
+  }
+
+  /** A page that the set holds, and its latest answer. */
+  private static final class PageSlot {
+    private static final int ITEM_BYTES = 128;
+
+    final PageRequest request;
+    List<Listing.Item> items = List.of();
+    boolean more;
+    long bytes;
+
+    PageSlot(PageRequest request) {
+      this.request = request;
+    }
+
+    /** Says whether the answer differs from the one before. */
+    boolean replace(Reply.Listed answer) {
+      List<Listing.Item> latest =
+          answer.keys().stream().map(row -> new Listing.Item(row.key(), row.version())).toList();
+      boolean differs = more != answer.more() || !items.equals(latest);
+      items = latest;
+      more = answer.more();
+      bytes = latest.stream().mapToLong(item -> ITEM_BYTES + (long) item.key().length()).sum();
+      return differs;
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -32,11 +33,11 @@ final class Reads {
   private static final int FIRST_KEYS_PER_REQUEST = 8;
 
   /**
-   * One attempt at one key, for one round of a query.
+   * One attempt at one key or page, for one round of a query.
    *
    * @param held the copy whose version it offers. With none, it may offer the query's own.
    */
-  private record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held) {
+  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held) {
     boolean needed() {
       return query.needed(slot) != null && query.round() == round;
     }
@@ -87,7 +88,7 @@ final class Reads {
     return ++lastNumber;
   }
 
-  /** Makes one attempt at a key of {@code query}, unless it has its answer by now. */
+  /** Makes one attempt at a key or page of {@code query}, unless it has its answer by now. */
   void route(Query<?> query, int slot, int refusals, boolean avoidOwner) {
     Key key = query.needed(slot);
     if (key == null) {
@@ -95,7 +96,7 @@ final class Reads {
     }
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
-      call(toOwners, owner, false).add(query, slot, key, refusals);
+      ask(owner, false, query, slot, refusals);
       return;
     }
     Connection backup = router.backup(key);
@@ -104,8 +105,47 @@ final class Reads {
     } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
       retries.backOff(refusals, () -> route(query, slot, refusals + 1, false));
     } else {
-      keysAtBackups++;
-      call(toBackups, backup, true).add(query, slot, key, refusals);
+      ask(backup, true, query, slot, refusals);
+    }
+  }
+
+  private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
+    PageRequest page = query.set().pageRequest(slot);
+    if (page == null) {
+      keysAtBackups += backup ? 1 : 0;
+      call(backup ? toBackups : toOwners, server, backup)
+          .add(query, slot, query.set().key(slot), refusals);
+    } else {
+      Want want = new Want(query, slot, query.round(), refusals, null);
+      server.start(new PageCall(this, want, page, server, backup));
+    }
+  }
+
+  /** Makes the next attempt after a refusal, unless none can help. */
+  void declined(
+      Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
+    Failure failure = Failure.of(server.address(), why).causedBy(cause);
+    want.query.obstacle = failure;
+    switch (why) {
+      case WRONG_OWNER -> {
+        counters.redirects.increment();
+        router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
+      }
+      case OVERLOADED, UNAVAILABLE -> {
+        // An owner that is cut off from storage still answers, so it is never found silent.
+        boolean avoidOwner = why == Refusal.UNAVAILABLE && !backup;
+        retries.backOff(
+            want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
+      }
+      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> want.query.fail(failure);
+    }
+  }
+
+  /** Makes the next attempt after one whose server went silent or away. */
+  void lost(Want want, Failure why) {
+    if (want.needed()) {
+      want.query.obstacle = why;
+      route(want.query, want.slot, want.refusals, false);
     }
   }
 
@@ -251,23 +291,8 @@ final class Reads {
     }
 
     private void onDeclined(Want want, Refusal why, String cause) {
-      if (!responsible || !want.needed()) {
-        return;
-      }
-      Failure failure = Failure.of(connection.address(), why).causedBy(cause);
-      want.query.obstacle = failure;
-      switch (why) {
-        case WRONG_OWNER -> {
-          counters.redirects.increment();
-          router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
-        }
-        case OVERLOADED, UNAVAILABLE -> {
-          // An owner that is cut off from storage still answers, so it is never found silent.
-          boolean avoidOwner = why == Refusal.UNAVAILABLE && !backup;
-          retries.backOff(
-              want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
-        }
-        case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> want.query.fail(failure);
+      if (responsible && want.needed()) {
+        declined(want, connection, backup, mapEpoch, why, cause);
       }
     }
 
@@ -280,12 +305,7 @@ final class Reads {
     void onLost(Failure why) {
       if (responsible) {
         resign();
-        for (Want want : wants) {
-          if (want.needed()) {
-            want.query.obstacle = why;
-            route(want.query, want.slot, want.refusals, false);
-          }
-        }
+        wants.forEach(want -> lost(want, why));
       }
     }
 

@@ -146,8 +146,14 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
     Objects.requireNonNull(cursor, "the cursor is null");
-    return submit(
-        new PendingListing(router, retries, counters, cursor, after(clock.nanos(), timeout)));
+    long nowMillis = clock.wallMillis();
+    long nowNanos = clock.nanos();
+    Key[] noKeys = {};
+    ReadSet set = new ReadSet(noKeys, nowNanos, nowMillis);
+    int slot = set.add(cursor.request());
+    Query<Listing> query =
+        new Query<>(reads, set, same -> set.listing(slot, cursor), null, after(nowNanos, timeout));
+    return read(query, noKeys, nowNanos, nowMillis);
   }
 
   @Override

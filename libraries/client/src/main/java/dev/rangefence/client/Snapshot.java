@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  * Steps are taken one after another, so ask for keys together where you can.
  */
 public interface Snapshot {
-  /** The most distinct keys that one run may read. */
+  /** The most distinct keys that one run may read. A page of a listing counts as one. */
   int MAX_KEYS = 8192;
 
   /** Reads one key. */
@@ -31,4 +32,20 @@ public interface Snapshot {
 
   /** As {@link #getAll}. The future fails only with a {@link ReadException}. */
   CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys);
+
+  /** Lists the first 1,000 keys under a prefix. */
+  default Listing list(Prefix prefix) {
+    return list(ListCursor.of(prefix));
+  }
+
+  /** Lists any page. All pages that one run is shown are of its one instant. */
+  Listing list(ListCursor cursor);
+
+  /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */
+  default CompletableFuture<Listing> listAsync(Prefix prefix) {
+    return listAsync(ListCursor.of(prefix));
+  }
+
+  /** As {@link #list(ListCursor)}. The future fails only with a {@link ReadException}. */
+  CompletableFuture<Listing> listAsync(ListCursor cursor);
 }

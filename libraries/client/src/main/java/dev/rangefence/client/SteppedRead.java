@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.PageRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -13,15 +14,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a caller's function until one run has been shown a single instant (S6).
  *
- * <p>A run has one {@link ReadSet}, and each step is a {@link Query} that adds keys to it. A later
- * run first reads all the keys of the run before it together. If the function asks for the same
- * keys again, as it mostly does, nothing can then go wrong. If its keys depend on a value that
- * keeps changing, writes are paused from the third run on.
+ * <p>A run has one {@link ReadSet}, and each step is a {@link Query} that adds keys or a page to
+ * it. A later run first reads all the keys of the run before it together. If the function asks for
+ * the same keys again, as it mostly does, nothing can then go wrong. If its keys depend on a value
+ * that keeps changing, writes are paused from the third run on.
  */
 final class SteppedRead<T extends @Nullable Object> {
   private static final int FIRST_RUN_WITH_PAUSES = 3;
@@ -45,7 +47,7 @@ final class SteppedRead<T extends @Nullable Object> {
   /** Runs {@code reader} on this thread. */
   T run(Function<Snapshot, T> reader) {
     try {
-      for (Run run = new Run(List.of()); ; run = after(run)) {
+      for (Run run = new Run(Wanted.NOTHING); ; run = after(run)) {
         try {
           T result = reader.apply(run);
           if (run.end()) {
@@ -63,7 +65,7 @@ final class SteppedRead<T extends @Nullable Object> {
   }
 
   CompletableFuture<T> runAsync(Function<Snapshot, ? extends CompletionStage<T>> reader) {
-    runAsync(reader, new Run(List.of()));
+    runAsync(reader, new Run(Wanted.NOTHING));
     return outcome;
   }
 
@@ -95,7 +97,12 @@ final class SteppedRead<T extends @Nullable Object> {
       throw new ReadException(Reason.TIMEOUT, "the keys of a snapshot kept changing for too long");
     }
     reads.counters().reruns.increment();
-    return new Run(spoiled.askedKeys());
+    return new Run(spoiled.asked());
+  }
+
+  /** What a step, or a whole run, asks for. */
+  private record Wanted(List<Key> keys, List<PageRequest> pages) {
+    static final Wanted NOTHING = new Wanted(List.of(), List.of());
   }
 
   /**
@@ -104,18 +111,20 @@ final class SteppedRead<T extends @Nullable Object> {
   private final class Run implements Snapshot {
     private final ReadSet set;
     private final Map<Key, Integer> slots = new HashMap<>();
-    private List<Key> toPrefetch;
+    private final Map<PageRequest, Integer> pageSlots = new HashMap<>();
+    private Wanted toPrefetch;
     private volatile boolean contradicted;
 
     // Guarded by this.
     private final Set<Key> asked = new LinkedHashSet<>();
+    private final Set<PageRequest> askedPages = new LinkedHashSet<>();
     private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     private boolean ended;
 
-    Run(List<Key> likelyKeys) {
+    Run(Wanted likely) {
       long startMillis = reads.clock().wallMillis();
       this.set = new ReadSet(new Key[0], reads.clock().nanos(), startMillis);
-      this.toPrefetch = likelyKeys;
+      this.toPrefetch = likely;
       if (++runs == FIRST_RUN_WITH_PAUSES) {
         pauses.turnOn();
       }
@@ -130,8 +139,24 @@ final class SteppedRead<T extends @Nullable Object> {
     @Override
     public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keyList) {
       List<Key> keys = List.copyOf(keyList);
+      return enqueue(new Wanted(keys, List.of()), () -> show(keys));
+    }
+
+    @Override
+    public Listing list(ListCursor cursor) {
+      client.requireMayBlock();
+      return Blocking.read(listAsync(cursor));
+    }
+
+    @Override
+    public CompletableFuture<Listing> listAsync(ListCursor cursor) {
+      return enqueue(new Wanted(List.of(), List.of(cursor.request())), () -> show(cursor));
+    }
+
+    private <R> CompletableFuture<R> enqueue(Wanted wanted, Supplier<R> show) {
+      List<Key> keys = wanted.keys();
       CompletableFuture<Boolean> mayStart = new CompletableFuture<>();
-      CompletableFuture<List<Versioned>> step;
+      CompletableFuture<R> step;
       synchronized (this) {
         if (ended) {
           throw new IllegalStateException(
@@ -140,42 +165,48 @@ final class SteppedRead<T extends @Nullable Object> {
         Failure tooMany = Failure.ifTooManyKeys(keys.size(), Limits.MAX_KEYS_PER_READ);
         if (tooMany == null) {
           int newKeys = (int) keys.stream().distinct().filter(key -> !asked.contains(key)).count();
-          tooMany = Failure.ifTooManyKeys(asked.size() + newKeys, MAX_KEYS);
+          int newPages = askedPages.containsAll(wanted.pages()) ? 0 : 1;
+          tooMany =
+              Failure.ifTooManyKeys(
+                  asked.size() + askedPages.size() + newKeys + newPages, MAX_KEYS);
         }
         if (tooMany != null) {
           return CompletableFuture.failedFuture(tooMany.toReadException());
         }
         asked.addAll(keys);
+        askedPages.addAll(wanted.pages());
         // After a failed step the set is in no known state, and all later steps fail with it.
-        step = CompletableFuture.allOf(lastStep, mayStart).thenCompose(none -> step(keys));
+        step = CompletableFuture.allOf(lastStep, mayStart).thenCompose(none -> step(wanted, show));
         lastStep = step;
       }
       mayStart.complete(true); // Outside the lock, since a step can run the caller's code.
       return step.copy();
     }
 
-    private CompletableFuture<List<Versioned>> step(List<Key> keys) {
+    private <R> CompletableFuture<R> step(Wanted wanted, Supplier<R> show) {
+      int sizeBefore = set.size();
+      List<Wanted> all = List.of(wanted, toPrefetch);
+      toPrefetch = Wanted.NOTHING;
+      all.forEach(each -> each.pages().forEach(page -> pageSlots.computeIfAbsent(page, set::add)));
       List<Key> unread = new ArrayList<>();
-      for (List<Key> wanted : List.of(keys, toPrefetch)) {
-        for (Key key : wanted) {
-          if (slots.putIfAbsent(key, slots.size()) == null) {
+      for (Wanted each : all) {
+        for (Key key : each.keys()) {
+          if (slots.putIfAbsent(key, set.size() + unread.size()) == null) {
             unread.add(key);
           }
         }
       }
-      toPrefetch = List.of();
-      if (unread.isEmpty()) {
-        return CompletableFuture.completedFuture(show(keys));
+      if (unread.isEmpty() && set.size() == sizeBefore) {
+        return CompletableFuture.completedFuture(show.get());
       }
       Key[] newKeys = unread.toArray(new Key[0]);
       set.add(newKeys);
-      Query<List<Versioned>> query =
-          new Query<>(reads, set, same -> keepAndShow(keys), pauses, deadlineNanos);
+      Query<R> query = new Query<>(reads, set, same -> keepAndShow(show), pauses, deadlineNanos);
       long nowMillis = reads.clock().wallMillis();
       return client.read(query, newKeys, reads.clock().nanos(), nowMillis);
     }
 
-    private List<Versioned> keepAndShow(List<Key> keys) {
+    private <R> R keepAndShow(Supplier<R> show) {
       if (set.isContradicted()) {
         contradicted = true;
         throw CONTRADICTED.toReadException();
@@ -183,7 +214,13 @@ final class SteppedRead<T extends @Nullable Object> {
       for (int slot = 0; slot < set.size(); slot++) {
         set.keep(slot);
       }
-      return show(keys);
+      return show.get();
+    }
+
+    private Listing show(ListCursor cursor) {
+      int slot = Objects.requireNonNull(pageSlots.get(cursor.request()));
+      set.markShown(slot);
+      return set.listing(slot, cursor);
     }
 
     private List<Versioned> show(List<Key> keys) {
@@ -202,8 +239,8 @@ final class SteppedRead<T extends @Nullable Object> {
       return !contradicted;
     }
 
-    synchronized List<Key> askedKeys() {
-      return List.copyOf(asked);
+    synchronized Wanted asked() {
+      return new Wanted(List.copyOf(asked), List.copyOf(askedPages));
     }
   }
 }

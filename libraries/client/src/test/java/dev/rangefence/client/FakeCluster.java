@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Link;
@@ -10,6 +11,7 @@ import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -101,6 +103,10 @@ final class FakeCluster {
     return set(key, Bytes.utf8(value));
   }
 
+  void delete(Key key) {
+    set(key, (Bytes) null);
+  }
+
   private Version set(Key key, Bytes value) {
     Version version = new Version(++lastVersion);
     changedNanos.put(key, world.nowNanos());
@@ -149,6 +155,8 @@ final class FakeCluster {
         }
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));
+      } else if (message instanceof Request.ListKeys list) {
+        link.send(call, list(list));
       } else if (message instanceof Request.Scan scan) {
         link.send(call, page(scan.after() == null ? table : table.tailMap(scan.after(), false)));
       }
@@ -197,6 +205,29 @@ final class FakeCluster {
         version = set(change.key(), change.value());
       }
       return new Reply.Committed(version, List.of());
+    }
+
+    private Reply list(Request.ListKeys request) {
+      PageRequest page = request.page();
+      Prefix prefix = page.prefix();
+      if (!owns(prefix.asKey()) && !request.backup()) {
+        return new Reply.Refused(Refusal.WRONG_OWNER, map.epoch());
+      }
+      List<Reply.ListedKey> keys =
+          table.keySet().stream()
+              .filter(prefix::matches)
+              .filter(key -> page.after() == null || key.compareTo(page.after()) > 0)
+              .map(key -> new Reply.ListedKey(key, get(key).version()))
+              .toList();
+      long sinceNanos =
+          changedNanos.keySet().stream()
+              .filter(prefix::matches)
+              .mapToLong(changedNanos::get)
+              .max()
+              .orElse(0);
+      int count = Math.min(page.limit(), keys.size());
+      return new Reply.Listed(
+          map.epoch(), world.nowNanos() - sinceNanos, keys.subList(0, count), count < keys.size());
     }
 
     private Reply page(Map<Key, Versioned> rest) {

@@ -56,6 +56,25 @@ final class ListingsTest extends Story {
   }
 
   @Test
+  void aPageIsAsOldAsTheLastWriteThatMayHaveTouchedIt() {
+    long second = Duration.ofSeconds(1).toNanos();
+    committed(client.put(PREFIX + "a", "v"));
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(listed(list()).ageNanos()).as("also when fetched").isBetween(second, 2 * second);
+
+    committed(client.put("{t}/elsewhere", "v"));
+    assertThat(listed(list()).ageNanos()).isGreaterThan(second);
+
+    committed(client.put(PREFIX + "came", "v"));
+    committed(client.put(PREFIX + "came", null));
+    assertThat(listed(list()).ageNanos()).isLessThan(second / 100);
+
+    world.runFor(Duration.ofSeconds(2));
+    move(a, b);
+    assertThat(listed(list(clientOf(b), FIRST_PAGE)).ageNanos()).isLessThan(second / 10);
+  }
+
+  @Test
   void aPageCostsItsOwnKeysHoweverManyTheTagHas() {
     fill(client, 5000);
     long before = a.cache().stats().memoryBytes();

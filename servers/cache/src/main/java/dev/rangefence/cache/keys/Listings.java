@@ -122,6 +122,7 @@ final class Listings {
         fetches.noteUnknown(change.key());
       }
     }
+    shard.recentWrites().ended(Long.hashCode(write.position()));
     keepWithinLimit();
   }
 

@@ -131,9 +131,10 @@ final class PageFetches {
     private void learn(KeyPage page) {
       Tenure tenure = filling;
       if (tenure != null && shard.isUnbroken(tenure, request.prefix().position())) {
-        long nowNanos = shard.loop().clock().nanos();
-        known.learn(tenure.id(), request, page, nowNanos);
-        replayCommits(tenure, nowNanos);
+        int hash = Long.hashCode(request.prefix().position());
+        long sinceNanos = shard.recentWrites().unchangedSinceNanos(hash, tenure);
+        known.learn(tenure.id(), request, page, sinceNanos);
+        replayCommits(tenure, shard.loop().clock().nanos());
       }
     }
 

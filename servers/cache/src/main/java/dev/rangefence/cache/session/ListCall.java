@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.PageReader;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.core.Key;
@@ -61,7 +62,7 @@ final class ListCall implements PageReader {
     }
     List<Reply.ListedKey> keys =
         page.entries().stream().map(row -> new Reply.ListedKey(row.key(), row.version())).toList();
-    long ageNanos = 0;
+    long ageNanos = Ages.of(loop.clock().nanos(), sinceNanos);
     session.link().send(call, new Reply.Listed(session.mapEpoch(), ageNanos, keys, page.more()));
   }
 }

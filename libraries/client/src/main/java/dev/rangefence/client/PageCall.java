@@ -1,0 +1,66 @@
+package dev.rangefence.client;
+
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+
+/** One request for a page of a listing. It is routed and retried as that for a key is. */
+final class PageCall extends Call {
+  private final Reads reads;
+  private final Reads.Want want;
+  private final PageRequest page;
+  private final Connection connection;
+  private final boolean backup;
+  private final long mapEpoch;
+
+  /** False once another attempt has taken over. It may still answer, but retries nothing. */
+  private boolean responsible = true;
+
+  PageCall(Reads reads, Reads.Want want, PageRequest page, Connection connection, boolean backup) {
+    this.reads = reads;
+    this.want = want;
+    this.page = page;
+    this.connection = connection;
+    this.backup = backup;
+    this.mapEpoch = reads.router().epoch();
+  }
+
+  @Override
+  Request send() {
+    return new Request.ListKeys(mapEpoch, backup, page);
+  }
+
+  @Override
+  boolean onReply(Reply reply) {
+    if (!want.needed()) {
+      return true;
+    }
+    if (reply instanceof Reply.Listed listed) {
+      want.query().answer(want.slot(), listed, repliedNanos - listed.ageNanos(), sentNanos);
+    } else if (responsible && reply instanceof Reply.Refused refused) {
+      reads.declined(want, connection, backup, mapEpoch, refused.why(), refused.cause());
+    } else if (responsible) {
+      reads.declined(want, connection, backup, mapEpoch, Refusal.UNAVAILABLE, "");
+    }
+    return true;
+  }
+
+  @Override
+  void onSilence(Failure why) {
+    onLost(why);
+  }
+
+  @Override
+  void onLost(Failure why) {
+    if (responsible) {
+      responsible = false;
+      reads.lost(want, why);
+    }
+  }
+
+  @Override
+  boolean abandoned() {
+    return !want.needed();
+  }
+}
