@@ -1,6 +1,7 @@
 package dev.rangefence.raft.fake;
 
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.StateMachine;
@@ -73,6 +74,19 @@ public final class FakeGroup {
     leaderSeenNanos = nanos();
     log.add(new Logged(++term, null));
     announce();
+  }
+
+  /** The last committed entry. */
+  public LogPosition end() {
+    return new LogPosition(log.getLast().term(), log.size());
+  }
+
+  /** Puts every disk back to when the log had {@code entries}. All replicas must have crashed. */
+  public void rollBack(long entries) {
+    log.subList((int) entries, log.size()).clear();
+    uncommitted.clear();
+    snapshot = null;
+    leader = null;
   }
 
   /** Keeps commands uncommitted, as a slow majority would. Barriers still pass. */

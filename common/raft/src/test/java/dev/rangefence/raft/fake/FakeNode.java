@@ -22,6 +22,7 @@ final class FakeNode implements Consensus {
   private final FakeRaft raft;
   private final Set<String> stored = new TreeSet<>();
   private final Map<String, FakeReplica<?, ?>> open = new TreeMap<>();
+  final Map<String, Witnesses> witnesses = new TreeMap<>();
   Member self;
 
   FakeNode(FakeRaft raft, Member self) {
@@ -51,6 +52,7 @@ final class FakeNode implements Consensus {
     }
     FakeReplica<C, R> replica =
         new FakeReplica<>(raft.group(group), self, machine, loop, folder(group));
+    this.witnesses.put(group, witnesses);
     stored.add(group);
     open.put(group, replica);
     raft.group(group).opened(replica, members);

@@ -3,6 +3,7 @@ package dev.rangefence.raft.fake;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Witnesses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -78,6 +79,11 @@ public final class FakeRaft {
 
   public void reconnect(String name) {
     isolated.remove(name);
+  }
+
+  /** What {@code node} opened {@code group} with. No replica here ever needs to ask them. */
+  public Witnesses witnessesOf(String node, String group) {
+    return nodes.get(node).witnesses.get(group);
   }
 
   public FakeGroup group(String name) {

@@ -1,5 +1,6 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Install;
@@ -11,8 +12,6 @@ import java.util.concurrent.CompletableFuture;
 /** One request on its way to an answer, through any number of redirects. */
 final class PendingRequest {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
-  private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
 
   final long position;
   final Request request;
@@ -21,7 +20,8 @@ final class PendingRequest {
   final CompletableFuture<Reply> reply = new CompletableFuture<>();
 
   private final long deadlineNanos;
-  private long pauseNanos;
+  private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(50));
+  private boolean retried;
 
   PendingRequest(long position, Request request, long nowNanos) {
     this.position = position;
@@ -49,8 +49,8 @@ final class PendingRequest {
 
   /** The pause before the next attempt: none the first time, and then longer each time. */
   long nextPauseNanos() {
-    long pause = pauseNanos;
-    pauseNanos = Math.clamp(2 * pause, FIRST_PAUSE_NANOS, LONGEST_PAUSE_NANOS);
-    return pause;
+    boolean first = !retried;
+    retried = true;
+    return first ? 0 : backoff.nextNanos();
   }
 }

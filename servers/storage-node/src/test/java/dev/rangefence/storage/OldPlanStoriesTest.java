@@ -1,0 +1,100 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.raft.fake.FakeGroup;
+import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** G13: the controllers go back in time, and storage does not. */
+final class OldPlanStoriesTest {
+  private static final List<Key> KEYS =
+      IntStream.range(0, 200).mapToObj(i -> Key.of("key-" + i)).toList();
+
+  private SimStorage storage;
+  private SimWorld world;
+  private FakeGroup placement;
+  private Token token;
+
+  @BeforeEach
+  void prepare(@TempDir Path folder) {
+    storage = new SimStorage(3, folder).up();
+    world = storage.world;
+    placement = storage.raft.group("placement");
+    token = storage.own();
+    KEYS.forEach(key -> storage.write(key, Version.of(token, 1), key.bytes()));
+  }
+
+  @Test
+  void aPlanFromBeforeEveryNodeWasReplacedDeletesNothing() {
+    long copy = placement.end().index();
+    grow(4, 6);
+    shrink(1, 3);
+
+    restore(copy);
+
+    assertWhole(3);
+  }
+
+  @Test
+  void aPlanFromBeforeTheClusterGrewAdoptsTheNewGroups() {
+    long copy = placement.end().index();
+    List<StorageOverview.Group> before = grow(4, 7).groups();
+
+    restore(copy);
+
+    assertThat(assertWhole(7).groups())
+        .extracting(StorageOverview.Group::id)
+        .isEqualTo(before.stream().map(StorageOverview.Group::id).toList());
+  }
+
+  @Test
+  void aPlanIsRebuiltFromNothingWhileANodeIsDead() {
+    grow(4, 5);
+    storage.crash("storage-2");
+
+    restore(0);
+
+    assertWhole(4);
+  }
+
+  private StorageOverview grow(int first, int last) {
+    IntStream.rangeClosed(first, last).forEach(i -> storage.start("storage-" + i));
+    return storage.settle();
+  }
+
+  private void shrink(int first, int last) {
+    IntStream.rangeClosed(first, last)
+        .forEach(i -> world.await(storage.admin.drain("storage-" + i)));
+    world.runFor(Duration.ofSeconds(1));
+    storage.settle();
+    IntStream.rangeClosed(first, last).forEach(i -> storage.crash("storage-" + i));
+  }
+
+  private void restore(long entries) {
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    placement.rollBack(entries);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
+  }
+
+  private StorageOverview assertWhole(int nodes) {
+    StorageOverview overview = storage.settle();
+    assertThat(overview.groups())
+        .hasSize(nodes)
+        .allMatch(group -> group.whole() && group.members().size() == 3);
+    List<Version> versions = world.await(storage.callAlone(store -> store.versions(KEYS)));
+    assertThat(versions).hasSameSizeAs(KEYS).containsOnly(Version.of(token, 1));
+    return overview;
+  }
+}

@@ -1,0 +1,188 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Witnesses.Answer;
+import dev.rangefence.raft.Witnesses.Occasion;
+import dev.rangefence.raft.Witnesses.Question;
+import dev.rangefence.raft.fake.FakeGroup;
+import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.replicated.ReplicatedStore;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** G11: what a replica that starts without a leader is told, at the worst moments. */
+final class WitnessStoriesTest {
+  private static final Key KEY = Key.of("door");
+  private static final Bytes OPEN = Bytes.utf8("open");
+  private static final WriteResult APPLIED = new WriteResult.Applied();
+
+  private SimStorage storage;
+  private SimWorld world;
+  private Token token;
+  private int id;
+  private FakeGroup group;
+  private String leader;
+  private String asker;
+
+  @BeforeEach
+  void prepare(@TempDir Path folder) {
+    storage = new SimStorage(11, folder).up();
+    world = storage.world;
+    token = storage.own();
+    id = storage.tabletOf(KEY).group();
+    group = storage.raft.group(Group.nameOf(id));
+    leader = storage.leaderOf(KEY);
+    asker = leader.equals("storage-1") ? "storage-2" : "storage-1";
+    world.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void aWriteThatOnlyItsCacheServerKnowsOfIsInTheAnswer() {
+    world.wires().hold(leader, "controller-*");
+    world.runFor(Duration.ofSeconds(10));
+    world.wires().hold("cache-1", "controller-*");
+    LogPosition written = write(1);
+
+    CompletableFuture<Answer> answer = ask(Occasion.UNVOUCHED, 0);
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(answer).as("while the cache server has not been heard").isNotDone();
+    world.wires().release("cache-1", "controller-*");
+
+    assertThat(world.await(answer).acknowledged()).isEqualTo(written);
+  }
+
+  @Test
+  void theMarkOutlivesEveryProcessThatKnewIt() {
+    LogPosition written = write(1);
+    world.runFor(Duration.ofMillis(120));
+    world.process("cache-1", Role.CACHE).crash();
+    List.copyOf(storage.processes.keySet()).forEach(storage::crash);
+    long start = world.nowNanos();
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.start(asker);
+
+    assertThat(world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged()).isEqualTo(written);
+    assertThat(Duration.ofNanos(world.nowNanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void anAcknowledgementThatArrivesAfterThePromiseIsNotActedOn() {
+    world.wires().hold(leader, "controller-*");
+    world.runFor(Duration.ofSeconds(10));
+    write(1);
+    LogPosition before = group.end();
+    world.wires().hold(leader, "cache-1");
+    CompletableFuture<WriteResult> write =
+        storage.call(store -> store.write(KEY, Version.of(token, 2), OPEN));
+    world.runFor(Duration.ofMillis(20));
+
+    Answer answer = world.await(ask(Occasion.UNVOUCHED, before.term() + 100));
+    assertThat(write).isNotDone();
+    world.wires().release(leader, "cache-1");
+
+    assertThat(answer).isEqualTo(new Answer(before, before.term() + 100));
+    assertThat(world.await(write)).isEqualTo(new WriteResult.Doubtful());
+  }
+
+  @Test
+  void aCacheServerThatStartsAfterThePromiseKeepsIt() {
+    write(1);
+    world.await(ask(Occasion.UNVOUCHED, group.end().term() + 100));
+    SimProcess late = world.process("cache-2", Role.CACHE);
+    Store store =
+        ReplicatedStore.opener(late, List.of(SimWorld.addressOf("controller-1"))).open(late.loop());
+
+    CompletableFuture<Stored> read = late.call(() -> store.read(KEY));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
+  void aLeaderOfThePromisedTermIsServedAgain() {
+    world.await(ask(Occasion.UNVOUCHED, group.end().term() + 1));
+    group.elect(asker);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(write(1)).isEqualTo(world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged());
+  }
+
+  @Test
+  void aTabletIsNotGivenToAGroupOnTheWordOfALeaderThatWasPromisedAway() {
+    int target = id % 3 + 1;
+    FakeGroup receiver = storage.raft.group(Group.nameOf(target));
+    world.await(ask(target, Occasion.UNVOUCHED, receiver.end().term() + 100));
+
+    CompletableFuture<Void> move = storage.admin.move(KEY.position(), target);
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(move).isCompletedExceptionally();
+    assertThat(storage.tabletOf(KEY).group()).isEqualTo(id);
+  }
+
+  @Test
+  void aWitnessThatIsHeardButHearsNothingHoldsUpNobodyForLong() {
+    world.wires().hold("controller-*", "cache-1");
+    long start = world.nowNanos();
+
+    world.await(ask(Occasion.UNVOUCHED, 0));
+
+    assertThat(Duration.ofNanos(world.nowNanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aGroupThatExistsIsNotFoundedAgain() {
+    assertThat(world.await(ask(Occasion.FOUNDING, 0)).acknowledged())
+        .isGreaterThan(LogPosition.START);
+  }
+
+  @Test
+  void withNoControllerOnlyAGroupWithAllOfItsVotersGoesOn() {
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    CompletableFuture<Answer> partial = ask(id % 3 + 1, Occasion.UNVOUCHED, 0);
+    CompletableFuture<Answer> whole = ask(Occasion.EVERY_VOTER_ANSWERED, 0);
+
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(whole).as("while the controllers may only be starting").isNotDone();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(whole).isDone();
+    assertThat(partial).isNotDone();
+  }
+
+  private LogPosition write(int sequence) {
+    assertThat(storage.write(KEY, Version.of(token, sequence), OPEN)).isEqualTo(APPLIED);
+    return group.end();
+  }
+
+  private CompletableFuture<Answer> ask(Occasion occasion, long term) {
+    return ask(id, occasion, term);
+  }
+
+  /** Asks again after each failure, as a replica does. */
+  private CompletableFuture<Answer> ask(int about, Occasion occasion, long term) {
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    world.after(Duration.ofMillis(50), () -> pause.complete(null));
+    return pause
+        .thenCompose(_ ->
+            storage.raft.witnessesOf(asker, Group.nameOf(about)).ask(new Question(occasion, term)))
+        .exceptionallyCompose(_ -> ask(about, occasion, term));
+  }
+}
