@@ -1,5 +1,6 @@
 package dev.rangefence.cli;
 
+import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.bench.BenchCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
@@ -44,6 +45,7 @@ public final class Main {
           LocateCommand.class,
           MoveCommand.class,
           DrainCommand.class,
+          AcceptLossCommand.class,
           UndrainCommand.class,
           ChurnCommand.class,
           RangeCommand.class,

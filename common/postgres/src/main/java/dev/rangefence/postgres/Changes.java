@@ -2,33 +2,27 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import java.sql.Connection;
+import dev.rangefence.store.history.CommitMark;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import org.postgresql.util.PSQLWarning;
+import java.util.stream.IntStream;
 
-/** Calls the procedures of {@code routines.sql}, and reads their outcomes. */
+/** Calls the procedures of {@code guards.sql}, and reads their outcomes. */
 final class Changes {
-  record Write(Key key, Version version, @Nullable Bytes value) {
-    int bytes() {
-      return key.length() + (value == null ? 0 : value.length());
-    }
-  }
+  record Install(Interval interval, Token token, HolderId holder) {}
 
-  record Install(Interval interval, Token token) {}
+  /** The results of one durable commit, in the order of its requests. */
+  record Committed<R>(List<R> results, CommitMark mark) {}
 
   private enum Kind {
     DONE,
@@ -39,86 +33,87 @@ final class Changes {
 
   private record Outcome(Kind kind, Interval interval, Token token) {}
 
+  private static final Comparator<Change> BY_KEY = Comparator.comparing(Change::key);
+
   private Changes() {}
 
-  static List<WriteResult> write(Connection connection, List<Write> writes) throws SQLException {
-    List<Write> sorted = writes.stream().sorted(Comparator.comparing(Write::key)).toList();
-    try (PreparedStatement call = connection.prepareStatement("call rangefence.write(?,?,?,?)")) {
-      call.setObject(1, sorted.stream().mapToLong(write -> write.key().position()).toArray());
-      call.setObject(2, Lookups.arrays(sorted.stream().map(Write::key).toList()));
-      call.setObject(3, sorted.stream().mapToLong(write -> write.version().value()).toArray());
-      byte[][] values = new byte[sorted.size()][];
-      for (int i = 0; i < values.length; i++) {
-        Bytes value = sorted.get(i).value();
-        if (value != null) {
-          values[i] = value.unsafeArray();
-        }
+  static Committed<WriteResult> write(Session session, List<Write> writes)
+      throws SQLException, NotApplied {
+    List<List<Change>> changes =
+        writes.stream().map(write -> write.changes().stream().sorted(BY_KEY).toList()).toList();
+    List<Integer> order =
+        IntStream.range(0, writes.size())
+            .boxed()
+            .sorted(Comparator.comparing(i -> changes.get(i).getFirst(), BY_KEY))
+            .toList();
+    List<Change> all = order.stream().flatMap(i -> changes.get(i).stream()).toList();
+    try (PreparedStatement call = session.prepare("call rangefence.write(?,?,?,?,?,?,?)")) {
+      call.setObject(3, order.stream().mapToLong(i -> writes.get(i).position()).toArray());
+      call.setObject(4, order.stream().mapToLong(i -> writes.get(i).version().value()).toArray());
+      call.setObject(5, order.stream().mapToInt(i -> changes.get(i).size()).toArray());
+      call.setObject(6, Lookups.arrays(all.stream().map(Change::key).toList()));
+      call.setObject(7, values(all));
+      Committed<Outcome> commit = commit(session, call);
+      WriteResult[] results = new WriteResult[writes.size()];
+      for (int sent = 0; sent < results.length; sent++) {
+        results[order.get(sent)] = ofWrite(commit.results().get(sent));
       }
-      call.setObject(4, values);
-      List<Outcome> outcomes = outcomes(call);
-      // Versions are unique to a key, so this finds each write without hashing its value.
-      Map<Map.Entry<Key, Version>, WriteResult> results = new HashMap<>();
-      for (int i = 0; i < sorted.size(); i++) {
-        results.put(
-            Map.entry(sorted.get(i).key(), sorted.get(i).version()), ofWrite(outcomes.get(i)));
-      }
-      return writes.stream().map(w -> Map.entry(w.key(), w.version())).map(results::get).toList();
+      return new Committed<>(List.of(results), commit.mark());
     }
   }
 
-  static List<InstallResult> install(Connection connection, List<Install> installs)
-      throws SQLException {
-    try (PreparedStatement call = prepare(connection, "call rangefence.install(?,?,?)", installs)) {
-      return outcomes(call).stream().map(Changes::ofInstall).toList();
+  static Committed<InstallResult> install(Session session, List<Install> installs)
+      throws SQLException, NotApplied {
+    try (PreparedStatement call =
+        prepare(session, "call rangefence.install(?,?,?,?,?,?)", installs)) {
+      call.setObject(6, installs.stream().mapToLong(each -> each.holder().value()).toArray());
+      Committed<Outcome> commit = commit(session, call);
+      return new Committed<>(
+          commit.results().stream().map(Changes::ofInstall).toList(), commit.mark());
     }
   }
 
   /** Removes the tombstones that these finished installs have made needless. */
-  static List<Install> sweep(Connection connection, List<Install> installed) throws SQLException {
-    try (PreparedStatement call = prepare(connection, "call rangefence.sweep(?,?,?)", installed)) {
+  static List<Install> sweep(Session session, List<Install> installed) throws SQLException {
+    try (PreparedStatement call = prepare(session, "call rangefence.sweep(?,?,?,?,?)", installed)) {
       call.execute();
       return installed;
     }
   }
 
-  private static PreparedStatement prepare(
-      Connection connection, String sql, List<Install> installs) throws SQLException {
-    PreparedStatement call = connection.prepareStatement(sql);
-    call.setObject(1, installs.stream().mapToLong(each -> each.interval().first()).toArray());
-    call.setObject(2, installs.stream().mapToLong(each -> each.interval().last()).toArray());
-    call.setObject(3, installs.stream().mapToLong(each -> each.token().value()).toArray());
+  private static byte[][] values(List<Change> changes) {
+    byte[][] values = new byte[changes.size()][];
+    for (int i = 0; i < values.length; i++) {
+      Bytes value = changes.get(i).value();
+      if (value != null) {
+        values[i] = value.unsafeArray();
+      }
+    }
+    return values;
+  }
+
+  private static PreparedStatement prepare(Session session, String sql, List<Install> installs)
+      throws SQLException {
+    PreparedStatement call = session.prepare(sql);
+    call.setObject(3, installs.stream().mapToLong(each -> each.interval().first()).toArray());
+    call.setObject(4, installs.stream().mapToLong(each -> each.interval().last()).toArray());
+    call.setObject(5, installs.stream().mapToLong(each -> each.token().value()).toArray());
     return call;
   }
 
-  private static List<Outcome> outcomes(PreparedStatement call) throws SQLException {
-    try (ResultSet row = call.executeQuery()) {
-      requireReplicated(call);
-      row.next();
-      Long[] numbers = (Long[]) row.getArray(1).getArray();
-      List<Outcome> outcomes = new ArrayList<>();
-      for (int i = 0; i < numbers.length; i += 4) {
-        outcomes.add(
-            new Outcome(
-                Kind.values()[numbers[i].intValue()],
-                new Interval(numbers[i + 1], numbers[i + 2]),
-                new Token(numbers[i + 3])));
-      }
-      return outcomes;
+  private static Committed<Outcome> commit(Session session, PreparedStatement call)
+      throws SQLException, NotApplied {
+    ResultSet row = Procedures.commitOrRefuse(call);
+    List<Long> numbers = Session.numbers(row.getArray(2));
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int i = 0; i < numbers.size(); i += 4) {
+      outcomes.add(
+          new Outcome(
+              Kind.values()[numbers.get(i).intValue()],
+              new Interval(numbers.get(i + 1), numbers.get(i + 2)),
+              new Token(numbers.get(i + 3))));
     }
-  }
-
-  /**
-   * A commit whose wait for the synchronous standby is cancelled still succeeds, with a warning,
-   * though a fail-over would lose it. The warning has no code of its own and its text is
-   * translated, so it is known by the server's function that sends it.
-   */
-  private static void requireReplicated(PreparedStatement call) throws SQLException {
-    for (SQLWarning each = call.getWarnings(); each != null; each = each.getNextWarning()) {
-      if (each instanceof PSQLWarning warning
-          && "SyncRepWaitForLSN".equals(warning.getServerErrorMessage().getRoutine())) {
-        throw new SQLException("the synchronous standby has not confirmed a commit");
-      }
-    }
+    return new Committed<>(outcomes, session.markOf(row.getLong(1)));
   }
 
   private static WriteResult ofWrite(Outcome outcome) {

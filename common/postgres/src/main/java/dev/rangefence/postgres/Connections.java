@@ -16,7 +16,17 @@ import org.postgresql.ds.PGSimpleDataSource;
 final class Connections {
   private static final int CONNECT_SECONDS = 5;
   private static final int SILENCE_SECONDS = 10;
+  private static final int INSPECTOR_SECONDS = 3;
   private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("jdbc:postgresql://[^/]*@");
+
+  /**
+   * A statement's timeout runs on through a procedure's commit, and would cancel its wait for the
+   * standby. Nothing here is needed for safety, which {@code rangefence.unlock()} sees to.
+   */
+  static final String SESSION_SETTINGS =
+      "set default_transaction_isolation = 'read committed'; set jit = off;"
+          + " set statement_timeout = 0; set lock_timeout = '1s';"
+          + " set plan_cache_mode = force_generic_plan; set enable_seqscan = off";
 
   private Connections() {}
 
@@ -58,27 +68,36 @@ final class Connections {
     }
   }
 
-  /** Takes {@code source} over. */
-  static HikariDataSource pool(PGSimpleDataSource source, boolean throughPooler, int size) {
+  static PGSimpleDataSource forPool(String url, @Nullable String password, boolean throughPooler) {
+    PGSimpleDataSource source = to(url, password);
     // A connection to a standby would stay in the pool, and fail calls long after a fail-over.
     source.setTargetServerType("primary");
+    source.setHostRecheckSeconds(1);
     // Only named statements get their values in binary. But a pooler may run one in another
     // session, where the same name stands for another statement.
     source.setPrepareThreshold(throughPooler ? 0 : 1);
+    return source;
+  }
+
+  /** Gives up sooner, since a fail-over is noticed only once the silent primary is left. */
+  static PGSimpleDataSource forInspector(
+      String url, @Nullable String password, boolean throughPooler) {
+    PGSimpleDataSource source = forPool(url, password, throughPooler);
+    source.setConnectTimeout(INSPECTOR_SECONDS);
+    source.setSocketTimeout(INSPECTOR_SECONDS);
+    return source;
+  }
+
+  static HikariDataSource pool(PGSimpleDataSource source, int size) {
     HikariConfig config = new HikariConfig();
     config.setDataSource(source);
     config.setPoolName("rangefence-postgres");
     config.setMaximumPoolSize(size);
     config.setMinimumIdle(2);
-    config.setConnectionTimeout(2000);
-    config.setValidationTimeout(1000);
+    config.setConnectionTimeout(1000);
+    config.setValidationTimeout(500);
     config.setInitializationFailTimeout(-1);
-    // A statement's timeout runs on through a procedure's commit, and would cancel its wait for the
-    // standby. Nothing here is needed for safety, which rangefence.unlock() sees to.
-    config.setConnectionInitSql(
-        "set default_transaction_isolation = 'read committed'; set jit = off;"
-            + " set statement_timeout = 0;"
-            + " set plan_cache_mode = force_generic_plan; set enable_seqscan = off");
+    config.setConnectionInitSql(SESSION_SETTINGS);
     return new HikariDataSource(config);
   }
 }

@@ -2,7 +2,6 @@ package dev.rangefence.postgres;
 
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -10,7 +9,6 @@ import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToIntFunction;
-import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,10 +25,10 @@ final class Lane<Q, A> implements AutoCloseable {
   /** Answers a batch, in the order given. */
   @FunctionalInterface
   interface Query<Q, A> {
-    List<A> run(Connection connection, List<Q> batch) throws SQLException;
+    List<A> run(Session session, List<Q> batch) throws SQLException, NotApplied;
   }
 
-  /** One request. Its answer fails if the request was sent and the database gave none. */
+  /** One request. Its answer fails with {@link NotApplied} if that is certain. */
   static final class Job<Q, A> {
     final Q request;
     final CompletableFuture<A> answer = new CompletableFuture<>();
@@ -40,16 +38,16 @@ final class Lane<Q, A> implements AutoCloseable {
     }
   }
 
-  private final DataSource database;
+  private final Sessions sessions;
   private final Query<Q, A> query;
   private final ToIntFunction<Q> bytesOf;
   private final SequencedSet<Job<Q, A>> queue = new LinkedHashSet<>();
   private long queuedBytes;
   private boolean closed;
-  private volatile boolean failing;
+  private volatile String lastWarning = "";
 
-  Lane(String name, int threads, DataSource database, Query<Q, A> query, ToIntFunction<Q> bytesOf) {
-    this.database = database;
+  Lane(String name, int threads, Sessions sessions, Query<Q, A> query, ToIntFunction<Q> bytesOf) {
+    this.sessions = sessions;
     this.query = query;
     this.bytesOf = bytesOf;
     for (int i = 0; i < threads; i++) {
@@ -69,6 +67,13 @@ final class Lane<Q, A> implements AutoCloseable {
     return job;
   }
 
+  /** Queues {@code request}, whose answer nobody awaits, unless another is queued. */
+  synchronized void offerIfIdle(Q request) {
+    if (queue.isEmpty()) {
+      offer(request);
+    }
+  }
+
   /** Takes {@code job} back if it has not been sent, and says whether it could. */
   synchronized boolean withdraw(Job<Q, A> job) {
     boolean queued = queue.remove(job);
@@ -82,23 +87,44 @@ final class Lane<Q, A> implements AutoCloseable {
     while (awaitWork()) {
       List<Job<Q, A>> batch = List.of();
       // Jobs stay in the queue until there is a connection, so an outage leaves none in doubt.
-      try (Connection connection = database.getConnection()) {
+      try (Session session = sessions.open()) {
         batch = takeBatch();
         if (!batch.isEmpty()) {
-          List<A> answers = query.run(connection, batch.stream().map(job -> job.request).toList());
-          for (int i = 0; i < answers.size(); i++) {
-            batch.get(i).answer.complete(answers.get(i));
-          }
-          failing = false;
+          answer(session, batch);
         }
+      } catch (NotApplied noSession) {
+        fail(takeBatch(), noSession);
       } catch (SQLException | RuntimeException e) {
-        if (!failing) {
-          failing = true;
-          LOG.log(Level.WARNING, "PostgreSQL failed a call: " + e);
-        }
-        batch.forEach(job -> job.answer.completeExceptionally(e));
+        fail(batch, e);
       }
     }
+  }
+
+  /** A request that the database rejects must not take its neighbours with it. */
+  private void answer(Session session, List<Job<Q, A>> batch) throws SQLException {
+    try {
+      List<A> answers = query.run(session, batch.stream().map(job -> job.request).toList());
+      for (int i = 0; i < answers.size(); i++) {
+        batch.get(i).answer.complete(answers.get(i));
+      }
+      lastWarning = "";
+    } catch (NotApplied refusal) {
+      if (batch.size() > 1 && refusal.mayBeOneRequest()) {
+        answer(session, batch.subList(0, batch.size() / 2));
+        answer(session, batch.subList(batch.size() / 2, batch.size()));
+      } else {
+        fail(batch, refusal);
+      }
+    }
+  }
+
+  private void fail(List<Job<Q, A>> batch, Exception e) {
+    String warning = "a call to PostgreSQL failed: " + e.getMessage();
+    if (!warning.equals(lastWarning)) {
+      lastWarning = warning;
+      LOG.log(Level.WARNING, warning);
+    }
+    batch.forEach(job -> job.answer.completeExceptionally(e));
   }
 
   private synchronized boolean awaitWork() {

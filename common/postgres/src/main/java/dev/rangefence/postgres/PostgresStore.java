@@ -1,41 +1,53 @@
 package dev.rangefence.postgres;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
-import dev.rangefence.postgres.Changes.Write;
+import dev.rangefence.postgres.Lookups.Listing;
+import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
-import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.WriteResult.Reason;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Sighting;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Brings the lanes' answers back to one loop, and gives each call a deadline. */
-final class PostgresStore implements Store {
+final class PostgresStore implements RestorableStore {
   private static final Duration DEADLINE = Duration.ofSeconds(3);
 
-  /** How far a call got without an answer. */
-  private enum Failure {
-    SHED,
-    NOT_SENT,
-    UNANSWERED
-  }
+  /** A delete that is resent after an install is known for a resend only by its tombstone. */
+  private static final Duration SWEEP_DELAY = Duration.ofSeconds(3);
+
+  private static final String SILENT = "PostgreSQL did not answer";
 
   private final PostgresStorage storage;
   private final Loop loop;
@@ -48,70 +60,80 @@ final class PostgresStore implements Store {
 
   @Override
   public CompletableFuture<Stored> read(Key key) {
-    return call(storage.reads, key, PostgresStore::unavailable);
-  }
-
-  @Override
-  public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    return call(storage.versions, keys, PostgresStore::unavailable);
-  }
-
-  @Override
-  public CompletableFuture<Page> scan(Cursor cursor) {
-    return call(storage.scans, cursor, PostgresStore::unavailable);
-  }
-
-  @Override
-  public CompletableFuture<Page> scanKeys(Cursor cursor) {
-    return call(storage.keyScans, cursor, PostgresStore::unavailable);
-  }
-
-  @Override
-  public CompletableFuture<WriteResult> write(dev.rangefence.store.Write write) {
-    if (write.changes().size() > 1) {
-      throw new UnsupportedOperationException("batches on PostgreSQL");
-    }
-    return call(
-        storage.writes,
-        new Write(
-            write.changes().getFirst().key(), write.version(), write.changes().getFirst().value()),
-        failure ->
-            CompletableFuture.completedFuture(
-                switch (failure) {
-                  case SHED -> new WriteResult.Refused(WriteResult.Reason.OVERLOADED);
-                  case NOT_SENT -> new WriteResult.Refused(WriteResult.Reason.UNAVAILABLE);
-                  case UNANSWERED -> new WriteResult.Doubtful();
-                }));
-  }
-
-  @Override
-  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
-    CompletableFuture<InstallResult> result =
-        call(
-            storage.installs,
-            new Install(interval, token),
-            _ -> CompletableFuture.completedFuture(new InstallResult.Retry()));
-    result.thenAccept(installed -> {
-      if (installed instanceof InstallResult.Covered(Interval covered)) {
-        storage.sweeps.offer(new Install(covered, token));
-      }
-    });
-    return result;
+    return lookUp(lanes -> lanes.reads, key);
   }
 
   @Override
   public CompletableFuture<Together> readTogether(List<Key> keys) {
-    throw new UnsupportedOperationException("readTogether on PostgreSQL");
+    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
+    return lookUp(lanes -> lanes.readsTogether, keys);
+  }
+
+  @Override
+  public CompletableFuture<List<Version>> versions(List<Key> keys) {
+    return lookUp(lanes -> lanes.versions, keys);
   }
 
   @Override
   public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
-    throw new UnsupportedOperationException("list on PostgreSQL");
+    KeyPage.checkLimit(limit);
+    return lookUp(lanes -> lanes.listings, new Listing(prefix, after, limit));
+  }
+
+  @Override
+  public CompletableFuture<Page> scan(Cursor cursor) {
+    return lookUp(lanes -> lanes.scans, cursor);
+  }
+
+  @Override
+  public CompletableFuture<Page> scanKeys(Cursor cursor) {
+    return lookUp(lanes -> lanes.keyScans, cursor);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> write(Write write) {
+    return call(storage.lanes().writes, write)
+        .exceptionally(failure ->
+            failure instanceof NotApplied refusal
+                ? new WriteResult.Refused(refusal.reason(), refusal.why())
+                : new WriteResult.Doubtful());
+  }
+
+  @Override
+  public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
+    Lanes lanes = storage.lanes();
+    return call(lanes.installs, new Install(interval, token, holder))
+        .handle((result, failure) -> {
+          if (result instanceof InstallResult.Covered(Interval covered)) {
+            loop.schedule(SWEEP_DELAY, () -> lanes.sweeps.offer(new Install(covered, token, holder)));
+          }
+          return failure == null ? result : new InstallResult.Retry();
+        });
   }
 
   @Override
   public CompletableFuture<Token> highestToken() {
-    throw new UnsupportedOperationException("highestToken on PostgreSQL");
+    return orUnavailable(storage.inspector.submit(History::highestToken), loop);
+  }
+
+  @Override
+  public Gate gate() {
+    return storage.lanes().gate;
+  }
+
+  @Override
+  public CompletableFuture<Sighting> look() {
+    return storage.look().thenApplyAsync(Function.identity(), loop);
+  }
+
+  @Override
+  public CompletableFuture<Sighting> beginLife(long instance, long life, Token floor) {
+    return storage
+        .inspector
+        .<Sighting>submit(connection -> History.beginLife(connection, instance, life, floor))
+        .handleAsync(
+            (begun, failure) -> failure == null ? begun : new Sighting.Unreachable(why(failure)),
+            loop);
   }
 
   @Override
@@ -119,19 +141,41 @@ final class PostgresStore implements Store {
     loop.execute(() -> List.copyOf(giveUps).forEach(Runnable::run));
   }
 
-  private <Q, A> CompletableFuture<A> call(
-      Lane<Q, A> lane, Q request, Function<Failure, CompletableFuture<A>> otherwise) {
+  /** Holds an answer back until the synchronous standby has what it rests on (H5). */
+  private <Q, A> CompletableFuture<A> lookUp(
+      Function<Lanes, Lane<Q, Unconfirmed<A>>> lane, Q request) {
+    Lanes lanes = storage.lanes();
+    CompletableFuture<A> confirmed =
+        call(lane.apply(lanes), request).thenCompose(seen -> confirm(lanes, seen));
+    return orUnavailable(confirmed, Runnable::run);
+  }
+
+  private <A> CompletableFuture<A> confirm(Lanes lanes, Unconfirmed<A> seen) {
+    CommitMark restsOn = seen.restsOn();
+    if (restsOn != null && lanes.gate.mayShow(seen.instance(), restsOn)) {
+      return completedFuture(seen.answer());
+    }
+    return call(lanes.confirmations, seen.instance())
+        .thenCompose(durable ->
+            durable
+                ? completedFuture(seen.answer())
+                : failedFuture(new SQLException("the database changed during a read")));
+  }
+
+  /** The future fails with {@link NotApplied} if that is certain, and otherwise if in doubt. */
+  private <Q, A> CompletableFuture<A> call(Lane<Q, A> lane, Q request) {
     CompletableFuture<A> result = new CompletableFuture<>();
     Lane.Job<Q, A> job = lane.offer(request);
     if (job == null) {
-      loop.execute(() -> copy(otherwise.apply(Failure.SHED), result));
+      loop.execute(() -> result.completeExceptionally(new NotApplied(Reason.OVERLOADED, "")));
       return result;
     }
     Runnable giveUp =
         () ->
-            copy(
-                otherwise.apply(lane.withdraw(job) ? Failure.NOT_SENT : Failure.UNANSWERED),
-                result);
+            result.completeExceptionally(
+                lane.withdraw(job)
+                    ? new NotApplied(Reason.UNAVAILABLE, SILENT)
+                    : new TimeoutException());
     Timer deadline = loop.schedule(DEADLINE, giveUp);
     giveUps.add(giveUp);
     result.whenComplete((_, _) -> {
@@ -143,25 +187,42 @@ final class PostgresStore implements Store {
           if (failure == null) {
             result.complete(answer);
           } else {
-            giveUp.run();
+            result.completeExceptionally(failure);
           }
         },
         loop);
     return result;
   }
 
-  private static <A> void copy(CompletableFuture<A> done, CompletableFuture<A> to) {
-    if (done.isCompletedExceptionally()) {
-      to.completeExceptionally(done.exceptionNow());
-    } else {
-      to.complete(done.resultNow());
-    }
+  /** Completes on {@code executor}, and fails only with {@link StoreUnavailable}. */
+  static <A> CompletableFuture<A> orUnavailable(CompletableFuture<A> read, Executor executor) {
+    CompletableFuture<A> result = new CompletableFuture<>();
+    read.whenCompleteAsync(
+        (answer, failure) -> {
+          if (failure == null) {
+            result.complete(answer);
+          } else {
+            result.completeExceptionally(unavailable(Causes.unwrap(failure)));
+          }
+        },
+        executor);
+    return result;
   }
 
-  private static <A> CompletableFuture<A> unavailable(Failure failure) {
-    return CompletableFuture.failedFuture(
-        failure == Failure.SHED
-            ? StoreUnavailable.overloaded()
-            : StoreUnavailable.unreachable("PostgreSQL did not answer"));
+  private static StoreUnavailable unavailable(Throwable failure) {
+    Throwable cause = failure instanceof SQLException error ? NotApplied.by(error) : failure;
+    return switch (cause instanceof NotApplied refusal ? refusal.reason() : Reason.UNAVAILABLE) {
+      case OVERLOADED -> StoreUnavailable.overloaded();
+      case REJECTED, DISK_FULL -> StoreUnavailable.rejected(why(cause));
+      case UNAVAILABLE, NOT_INSTALLED -> StoreUnavailable.unreachable(why(cause));
+    };
+  }
+
+  private static String why(Throwable failure) {
+    return switch (Causes.unwrap(failure)) {
+      case SQLException error -> NotApplied.describe(error);
+      case TimeoutException _ -> SILENT;
+      case Throwable other -> String.valueOf(other.getMessage());
+    };
   }
 }

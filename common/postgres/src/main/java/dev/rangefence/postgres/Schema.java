@@ -3,6 +3,7 @@ package dev.rangefence.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.core.link.ClusterId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -13,32 +14,106 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 
-/** Checks that a database can keep the promises, and creates or upgrades the schema. */
+/** Checks that a database can keep the promises, and creates or migrates the schema. */
 final class Schema {
-  private static final int FORMAT = 1;
+  static final int FORMAT = 2;
+  static final String UNFIT = "cannot use this PostgreSQL database: ";
+  static final String INCOMPLETE =
+      "schema rangefence is missing or incomplete. Restore it, or let its restore finish";
 
-  /** The revision of {@code routines.sql}, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 2;
+  /** Says what is wrong with the tables of any format, or is null. A restore adds triggers last. */
+  static final String DEFECT =
+      """
+      select case
+        when bool_or(relpersistence <> 'p')
+          then 'a table in schema rangefence is unlogged, so a crash would empty it'
+        when bool_or(relname <> 'meta' and not exists (select from pg_trigger
+            where tgrelid = c.oid and tgname = 'refuse_bypass' and tgenabled <> 'D'))
+          then 'a refuse_bypass trigger is off or missing, so a write could bypass the cache.'
+            || ' Enable it, or let the restore finish'
+        end
+      from pg_class c where c.oid = any (array[
+        to_regclass('rangefence.meta'), to_regclass('rangefence.objects'),
+        to_regclass('rangefence.guards'), to_regclass('rangefence.slots')]::oid[])
+      """;
+
+  /** The revision of the routines, kept as the schema's comment. The first had none. */
+  private static final int ROUTINES = 3;
+
+  private static final List<String> ROUTINE_SCRIPTS =
+      List.of("guards.sql", "history.sql", "listing.sql");
 
   private static final int OLDEST_SERVER = 14;
 
-  /** Any fixed number: it makes nodes that start together create the tables once. */
+  /** Any fixed number: it makes nodes that start together create or migrate the tables once. */
   private static final long CREATION_LOCK = 0x52464e43_00000000L;
 
   private Schema() {}
 
-  static void prepare(Connection connection, String cluster) throws SQLException {
+  /**
+   * @param id for tables that are made or migrated now
+   */
+  static void prepare(Connection connection, String cluster, ClusterId id) throws SQLException {
     checkServer(connection);
     // Most starts take no lock, so a node that stalls while it starts holds up no other.
     if (routinesIn(connection) < ROUTINES) {
-      connection.setAutoCommit(false);
-      execute(connection, "set transaction isolation level read committed");
-      first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
-      bringUpToDate(connection, cluster);
-      connection.commit();
-      connection.setAutoCommit(true);
+      bringUpToDate(connection, cluster, id, true);
     }
-    checkTables(connection, cluster);
+    int format = checkTables(connection, cluster);
+    require(format == FORMAT, unknownFormat(format));
+  }
+
+  /** Like {@link #prepare}, but makes no tables: a restore may be about to. */
+  static void upgrade(Connection connection, String cluster, ClusterId id) throws SQLException {
+    checkServer(connection);
+    bringUpToDate(connection, cluster, id, false);
+  }
+
+  static String unknownFormat(int format) {
+    return "its tables are in format " + format + ", and this release knows up to " + FORMAT;
+  }
+
+  /**
+   * All of it is one transaction, so a failure leaves the old format whole. After one, the caller
+   * closes the connection.
+   */
+  private static void bringUpToDate(
+      Connection connection, String cluster, ClusterId id, boolean mayCreate) throws SQLException {
+    int patience = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(Runnable::run, 0); // An index on a large table takes its time.
+    connection.setAutoCommit(false);
+    execute(
+        connection,
+        """
+        set transaction isolation level read committed;
+        set local statement_timeout = 0; set local lock_timeout = 0;
+        set local idle_in_transaction_session_timeout = '10s'
+        """);
+    first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
+    int routines = routinesIn(connection);
+    if (routines == 0) {
+      require(mayCreate, INCOMPLETE);
+      execute(connection, script("tables.sql"));
+      update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
+    }
+    int format = checkTables(connection, cluster);
+    if (format == 1) {
+      execute(connection, script("from-format-1.sql"));
+      update(
+          connection,
+          "update rangefence.meta set format = 2, cluster = ?, cluster_id = ?",
+          cluster,
+          id);
+    }
+    if (format == 1 || routines < ROUTINES) {
+      for (String name : ROUTINE_SCRIPTS) {
+        execute(connection, script(name));
+      }
+      execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
+    }
+    connection.commit();
+    connection.setAutoCommit(true);
+    connection.setNetworkTimeout(Runnable::run, patience);
   }
 
   /** Returns 0 if there are no tables yet. */
@@ -52,18 +127,6 @@ final class Schema {
             from pg_namespace n join pg_class c on c.relnamespace = n.oid
             where nspname = 'rangefence' and relname = 'meta'
             """));
-  }
-
-  private static void bringUpToDate(Connection connection, String cluster) throws SQLException {
-    int found = routinesIn(connection);
-    if (found == 0) {
-      createTables(connection, cluster);
-    }
-    if (found < ROUTINES) {
-      checkTables(connection, cluster);
-      execute(connection, script("routines.sql"));
-      execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
-    }
   }
 
   private static void checkServer(Connection connection) throws SQLException {
@@ -80,37 +143,19 @@ final class Schema {
     }
   }
 
-  private static void checkTables(Connection connection, String cluster) throws SQLException {
-    String format = first(connection, "select format from rangefence.meta");
-    require(
-        format.equals(String.valueOf(FORMAT)),
-        "its tables are in format " + format + ", and this release knows format " + FORMAT);
+  /** Returns their format, which this release can read or migrate. */
+  private static int checkTables(Connection connection, String cluster) throws SQLException {
+    String found = first(connection, "select format from rangefence.meta");
+    require(!found.isEmpty(), INCOMPLETE);
+    int format = Integer.parseInt(found);
+    require(format >= 1 && format <= FORMAT, unknownFormat(format));
     String owner = first(connection, "select cluster from rangefence.meta");
     require(
         owner.equals(cluster),
         "its tables belong to cluster '" + owner + "', not to '" + cluster + "'");
-    String unlogged =
-        "select count(*) from pg_class"
-            + " where relnamespace = 'rangefence'::regnamespace and relpersistence <> 'p'";
-    require(
-        first(connection, unlogged).equals("0"),
-        "a table in schema rangefence is unlogged, so a crash would empty it");
-    String triggers =
-        "select count(*) from pg_trigger where tgname = 'refuse_bypass' and tgenabled <> 'D'"
-            + " and tgrelid in ('rangefence.objects'::regclass, 'rangefence.guards'::regclass)";
-    require(
-        first(connection, triggers).equals("2"),
-        "a refuse_bypass trigger is off, so a write could bypass the cache");
-  }
-
-  private static void createTables(Connection connection, String cluster) throws SQLException {
-    execute(connection, script("tables.sql"));
-    try (PreparedStatement insert =
-        connection.prepareStatement("insert into rangefence.meta values (?, ?, 0)")) {
-      insert.setInt(1, FORMAT);
-      insert.setString(2, cluster);
-      insert.execute();
-    }
+    String defect = first(connection, DEFECT);
+    require(defect.isEmpty(), defect);
+    return format;
   }
 
   private static String script(String name) {
@@ -121,22 +166,32 @@ final class Schema {
     }
   }
 
+  private static void update(Connection connection, String sql, String cluster, ClusterId id)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setString(1, cluster);
+      statement.setString(2, id.toString());
+      statement.execute();
+    }
+  }
+
   private static void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
     }
   }
 
+  /** The query's first value, which is empty if it is null or there is none. */
   private static String first(Connection connection, String query) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(query)) {
-      return rows.next() ? rows.getString(1) : "";
+      return rows.next() && rows.getString(1) != null ? rows.getString(1) : "";
     }
   }
 
   private static void require(boolean fit, String otherwise) {
     if (!fit) {
-      throw new UnfitDatabaseException("cannot use this PostgreSQL database: " + otherwise);
+      throw new UnfitDatabaseException(UNFIT + otherwise);
     }
   }
 }

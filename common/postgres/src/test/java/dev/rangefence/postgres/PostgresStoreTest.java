@@ -1,5 +1,7 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -91,7 +93,8 @@ class PostgresStoreTest extends StoreContract {
             "delete from rangefence.objects",
             "truncate rangefence.objects",
             "set session_replication_role = replica; delete from rangefence.objects",
-            "update rangefence.guards set token = 1")) {
+            "update rangefence.slots set commits = commits + 1",
+"update rangefence.guards set token = 1")) {
       assertThatThrownBy(() -> sql(bypass)).hasMessageContaining("only through the cache");
     }
     assertThat(read(KEY).value()).isEqualTo(YES);
@@ -161,9 +164,9 @@ class PostgresStoreTest extends StoreContract {
     Key big = Key.of("big");
     assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
     List<Key> keys = List.of(big, Key.of("none"), big, KEY);
-    try (Connection connection = Connections.to(server.url(), null).getConnection()) {
-      assertThat(Lookups.read(connection, keys))
-          .extracting(Stored::value)
+    try (Session session = Servers.session(server)) {
+      assertThat(Lookups.read(session, keys))
+          .extracting(seen -> seen.answer().value())
           .containsExactly(large, null, large, YES);
     } catch (SQLException e) {
       throw new AssertionError(e);
@@ -178,7 +181,8 @@ class PostgresStoreTest extends StoreContract {
     try {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).getConnection()) {
-        assertThatThrownBy(() -> Lookups.read(standby, List.of(KEY)))
+        Session session = new Session(standby, new Ruling.Open(0, CommitMark.NONE));
+ assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
             .hasMessageContaining("standby");
       }
       for (int i = 0; i < 5; i++) { // Past the pool's dead connections.
@@ -210,8 +214,8 @@ class PostgresStoreTest extends StoreContract {
   @Test
   void anotherClustersOrAnUnknownFormatsTablesAreRefused() throws SQLException {
     assertThatThrownBy(() -> connect("beta")).hasMessageContaining("belong to cluster 'alpha'");
-    sql("update rangefence.meta set format = 2");
-    assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 2");
+    sql("update rangefence.meta set format = 3");
+    assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 3");
   }
 
   @Test

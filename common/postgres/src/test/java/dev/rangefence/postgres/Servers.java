@@ -1,5 +1,7 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -33,6 +35,14 @@ final class Servers {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return free.getLocalPort();
     }
+  }
+
+  /** A session outside any pool, with none of its settings, on whatever instance runs now. */
+  static Session session(LocalPostgres server) throws SQLException {
+    long instance = Long.parseLong(sql(server, "select rangefence.instance()"));
+    return new Session(
+        Connections.to(server.url(), null).getConnection(),
+        new Ruling.Open(instance, CommitMark.NONE));
   }
 
   /** Runs {@code text} as any other program would, and returns the first value that it gives. */

@@ -10,7 +10,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.net.Loops;
 import dev.rangefence.postgres.Changes.Install;
-import dev.rangefence.postgres.Changes.Write;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
@@ -47,7 +47,7 @@ class SurroundingsTest {
   private static final Key KEY = Key.of("grant");
   private static final Token TOKEN = new Token(5);
   private static final Bytes YES = Bytes.utf8("yes");
-  private static final Write GRANT = new Write(KEY, Version.of(TOKEN, 1), YES);
+  private static final Write GRANT = Write.of(KEY, Version.of(TOKEN, 1), YES);
   private static final String ABSENT_STANDBY = "synchronous_standby_names=absent";
 
   @TempDir Path folder;
@@ -80,13 +80,13 @@ class SurroundingsTest {
         "statement_timeout=500ms",
         "client_min_messages=error");
 
-    try (Connection connection = Connections.to(server.url(), null).getConnection()) {
+    try (Session session = Servers.session(server)) {
       for (int attempt = 0; attempt < 2; attempt++) {
-        assertThatThrownBy(() -> Changes.write(connection, List.of(GRANT)))
+        assertThatThrownBy(() -> Changes.write(session, List.of(GRANT)))
             .hasMessageContaining("standby has not confirmed");
       }
-      List<Install> install = List.of(new Install(Interval.ALL, TOKEN.next()));
-      assertThatThrownBy(() -> Changes.install(connection, install))
+      List<Install> install = List.of(new Install(Interval.ALL, TOKEN.next(), HolderId.NOBODY));
+      assertThatThrownBy(() -> Changes.install(session, install))
           .hasMessageContaining("standby has not confirmed");
     }
   }
@@ -102,7 +102,7 @@ class SurroundingsTest {
   }
 
   @Test
-  void theFirstReleasesRoutinesAreReplacedAndItsDataKept() throws SQLException {
+  void olderRoutinesAreReplacedAndItsDataKept() throws SQLException {
     try (var _ = open(server.url())) {
       write(GRANT);
     }
@@ -230,7 +230,7 @@ class SurroundingsTest {
   }
 
   private WriteResult write(Write write) {
-    return await(s -> s.write(write.key(), write.version(), write.value()));
+    return await(s -> s.write(write));
   }
 
   private Stored read(Key key) {

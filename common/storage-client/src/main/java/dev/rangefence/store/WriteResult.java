@@ -27,9 +27,17 @@ public sealed interface WriteResult {
   @Tag(2)
   record GuardsLost(Interval interval, Token floor) implements WriteResult {}
 
-  /** This attempt was not applied and never will be, but another one may be. */
+  /**
+   * This attempt was not applied and never will be, but another one may be.
+   *
+   * @param cause in storage's own words, for users, or empty
+   */
   @Tag(3)
-  record Refused(Reason reason) implements WriteResult {}
+  record Refused(Reason reason, String cause) implements WriteResult {
+    public Refused(Reason reason) {
+      this(reason, "");
+    }
+  }
 
   /** This attempt may have been applied, or may be at any later time until it is fenced. */
   @Tag(4)
@@ -43,6 +51,8 @@ public sealed interface WriteResult {
     OVERLOADED,
     DISK_FULL,
     /** The write's token has not been installed at its position. */
-    NOT_INSTALLED
+    NOT_INSTALLED,
+    /** Storage answered with an error. Retrying soon will not help. */
+    REJECTED
   }
 }

@@ -59,10 +59,12 @@ final class PendingScan extends Operation<Page> {
         return true;
       }
       Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
-      if (why == Refusal.FORBIDDEN) {
-        fail(Failure.of(connection.address(), why));
+      String cause = reply instanceof Reply.Refused refused ? refused.cause() : "";
+      Failure failure = Failure.of(connection.address(), why).causedBy(cause);
+      if (why == Refusal.FORBIDDEN || why == Refusal.STORAGE_ERROR) {
+        fail(failure);
       } else {
-        onLost(Failure.of(connection.address(), why));
+        onLost(failure);
       }
       return true;
     }

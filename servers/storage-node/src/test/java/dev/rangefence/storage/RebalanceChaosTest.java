@@ -152,7 +152,7 @@ final class RebalanceChaosTest {
                 read();
               }
               case WriteResult.Doubtful _ -> write(version, value);
-              case WriteResult.Refused(WriteResult.Reason reason) -> {
+              case WriteResult.Refused(WriteResult.Reason reason, _) -> {
                 check(reason != WriteResult.Reason.NOT_INSTALLED, "a guard vanished");
                 write(version, value);
               }

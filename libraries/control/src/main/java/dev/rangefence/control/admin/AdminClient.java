@@ -144,6 +144,18 @@ public final class AdminClient implements AutoCloseable {
     return ask(new TakeFloor(), Floor.class).thenApply(Floor::token);
   }
 
+  /**
+   * Goes on with a database that lacks acknowledged commits (H3), and returns how many of them were
+   * given up, which is 0 if none was lacking.
+   */
+  public CompletableFuture<Long> acceptLoss() {
+    return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)
+        .thenCompose(reply ->
+            reply instanceof AdminMessage.Loss loss
+                ? order(new AdminMessage.AcceptLoss(loss.instance())).thenApply(_ -> loss.commits())
+                : CompletableFuture.completedFuture(0L));
+  }
+
   /** Makes the running controller at {@code address} a voter, once it has caught up. */
   public CompletableFuture<Void> addController(Address address) {
     return order(new SetController(address, true));

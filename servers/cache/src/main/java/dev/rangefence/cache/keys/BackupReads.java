@@ -152,7 +152,7 @@ final class BackupReads {
     }
 
     @Override
-    public void declined(Refusal why) {
+    public void declined(Decline why) {
       if (sent.isEmpty()) {
         closeRound();
       }

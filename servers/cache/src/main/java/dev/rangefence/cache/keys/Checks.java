@@ -31,7 +31,7 @@ final class Checks {
 
     void failed(Key key, Version current);
 
-    void undecided(Refusal why);
+    void undecided(Decline why);
   }
 
   private final Shard shard;
@@ -112,7 +112,7 @@ final class Checks {
           }
 
           @Override
-          public void declined(Refusal why) {
+          public void declined(Decline why) {
             end(() -> listener.undecided(why));
           }
         });
@@ -177,7 +177,7 @@ final class Checks {
     }
 
     @Override
-    public void declined(Refusal why) {
+    public void declined(Decline why) {
       end(() -> listener.undecided(why));
     }
   }

@@ -98,14 +98,14 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   @Override
-  public void undecided(Refusal why) {
+  public void undecided(Decline why) {
     refuse(why);
   }
 
   /** The check of C1. If it fails, or time is up, the write leaves. */
   private boolean mayGoOn() {
     if (unsent && write.isOverdue()) {
-      refuse(Refusal.UNAVAILABLE);
+      refuse(Decline.UNAVAILABLE);
     } else if (unsent && !shard.mayAnswer(tenure, write.position())) {
       hold();
     }
@@ -170,8 +170,8 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     release();
   }
 
-  private void refuse(Refusal why) {
-    shard.writes().refuse(write, why);
+  private void refuse(Decline why) {
+    shard.writes().refuse(write, why.refusal(), why.cause());
     release();
   }
 

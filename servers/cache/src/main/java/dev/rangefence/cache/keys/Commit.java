@@ -100,7 +100,7 @@ final class Commit {
         shard.ownership().guardsLost(interval, floor);
         fenced();
       }
-      case WriteResult.Refused(WriteResult.Reason reason) -> refused(reason);
+      case WriteResult.Refused(WriteResult.Reason reason, String cause) -> refused(reason, cause);
       case WriteResult.Doubtful _ -> doubtful();
       case null -> doubtful();
     }
@@ -123,8 +123,8 @@ final class Commit {
     }
   }
 
-  private void refused(WriteResult.Reason reason) {
-    if (reason == WriteResult.Reason.UNAVAILABLE) {
+  private void refused(WriteResult.Reason reason, String cause) {
+    if (reason == WriteResult.Reason.UNAVAILABLE || reason == WriteResult.Reason.REJECTED) {
       shard.ownership().storageFailed(write.position());
     } else if (reason == WriteResult.Reason.NOT_INSTALLED) {
       shard.ownership().guardRefused(write.position(), write.version().token());
@@ -138,8 +138,9 @@ final class Commit {
           case UNAVAILABLE, NOT_INSTALLED -> Refusal.UNAVAILABLE;
           case OVERLOADED -> Refusal.OVERLOADED;
           case DISK_FULL -> Refusal.STORAGE_FULL;
+          case REJECTED -> Refusal.STORAGE_ERROR;
         };
-    members.forEach(member -> shard.writes().refuse(member.write().pending(), why));
+    members.forEach(member -> shard.writes().refuse(member.write().pending(), why, cause));
     end(Outcome.NOT_APPLIED);
   }
 

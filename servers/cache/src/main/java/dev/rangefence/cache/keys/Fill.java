@@ -54,7 +54,7 @@ final class Fill implements ReadBudget.Read {
   }
 
   @Override
-  public void declined(Refusal why) {
+  public void declined(Decline why) {
     state.fillEnded(this);
     readers.forEach(reader -> reader.declined(why));
   }

@@ -55,7 +55,7 @@ final class Listings {
 
   void list(PageRequest request, PageReader reader) {
     if (shard.isClosed()) {
-      reader.declined(Refusal.UNAVAILABLE);
+      reader.declined(Decline.UNAVAILABLE);
       return;
     }
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());

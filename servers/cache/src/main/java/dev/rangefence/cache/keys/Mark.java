@@ -52,7 +52,7 @@ final class Mark {
               }
 
               @Override
-              public void declined(Refusal why) {
+              public void declined(Decline why) {
                 if (readers.remove(reader)) {
                   reader.declined(why);
                 }

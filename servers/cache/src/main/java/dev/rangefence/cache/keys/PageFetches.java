@@ -52,7 +52,7 @@ final class PageFetches {
       out.put(request, fetch);
       shard.loop().execute(fetch::send); // Later, so that readers who start over share it.
     } else {
-      reader.declined(Refusal.OVERLOADED);
+      reader.declined(Decline.OVERLOADED);
     }
   }
 
@@ -91,7 +91,7 @@ final class PageFetches {
     void send() {
       sent = true;
       if (shard.isClosed()) {
-        end(null, Refusal.UNAVAILABLE);
+        end(null, Decline.UNAVAILABLE);
         return;
       }
       filling = shard.unbrokenTenureAt(request.prefix().position());
@@ -100,18 +100,18 @@ final class PageFetches {
       Futures.whenDone(
           shard.store().list(request.prefix().asKey(), request.after(), limit),
           shard.loop(),
-          (page, failure) -> end(page, page == null ? refusalFor(failure) : Refusal.UNAVAILABLE));
+          (page, failure) -> end(page, page == null ? declineAfter(failure) : Decline.UNAVAILABLE));
     }
 
-    private Refusal refusalFor(@Nullable Throwable failure) {
-      Refusal why = ReadBudget.refusalFor(failure);
-      if (why == Refusal.UNAVAILABLE) {
+    private Decline declineAfter(@Nullable Throwable failure) {
+      Decline why = Decline.after(failure);
+      if (!why.isOverload()) {
         shard.ownership().storageFailed(request.prefix().position());
       }
       return why;
     }
 
-    private void end(@Nullable KeyPage page, Refusal ifNone) {
+    private void end(@Nullable KeyPage page, Decline ifNone) {
       out.remove(request);
       if (page == null) {
         readers.forEach(reader -> reader.declined(ifNone));

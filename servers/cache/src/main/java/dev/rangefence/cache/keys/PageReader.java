@@ -12,5 +12,5 @@ public interface PageReader {
    */
   void found(KeyPage page, long sinceNanos);
 
-  void declined(Refusal why);
+  void declined(Decline why);
 }

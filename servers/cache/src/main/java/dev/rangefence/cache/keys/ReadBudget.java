@@ -32,7 +32,7 @@ final class ReadBudget {
   interface Read {
     void found(Stored stored);
 
-    void declined(Refusal why);
+    void declined(Decline why);
 
     /** Called just before the read is sent. */
     default void sending() {}
@@ -62,23 +62,15 @@ final class ReadBudget {
     } else if (queue.size() < MAX_QUEUED) {
       queue.add(new Queued(key, read, loop.clock().nanos()));
     } else {
-      loop.execute(() -> read.declined(Refusal.OVERLOADED));
+      loop.execute(() -> read.declined(Decline.OVERLOADED));
     }
-  }
-
-  /** What a reader is told when storage has failed its read. */
-  static Refusal refusalFor(@Nullable Throwable failure) {
-    Throwable cause = failure == null ? null : Causes.unwrap(failure);
-    return cause instanceof StoreUnavailable refusal && refusal.isOverloaded()
-        ? Refusal.OVERLOADED
-        : Refusal.UNAVAILABLE;
   }
 
   private void sendQueued() {
     while (freePlaces > 0 && !queue.isEmpty()) {
       Queued next = queue.remove();
       if (loop.clock().nanos() - next.sinceNanos() > MAX_WAIT_NANOS) {
-        next.read().declined(Refusal.OVERLOADED);
+        next.read().declined(Decline.OVERLOADED);
       } else {
         new Sent(next.key(), next.read()).send();
       }
@@ -111,8 +103,8 @@ final class ReadBudget {
         read.found(stored);
         return;
       }
-      Refusal why = refusalFor(failure);
-      if (why == Refusal.UNAVAILABLE) {
+      Decline why = Decline.after(failure);
+      if (!why.isOverload()) {
         onStorageFailure.accept(key.position());
       }
       read.declined(why);

@@ -18,5 +18,5 @@ public interface Reader {
    */
   void found(Stored stored, long sinceNanos);
 
-  void declined(Refusal why);
+  void declined(Decline why);
 }

@@ -70,7 +70,7 @@ final class Shard {
 
   void read(Key key, Reader reader) {
     if (closed) {
-      reader.declined(Refusal.UNAVAILABLE);
+      reader.declined(Decline.UNAVAILABLE);
       return;
     }
     Tenure tenure = unbrokenTenureAt(key.position());

@@ -80,13 +80,13 @@ public final class Shards {
           }
 
           @Override
-          public void declined(Refusal why) {
+          public void declined(Decline why) {
             countDeclined(why);
             reader.declined(why);
           }
         };
     if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
-      counted.declined(Refusal.OVERLOADED);
+      counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(key.position()));
       shard.loop().execute(() -> shard.read(key, counted));
@@ -104,7 +104,7 @@ public final class Shards {
           }
 
           @Override
-          public void declined(Refusal why) {
+          public void declined(Decline why) {
             countDeclined(why);
             reader.declined(why);
           }
@@ -112,16 +112,16 @@ public final class Shards {
     long position = request.prefix().position();
     shared.ownership().recordLoad(position, LISTING_LOAD);
     if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
-      counted.declined(Refusal.OVERLOADED);
+      counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(position));
       shard.loop().execute(() -> shard.listings().list(request, counted));
     }
   }
 
-  private void countDeclined(Refusal why) {
+  private void countDeclined(Decline why) {
     waitingReads.decrementAndGet();
-    if (why == Refusal.OVERLOADED) {
+    if (why.isOverload()) {
       shared.counters().add(Count.SHED);
     }
   }

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
@@ -45,6 +47,11 @@ final class Writes {
       refuse(write, Refusal.WRONG_OWNER);
     } else if (shard.isClosed() || write.isOverdue()) {
       refuse(write, Refusal.UNAVAILABLE);
+    } else if (tenure == null
+        && shard.store() instanceof RestorableStore database
+        && database.gate().ruling() instanceof Ruling.Closed(boolean refused, String reason)
+        && refused) {
+      refuse(write, Refusal.STORAGE_ERROR, reason); // No tenure begins until an operator acts (H3).
     } else if (tenure == null) {
       hold(write);
     } else {

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
@@ -147,11 +148,11 @@ public final class ClientSession implements Receiver<CacheMessage> {
     Futures.whenDone(
         shards.storeOf(link.loop()).scan(cursor),
         link.loop(),
-        (page, _) -> {
+        (page, failure) -> {
           openScans--;
           Cursor next = page == null ? null : page.next();
           if (page == null || closed) {
-            refuse(call, Refusal.UNAVAILABLE);
+            refuse(call, Decline.after(failure));
           } else if (page.entries().isEmpty() && next != null) {
             scanFrom(call, next);
           } else {
@@ -162,6 +163,10 @@ public final class ClientSession implements Receiver<CacheMessage> {
             link.send(call, new Reply.Page(rows, next != null));
           }
         });
+  }
+
+  void refuse(long call, Decline why) {
+    link.send(call, new Reply.Refused(why.refusal(), mapEpoch(), why.cause()));
   }
 
   void refuse(long call, Refusal why) {

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.keys.Ages;
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.PageReader;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.core.Key;
@@ -49,7 +50,7 @@ final class ListCall implements PageReader {
   }
 
   @Override
-  public void declined(Refusal why) {
+  public void declined(Decline why) {
     loop.execute(() -> session.refuse(call, why));
   }
 

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Reader;
@@ -218,10 +219,10 @@ final class ReadCall {
     }
 
     @Override
-    public void declined(Refusal why) {
+    public void declined(Decline why) {
       link.loop()
           .execute(() -> {
-            send(new AnswerBatch(1).declined(index, why), false, 0);
+            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), false, 0);
             done();
           });
     }

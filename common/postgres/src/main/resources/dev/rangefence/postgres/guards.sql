@@ -1,5 +1,4 @@
--- The rules that guard the tables. A node replaces older ones when it starts, while others still
--- call them: so keep each signature, and raise Schema.ROUTINES with every change.
+-- Installs, writes, and the sweeping of tombstones (G2 to G6, G10).
 --
 -- One advisory lock orders writes against installs: writes share it, an install has it alone.
 -- PostgreSQL grants it in order of arrival, so a stream of writes cannot starve an install.
@@ -23,12 +22,36 @@ begin
   -- Only a warning tells of a commit whose wait for the standby was cancelled.
   perform set_config('client_min_messages', 'warning', true);
   -- A session that waits for a lock outlives a caller that has given up, and they would pile up.
-  perform set_config('lock_timeout', '5s', true);
+  -- A lock on a table is another program's, so the caller is told of it sooner, and by name.
+  perform set_config('lock_timeout', '1s', true);
+  begin
+    lock table rangefence.objects, rangefence.guards, rangefence.slots in row exclusive mode;
+  exception when lock_not_available then
+    raise exception 'another session holds a lock on a table of schema rangefence'
+      using errcode = 'object_in_use';
+  end;
+  perform set_config('lock_timeout', '2500ms', true);
   perform set_config('rangefence.guarded', 'yes', true);
 end $$;
 
 create or replace function rangefence.lock_id() returns bigint language sql immutable
   return x'52464e4300000001'::bigint;
+
+-- The last step before a commit. An error that reaches the caller without this message ahead of it
+-- has certainly rolled everything back. No setting keeps a message of this level from the client.
+create or replace function rangefence.announce_commit() returns void language plpgsql as $$
+begin
+  set constraints all immediate;
+  raise info 'committing' using errcode = 'RF000';
+end $$;
+
+-- A key's record or tombstone. The planner inlines it; the limit keeps it to one probe a key. The
+-- body is a string, so that a restore can drop the table without it.
+create or replace function rangefence.row_of(p bigint, k bytea)
+returns table (version bigint, value bytea, commit_id bigint) language sql stable as $$
+  select version, value, commit_id from rangefence.objects
+  where pos = p and substr(key, 1, 256) = substr(k, 1, 256) and sha256(key) = sha256(k) limit 1
+$$;
 
 -- The guard at a position. A gap reads as a lost guard.
 create or replace function rangefence.guard_at(p bigint) returns rangefence.guards
@@ -44,7 +67,8 @@ begin
     coalesce(g.high + 1, -9223372036854775808),
     coalesce((select min(low) - 1 from rangefence.guards where low > p), 9223372036854775807),
     (select highest_token from rangefence.meta),
-    true);
+    true,
+    0::bigint);
 end $$;
 
 -- The same, but it fixes a gap's floor, which would otherwise rise with every install elsewhere.
@@ -60,8 +84,8 @@ begin
 end $$;
 
 -- Sets an interval's guard, and merges it with equal neighbours.
-create or replace function rangefence.set_guard(lo bigint, hi bigint, t bigint) returns void
-language plpgsql as $$
+create or replace function rangefence.set_guard(lo bigint, hi bigint, t bigint, h bigint)
+returns void language plpgsql as $$
 declare
   below rangefence.guards;
   above rangefence.guards;
@@ -69,66 +93,76 @@ begin
   if lo > -9223372036854775808 then below := rangefence.settled_guard_at(lo - 1); end if;
   if hi < 9223372036854775807 then above := rangefence.settled_guard_at(hi + 1); end if;
   delete from rangefence.guards where low between coalesce(below.low, lo) and coalesce(above.low, hi);
-  if below.token = t and not below.lost then
+  if below.token = t and below.holder = h and not below.lost then
     lo := below.low;
   elsif below.low is not null then
-    insert into rangefence.guards values (below.low, lo - 1, below.token, below.lost);
+    insert into rangefence.guards values (below.low, lo - 1, below.token, below.lost, below.holder);
   end if;
-  if above.token = t and not above.lost then
+  if above.token = t and above.holder = h and not above.lost then
     hi := above.high;
   elsif above.low is not null then
-    insert into rangefence.guards values (hi + 1, above.high, above.token, above.lost);
+    insert into rangefence.guards values (hi + 1, above.high, above.token, above.lost, above.holder);
   end if;
-  insert into rangefence.guards values (lo, hi, t, false);
+  insert into rangefence.guards values (lo, hi, t, false, h);
   update rangefence.meta set highest_token = t where highest_token < t;
 end $$;
 
 -- An outcome is four numbers: its kind, an interval's ends, and a token.
 -- Kinds: 0 done, 1 a higher token is in the way, 2 guards are lost, 3 the token is not installed.
 
--- Raises the guard from the start of an interval, as far as no higher token is in the way (G2, G3).
-create or replace function rangefence.install_one(lo bigint, hi bigint, t bigint) returns bigint[]
-language plpgsql as $$
+-- Raises the guard from the start of an interval, as far as no higher token is in the way (G2, G3),
+-- nor the same token for another holder (G10).
+create or replace function rangefence.install_one(lo bigint, hi bigint, t bigint, h bigint)
+returns bigint[] language plpgsql as $$
 declare
   g rangefence.guards := rangefence.settled_guard_at(lo);
   upto bigint;
 begin
   if g.lost and g.token >= t then
     return array[2, g.low, g.high, g.token];
-  elsif g.token > t then
+  elsif g.token > t or (g.token = t and g.holder <> h) then
     return array[1, lo, least(g.high, hi), g.token];
   end if;
   loop
     upto := least(g.high, hi);
     exit when upto = hi;
     g := rangefence.settled_guard_at(upto + 1);
-    exit when g.token > t or (g.lost and g.token = t);
+    exit when g.token > t or (g.token = t and (g.lost or g.holder <> h));
   end loop;
-  perform rangefence.set_guard(lo, upto, t);
+  perform rangefence.set_guard(lo, upto, t, h);
   return array[0, lo, upto, t];
 end $$;
 
--- Applies a write if its token is the guard, and its version is not below the record's (G4, G5).
--- A repeat writes the row again, so that its commit too waits for synchronous standbys.
-create or replace function rangefence.write_one(p bigint, k bytea, v bigint, val bytea) returns bigint[]
-language plpgsql as $$
+-- Changes all of the keys or none: all if the token is the guard and the version is above each
+-- key's (G4, G5). A write that every key already shows is a resend, and is answered as before.
+create or replace function rangefence.write_one(
+  p bigint, v bigint, keys bytea[], vals bytea[], id bigint)
+returns bigint[] language plpgsql as $$
 declare
   g rangefence.guards := rangefence.guard_at(p);
   t bigint := v >> 24;
+  changed int := 0;
+  fits boolean := t > 0 and g.token = t and not g.lost;
 begin
-  if t = 0 then
-    return array[3, 0, 0, 0];
-  elsif g.token = t and not g.lost then
-    insert into rangefence.objects as o values (p, k, v, val)
-      on conflict (pos, substr(key, 1, 256), sha256(key))
-      do update set version = excluded.version, value = excluded.value
-      where o.version <= excluded.version;
-  else
-    update rangefence.objects set version = v where pos = p and key = k and version = v;
+  if fits and cardinality(keys) > 1 then
+    fits := not exists (select from unnest(keys) k, rangefence.row_of(p, k) o where o.version >= v);
   end if;
-  if found then
+  if fits then
+    insert into rangefence.objects as o select p, k, v, val, id from unnest(keys, vals) u(k, val)
+      on conflict (pos, substr(key, 1, 256), sha256(key))
+      do update set version = v, value = excluded.value, commit_id = id where o.version < v;
+    get diagnostics changed = row_count;
+  end if;
+  if changed = cardinality(keys) then
     return array[0, 0, 0, 0];
-  elsif t > g.token then
+  elsif changed > 0 then
+    raise exception 'another write changed a key of the batch meanwhile'
+      using errcode = 'serialization_failure';
+  elsif cardinality(keys) = (
+      select count(*) from unnest(keys, vals) u(k, val), rangefence.row_of(p, k) o
+      where o.version = v and o.value is not distinct from val) then
+    return array[0, 0, 0, 0];
+  elsif t = 0 or t > g.token then
     return array[3, 0, 0, 0];
   end if;
   insert into rangefence.refused values (nextval('rangefence.refused_slot'), p, v)
@@ -136,41 +170,58 @@ begin
   return array[case when g.lost then 2 else 1 end, g.low, g.high, g.token];
 end $$;
 
+-- These two count their commit even if it changes nothing. It then waits for the standby like any
+-- other, so that no outcome rests on what the standby lacks (H5).
+
 create or replace procedure rangefence.install(
-  lows bigint[], highs bigint[], tokens bigint[], inout outcomes bigint[] default '{}')
+  instance bigint, known bigint[], lows bigint[], highs bigint[], tokens bigint[], holders bigint[],
+  inout id bigint default null, inout outcomes bigint[] default '{}')
 language plpgsql as $$
 begin
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
+  perform rangefence.require(instance, known);
+  id := rangefence.take_slot(0, 28, 1);
   for i in 1 .. cardinality(lows) loop
-    outcomes := outcomes || rangefence.install_one(lows[i], highs[i], tokens[i]);
+    outcomes := outcomes || rangefence.install_one(lows[i], highs[i], tokens[i], holders[i]);
   end loop;
+  perform rangefence.announce_commit();
   commit;
 end $$;
 
--- The caller sorts by key, so that two batches cannot deadlock.
+-- Write i has the next sizes[i] keys and values. The caller sorts the writes and their keys, so
+-- that two calls lock rows in the same order.
 create or replace procedure rangefence.write(
-  positions bigint[], keys bytea[], versions bigint[], vals bytea[],
-  inout outcomes bigint[] default '{}')
+  instance bigint, known bigint[],
+  positions bigint[], versions bigint[], sizes int[], keys bytea[], vals bytea[],
+  inout id bigint default null, inout outcomes bigint[] default '{}')
 language plpgsql as $$
 declare
-  w record;
+  done int := 0;
 begin
   perform rangefence.unlock();
   perform pg_advisory_xact_lock_shared(rangefence.lock_id());
-  for w in select * from unnest(positions, keys, versions, vals) as u(p, k, v, val) loop
-    outcomes := outcomes || rangefence.write_one(w.p, w.k, w.v, w.val);
+  perform rangefence.require(instance, known);
+  id := rangefence.take_slot(0, 28, 1);
+  for i in 1 .. cardinality(positions) loop
+    outcomes := outcomes || rangefence.write_one(positions[i], versions[i],
+      keys[done + 1 : done + sizes[i]], vals[done + 1 : done + sizes[i]], id);
+    done := done + sizes[i];
   end loop;
+  perform rangefence.announce_commit();
   commit;
 end $$;
 
 -- Removes the tombstones that no write can get past any more, since a higher token is installed.
-create or replace procedure rangefence.sweep(lows bigint[], highs bigint[], tokens bigint[])
+-- That install is on the standby, and so are they: a reader needs no word of them.
+create or replace procedure rangefence.sweep(
+  instance bigint, known bigint[], lows bigint[], highs bigint[], tokens bigint[])
 language plpgsql as $$
 begin
   for i in 1 .. cardinality(lows) loop
     loop
       perform rangefence.unlock();
+      perform rangefence.require(instance, known);
       delete from rangefence.objects where ctid = any (array(
         select ctid from rangefence.objects
         where value is null and pos between lows[i] and highs[i] and version >> 24 < tokens[i]
@@ -189,13 +240,4 @@ begin
   perform pg_advisory_xact_lock(rangefence.lock_id());
   delete from rangefence.guards;
   commit;
-end $$;
-
--- Every read calls this, since a standby may lag behind an acknowledged write.
-create or replace function rangefence.on_primary() returns boolean language plpgsql as $$
-begin
-  if pg_is_in_recovery() then
-    raise exception 'this server is a standby';
-  end if;
-  return true;
 end $$;

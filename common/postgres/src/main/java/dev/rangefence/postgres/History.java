@@ -1,0 +1,101 @@
+package dev.rangefence.postgres;
+
+import dev.rangefence.core.Token;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Set;
+
+/** Calls the routines of {@code history.sql}. */
+final class History {
+  /** One statement, so that tables which are being restored cannot pass for whole ones. */
+  private static final String LOOK =
+      "select ("
+          + Schema.DEFECT
+          + "), format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
+          + " rangefence.counts() from rangefence.meta";
+
+  /** A schema, table, column or function is missing. */
+  private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
+
+  private History() {}
+
+  /** Tables of an earlier format, as from an old dump, are migrated and get the id {@code id}. */
+  static Sighting look(Connection connection, String cluster, ClusterId id) throws SQLException {
+    try {
+      return lookOnce(connection, id);
+    } catch (SQLException e) {
+      if (e.getSQLState() == null || !MISSING.contains(e.getSQLState())) {
+        throw e;
+      }
+      Schema.upgrade(connection, cluster, id);
+      return lookOnce(connection, id);
+    }
+  }
+
+  private static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(LOOK);
+        ResultSet row = query.executeQuery()) {
+      if (!row.next()) {
+        return new Sighting.Unfit(Schema.UNFIT + Schema.INCOMPLETE);
+      } else if (row.getString(1) != null) {
+        return new Sighting.Unfit(Schema.UNFIT + row.getString(1));
+      } else if (row.getInt(2) != Schema.FORMAT) {
+        return new Sighting.Unfit(Schema.UNFIT + Schema.unknownFormat(row.getInt(2)));
+      } else if (!row.getString(3).equals(id.toString())) {
+        return new Sighting.Unfit(
+            Schema.UNFIT
+                + "its tables were made anew or are another cluster's. Restore this cluster's"
+                + " tables, or go on with these by 'rangefence recover'");
+      }
+      CommitMark mark = new CommitMark(row.getLong(6), Session.numbers(row.getArray(7)));
+      return new Instance(row.getLong(4), row.getLong(5), mark);
+    }
+  }
+
+  static Instance beginLife(Connection connection, long instance, long life, Token floor)
+      throws SQLException {
+    try (PreparedStatement call =
+        connection.prepareStatement("call rangefence.begin_life(?,?,?)")) {
+      call.setLong(1, instance);
+      call.setLong(2, life);
+      call.setLong(3, floor.value());
+      ResultSet row = Procedures.commit(call);
+      CommitMark mark = new CommitMark(life, Session.numbers(row.getArray(3)));
+      return new Instance(row.getLong(1), row.getLong(2), mark);
+    }
+  }
+
+  /** Returns a mark that the standby has, and that covers all that was visible before the call. */
+  static CommitMark confirm(Session session) throws SQLException {
+    try (PreparedStatement call = session.prepare("call rangefence.confirm(?,?)")) {
+      ResultSet row = Procedures.commit(call);
+      return new CommitMark(session.ruling().mark().life(), Session.numbers(row.getArray(1)));
+    }
+  }
+
+  static Token highestToken(Connection connection) throws SQLException {
+    return new Token(Long.parseLong(fromPrimary(connection, "highest_token")));
+  }
+
+  static ClusterId clusterId(Connection connection) throws SQLException {
+    return ClusterId.parse(fromPrimary(connection, "cluster_id"));
+  }
+
+  private static String fromPrimary(Connection connection, String column) throws SQLException {
+    try (PreparedStatement query =
+            connection.prepareStatement(
+                "select " + column + ", rangefence.instance() from rangefence.meta");
+        ResultSet row = query.executeQuery()) {
+      if (!row.next()) {
+        throw new UnfitDatabaseException(Schema.UNFIT + Schema.INCOMPLETE);
+      }
+      return row.getString(1);
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package dev.rangefence.postgres;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.postgres.Changes.Committed;
+import dev.rangefence.postgres.Changes.Install;
+import dev.rangefence.postgres.Lookups.Listing;
+import dev.rangefence.postgres.Lookups.Unconfirmed;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.Together;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.Gate;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/** A lane for each kind of call, behind one gate and on one pool. */
+final class Lanes implements AutoCloseable {
+  private static final int READERS = 4;
+  private static final int WRITERS = 3;
+  private static final int OTHER_LANES = 8;
+  private static final int KEY_BYTES = 64;
+
+  /** One for each thread, so that no lane waits for another's connection. */
+  static final int CONNECTIONS = READERS + WRITERS + OTHER_LANES;
+
+  final Gate gate;
+  final Lane<Key, Unconfirmed<Stored>> reads;
+  final Lane<List<Key>, Unconfirmed<Together>> readsTogether;
+  final Lane<List<Key>, Unconfirmed<List<Version>>> versions;
+  final Lane<Listing, Unconfirmed<KeyPage>> listings;
+  final Lane<Cursor, Unconfirmed<Page>> scans;
+  final Lane<Cursor, Unconfirmed<Page>> keyScans;
+  final Lane<Write, WriteResult> writes;
+  final Lane<Install, InstallResult> installs;
+  final Lane<Install, Install> sweeps;
+
+  /** Says whether the standby has all that the instance showed before the request (H5). */
+  final Lane<Long, Boolean> confirmations;
+
+  private final Sessions sessions;
+  private final List<Lane<?, ?>> all = new ArrayList<>();
+
+  Lanes(Gate gate, Sessions sessions) {
+    this.gate = gate;
+    this.sessions = sessions;
+    reads = lane("read", READERS, Lookups::read, Key::length);
+    readsTogether = oneByOne("together", Lookups::readTogether, keys -> KEY_BYTES * keys.size());
+    versions = oneByOne("versions", Lookups::versions, keys -> KEY_BYTES * keys.size());
+    listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
+    scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);
+    keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
+    writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
+    installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
+    sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
+    confirmations = lane("confirm", 1, this::confirm, _ -> 0);
+  }
+
+  /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
+  private <R> List<R> pass(Session session, Committed<R> commit) throws SQLException {
+    if (!gate.confirm(session.instance(), commit.mark())) {
+      throw new SQLException("the database changed during a commit");
+    }
+    return commit.results();
+  }
+
+  private List<Boolean> confirm(Session session, List<Long> instances) throws SQLException {
+    boolean open = gate.confirm(session.instance(), History.confirm(session));
+    return instances.stream().map(instance -> open && instance == session.instance()).toList();
+  }
+
+  @FunctionalInterface
+  private interface Single<Q, A> {
+    A run(Session session, Q request) throws SQLException;
+  }
+
+  private <Q, A> Lane<Q, A> oneByOne(String name, Single<Q, A> query, ToIntFunction<Q> bytesOf) {
+    Lane.Query<Q, A> each =
+        (session, batch) -> {
+          List<A> answers = new ArrayList<>();
+          for (Q request : batch) {
+            answers.add(query.run(session, request));
+          }
+          return answers;
+        };
+    return lane(name, 1, each, bytesOf);
+  }
+
+  private <Q, A> Lane<Q, A> lane(
+      String name, int threads, Lane.Query<Q, A> query, ToIntFunction<Q> bytesOf) {
+    Lane<Q, A> lane = new Lane<>(name, threads, sessions, query, bytesOf);
+    all.add(lane);
+    return lane;
+  }
+
+  @Override
+  public void close() {
+    all.forEach(Lane::close);
+    sessions.close();
+  }
+}

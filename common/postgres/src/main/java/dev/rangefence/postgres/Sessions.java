@@ -1,0 +1,75 @@
+package dev.rangefence.postgres;
+
+import com.zaxxer.hikari.HikariDataSource;
+import dev.rangefence.store.WriteResult.Reason;
+import dev.rangefence.store.history.Gate;
+import dev.rangefence.store.history.Ruling;
+import java.sql.SQLException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives out sessions while the gate is open. Each instance of the database gets a new pool: the old
+ * one holds connections to the former primary, and after an outage it waits up to 5 s before it
+ * tries to connect again.
+ */
+final class Sessions implements AutoCloseable {
+  private final Gate gate;
+  private final Supplier<HikariDataSource> newPool;
+  private final Supplier<@Nullable NotApplied> connectFailure;
+  private @Nullable HikariDataSource pool;
+  private long poolInstance;
+  private boolean closed;
+
+  /**
+   * @param connectFailure why the latest attempt to connect failed, if it did
+   */
+  Sessions(
+      Gate gate,
+      Supplier<HikariDataSource> newPool,
+      Supplier<@Nullable NotApplied> connectFailure) {
+    this.gate = gate;
+    this.newPool = newPool;
+    this.connectFailure = connectFailure;
+  }
+
+  Session open() throws NotApplied {
+    Ruling.Open ruling =
+        switch (gate.ruling()) {
+          case Ruling.Open open -> open;
+          case Ruling.Closed shut -> throw NotApplied.by(shut);
+        };
+    HikariDataSource source = poolFor(ruling.instance());
+    NotApplied known = connectFailure.get();
+    if (known != null && source.getHikariPoolMXBean().getTotalConnections() == 0) {
+      throw known; // Waiting for the pool would only make the refusal late.
+    }
+    try {
+      return new Session(source.getConnection(), ruling);
+    } catch (SQLException e) {
+      throw NotApplied.by(e.getCause() instanceof SQLException cause ? cause : e);
+    }
+  }
+
+  private synchronized HikariDataSource poolFor(long instance) throws NotApplied {
+    if (closed) {
+      throw new NotApplied(Reason.UNAVAILABLE, "the store is closed");
+    }
+    if (pool == null || poolInstance != instance) {
+      if (pool != null) {
+        Thread.ofVirtual().name("postgres-old-pool").start(pool::close);
+      }
+      pool = newPool.get();
+      poolInstance = instance;
+    }
+    return pool;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    if (pool != null) {
+      pool.close();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+-- Which database this is, how far it has come, and what its standby has (H1 to H5).
+-- A node replaces older routines when it starts, while others still call them: so keep each
+-- signature, and raise Schema.ROUTINES with every change to any of these scripts.
+
+create or replace function rangefence.fingerprint(text) returns bigint language sql stable
+  return ('x' || left(encode(sha256(convert_to($1, 'UTF8')), 'hex'), 16))::bit(64)::bigint;
+
+-- Changes when the objects are loaded anew, or the database is swapped for a copy.
+create or replace function rangefence.tables_id() returns text language plpgsql stable as $$
+begin
+  return (select oid from pg_database where datname = current_database())
+    || ' ' || pg_relation_filenode('rangefence.objects');
+end $$;
+
+-- Every call checks this, so it asks nothing that is slow. No timeline changes without it: a
+-- promoted standby has a start time of its own.
+create or replace function rangefence.instance() returns bigint language plpgsql stable as $$
+begin
+  if pg_is_in_recovery() then
+    raise exception 'this server is a standby' using errcode = 'RF001';
+  end if;
+  return (
+    select rangefence.fingerprint(concat_ws(' ',
+      extract(epoch from pg_postmaster_start_time()), rangefence.tables_id(), cluster_id, life))
+    from rangefence.meta);
+end $$;
+
+-- The name of a WAL file starts with the timeline. The control file has it only after a checkpoint.
+create or replace function rangefence.lineage() returns bigint language plpgsql as $$
+begin
+  return rangefence.fingerprint(concat_ws(' ', (pg_control_system()).system_identifier,
+    left(pg_walfile_name(pg_current_wal_lsn()), 8), rangefence.tables_id()));
+end $$;
+
+-- The counts of the first n slots.
+create or replace function rangefence.counts(n int default 32) returns bigint[]
+language plpgsql stable set enable_seqscan = off set enable_sort = off as $$
+begin
+  return array(
+    select (select commits from rangefence.slots where slot = s order by commits desc limit 1)
+    from generate_series(0, n - 1) s);
+end $$;
+
+create or replace function rangefence.covers(counts bigint[], other bigint[]) returns boolean
+language plpgsql immutable as $$
+begin
+  for i in 1 .. cardinality(other) loop
+    if coalesce(counts[i], 0) < other[i] then
+      return false;
+    end if;
+  end loop;
+  return true;
+end $$;
+
+-- Raises an error unless this is the instance that the caller may use, and has the commits that the
+-- caller knows of. Only the counts show a machine that was rolled back along with its memory.
+create or replace function rangefence.require(instance bigint, known bigint[]) returns boolean
+language plpgsql stable as $$
+begin
+  if rangefence.instance() is distinct from instance
+      or not rangefence.covers(rangefence.counts(cardinality(known)), known) then
+    raise exception 'the database has restarted or changed, and has yet to be examined'
+      using errcode = 'RF001';
+  end if;
+  return true;
+end $$;
+
+-- Holds one of n slots until this transaction's commit has reached the standby, raises its count by
+-- step, and returns the commit's id. A commit that waits for an absent standby outlives its caller,
+-- so the slots also bound how many sessions can be stuck.
+create or replace function rangefence.take_slot(lowest int, n int, step int) returns bigint
+language plpgsql set enable_seqscan = off set enable_sort = off as $$
+declare
+  s int := lowest;
+  id bigint;
+begin
+  while not pg_try_advisory_xact_lock(rangefence.lock_id() + 1 + s) loop
+    s := s + 1;
+    if s = lowest + n then
+      s := lowest + pg_backend_pid() % n;
+      perform pg_advisory_xact_lock(rangefence.lock_id() + 1 + s);
+      exit;
+    end if;
+  end loop;
+  update rangefence.slots set commits = commits + step
+    where slot = s
+      and commits = (select commits from rangefence.slots where slot = s order by commits desc limit 1)
+    returning commits * 32 + slot into strict id;
+  return id;
+end $$;
+
+-- Returns counts whose commits are all on the synchronous standby, and which include every commit
+-- that was visible before the call (H5). PostgreSQL shows a commit without the standby's word after
+-- a crash or a cancelled wait. But the log reaches the standby in order, so a later commit of our
+-- own proves all the earlier ones.
+create or replace procedure rangefence.confirm(
+  instance bigint, known bigint[], inout counts bigint[] default null)
+language plpgsql as $$
+begin
+  select rangefence.counts() into strict counts where rangefence.require(instance, known);
+  if current_setting('synchronous_standby_names') <> '' and not rangefence.covers(known, counts) then
+    perform rangefence.unlock();
+    perform rangefence.take_slot(28, 4, 0);
+    commit;
+  end if;
+end $$;
+
+-- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
+create or replace procedure rangefence.begin_life(
+  inout instance bigint, new_life bigint, floor bigint,
+  inout lineage bigint default null, inout counts bigint[] default null)
+language plpgsql as $$
+begin
+  perform rangefence.unlock();
+  perform pg_advisory_xact_lock(rangefence.lock_id());
+  perform rangefence.require(instance, '{}');
+  update rangefence.meta set life = new_life, highest_token = greatest(highest_token, floor);
+  delete from rangefence.guards;
+  perform rangefence.settled_guard_at(0);
+  instance := rangefence.instance();
+  lineage := rangefence.lineage();
+  counts := rangefence.counts();
+  commit;
+end $$;

@@ -1,0 +1,31 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.store.StoreUnavailable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a read gets no answer.
+ *
+ * @param cause in storage's own words, or empty
+ */
+public record Decline(Refusal refusal, String cause) {
+  static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
+  static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
+
+  /** What a reader is told when storage has failed its read. */
+  public static Decline after(@Nullable Throwable failure) {
+    if (failure == null || !(Causes.unwrap(failure) instanceof StoreUnavailable error)) {
+      return UNAVAILABLE;
+    }
+    Refusal refusal = error.isRejected() ? Refusal.STORAGE_ERROR : Refusal.UNAVAILABLE;
+    return error.isOverloaded()
+        ? OVERLOADED
+        : new Decline(refusal, String.valueOf(error.getMessage()));
+  }
+
+  boolean isOverload() {
+    return refusal == Refusal.OVERLOADED;
+  }
+}
