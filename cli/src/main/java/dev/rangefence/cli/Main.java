@@ -1,7 +1,7 @@
 package dev.rangefence.cli;
 
-import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.bench.BenchCommand;
+import dev.rangefence.cli.admin.AcceptLossCommand;
 import dev.rangefence.cli.admin.ChurnCommand;
 import dev.rangefence.cli.admin.ControllersCommand;
 import dev.rangefence.cli.admin.DrainCommand;

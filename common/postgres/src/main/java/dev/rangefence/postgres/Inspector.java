@@ -1,11 +1,11 @@
 package dev.rangefence.postgres;
 
-import java.sql.Statement;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.store.WriteResult.Reason;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;

@@ -1,15 +1,15 @@
 package dev.rangefence.postgres;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.postgres.Changes.Committed;
 import dev.rangefence.postgres.Changes.Install;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.InstallResult;
-import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
@@ -33,8 +33,8 @@ final class Lanes implements AutoCloseable {
   final Gate gate;
   final Lane<Key, Unconfirmed<Stored>> reads;
   final Lane<List<Key>, Unconfirmed<Together>> readsTogether;
-  final Lane<List<Key>, Unconfirmed<List<Version>>> versions;
-  final Lane<Listing, Unconfirmed<KeyPage>> listings;
+  final Lane<List<Key>, Unconfirmed<List<Stamp>>> stamps;
+  final Lane<Listing, Unconfirmed<StampedPage>> listings;
   final Lane<Cursor, Unconfirmed<Page>> scans;
   final Lane<Cursor, Unconfirmed<Page>> keyScans;
   final Lane<Write, WriteResult> writes;
@@ -52,7 +52,7 @@ final class Lanes implements AutoCloseable {
     this.sessions = sessions;
     reads = lane("read", READERS, Lookups::read, Key::length);
     readsTogether = oneByOne("together", Lookups::readTogether, keys -> KEY_BYTES * keys.size());
-    versions = oneByOne("versions", Lookups::versions, keys -> KEY_BYTES * keys.size());
+    stamps = oneByOne("stamps", Lookups::stamps, keys -> KEY_BYTES * keys.size());
     listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
     scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);

@@ -2,11 +2,14 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
 import dev.rangefence.store.history.CommitMark;
@@ -27,7 +30,10 @@ final class Lookups {
    */
   record Unconfirmed<A>(A answer, long instance, @Nullable CommitMark restsOn) {}
 
-  record Listing(Key prefix, @Nullable Key after, int limit) {}
+  /**
+   * @param stamped whether to look at the position's tombstones too
+   */
+  record Listing(Key prefix, @Nullable Key after, int limit, boolean stamped) {}
 
   /** A key's version, and its value unless the values before it had used up the budget. */
   private record Row(Version version, @Nullable Stored stored, CommitMark writtenBy) {}
@@ -47,6 +53,16 @@ final class Lookups {
           order by n
           """;
 
+  private static final String STAMPS =
+      ADMITTED
+          + """
+          select value is not null, version, commit_id,
+            case when value is null then (rangefence.guard_at(p)).token end
+          from unnest(?::bigint[], ?::bytea[]) with ordinality as wanted(p, k, n)
+            left join lateral rangefence.row_of(p, k) on true
+          where (select ok from admitted) order by n
+          """;
+
   private static final String SCAN =
       ADMITTED
           + """
@@ -61,8 +77,18 @@ final class Lookups {
           where ahead < ? order by pos, key
           """;
 
+  /** The first row, whose key is null, has the tombstones' highest version and their number. */
   private static final String LIST =
-      ADMITTED + "select * from rangefence.list(?, ?, ?, ?) where (select ok from admitted)";
+      ADMITTED
+          + """
+          select null::bytea, max(version), count(*), (rangefence.guard_at(?)).token, 0 as n from (
+            select version from rangefence.objects
+            where pos = ? and value is null and (select ok from admitted) limit ?) tombstones
+          union all
+          select listed_key, listed_version, null, null, ordinality
+          from rangefence.list(?, ?, ?, ?) with ordinality where (select ok from admitted)
+          order by n
+          """;
 
   private Lookups() {}
 
@@ -81,39 +107,64 @@ final class Lookups {
   }
 
   static Unconfirmed<Together> readTogether(Session session, List<Key> keys) throws SQLException {
-    List<Row> rows = rows(session, keys, Together.TARGET_BYTES);
+    CommitMark restsOn = CommitMark.NONE;
     List<Stored> found = new ArrayList<>();
     List<Version> rest = new ArrayList<>();
-    for (Row row : rows) {
+    for (Row row : rows(session, keys, Together.TARGET_BYTES)) {
+      restsOn = restsOn.max(row.writtenBy());
       if (row.stored() != null) {
         found.add(row.stored());
       } else {
         rest.add(row.version());
       }
     }
-    return restingOn(session, rows, new Together(found, rest));
+    return new Unconfirmed<>(new Together(found, rest), session.instance(), restsOn);
   }
 
-  static Unconfirmed<List<Version>> versions(Session session, List<Key> keys) throws SQLException {
-    List<Row> rows = rows(session, keys, 0);
-    return restingOn(session, rows, rows.stream().map(Row::version).toList());
+  static Unconfirmed<List<Stamp>> stamps(Session session, List<Key> keys) throws SQLException {
+    try (PreparedStatement query = session.prepare(STAMPS)) {
+      setKeys(query, 3, keys);
+      List<Stamp> stamps = new ArrayList<>();
+      CommitMark restsOn = CommitMark.NONE;
+      try (ResultSet rows = query.executeQuery()) {
+        while (rows.next()) {
+          Version version = new Version(rows.getLong(2));
+          stamps.add(
+              rows.getBoolean(1)
+                  ? Stamp.ofValue(version)
+                  : Stamp.ofAbsence(version, new Token(rows.getLong(4))));
+          restsOn = restsOn.max(session.markOf(rows.getLong(3)));
+        }
+      }
+      return new Unconfirmed<>(stamps, session.instance(), restsOn);
+    }
   }
 
-  static Unconfirmed<KeyPage> list(Session session, Listing listing) throws SQLException {
+  static Unconfirmed<StampedPage> list(Session session, Listing listing) throws SQLException {
+    long position = listing.prefix().position();
     byte[] prefix = listing.prefix().bytes().unsafeArray();
     byte[] from = listing.after() == null ? prefix : successor(listing.after());
     try (PreparedStatement query = session.prepare(LIST)) {
-      query.setLong(3, listing.prefix().position());
-      query.setBytes(4, Arrays.compareUnsigned(from, prefix) < 0 ? prefix : from);
-      query.setBytes(5, aboveAllThatBeginWith(prefix));
-      query.setInt(6, listing.limit() + 1);
-      List<KeyPage.Entry> entries = new ArrayList<>();
+      query.setLong(3, position);
+      query.setLong(4, position);
+      query.setInt(5, listing.stamped() ? StampedPage.MAX_TOMBSTONES + 1 : 0);
+      query.setLong(6, position);
+      query.setBytes(7, Arrays.compareUnsigned(from, prefix) < 0 ? prefix : from);
+      query.setBytes(8, aboveAllThatBeginWith(prefix));
+      query.setInt(9, listing.limit() + 1);
       try (ResultSet rows = query.executeQuery()) {
+        rows.next();
+        Stamp absences =
+            listing.stamped() && rows.getLong(3) <= StampedPage.MAX_TOMBSTONES
+                ? Stamp.ofAbsence(new Version(rows.getLong(2)), new Token(rows.getLong(4)))
+                : Stamp.UNKNOWN_ABSENCE;
+        List<KeyPage.Entry> entries = new ArrayList<>();
         while (rows.next()) {
           entries.add(new KeyPage.Entry(Key.wrap(rows.getBytes(1)), new Version(rows.getLong(2))));
         }
+        StampedPage page = new StampedPage(KeyPage.of(entries, listing.limit()), absences);
+        return new Unconfirmed<>(page, session.instance(), null);
       }
-      return new Unconfirmed<>(KeyPage.of(entries, listing.limit()), session.instance(), null);
     }
   }
 
@@ -155,8 +206,7 @@ final class Lookups {
       throws SQLException {
     try (PreparedStatement query = session.prepare(BY_KEY)) {
       query.setInt(3, valueBytes);
-      query.setObject(4, keys.stream().mapToLong(Key::position).toArray());
-      query.setObject(5, arrays(keys));
+      setKeys(query, 4, keys);
       List<Row> found = new ArrayList<>();
       try (ResultSet rows = query.executeQuery()) {
         while (rows.next()) {
@@ -171,9 +221,10 @@ final class Lookups {
     }
   }
 
-  private static <A> Unconfirmed<A> restingOn(Session session, List<Row> rows, A answer) {
-    CommitMark all = rows.stream().map(Row::writtenBy).reduce(CommitMark.NONE, CommitMark::max);
-    return new Unconfirmed<>(answer, session.instance(), all);
+  private static void setKeys(PreparedStatement query, int first, List<Key> keys)
+      throws SQLException {
+    query.setObject(first, keys.stream().mapToLong(Key::position).toArray());
+    query.setObject(first + 1, arrays(keys));
   }
 
   private static byte[] successor(Key key) {

@@ -19,6 +19,8 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
+import dev.rangefence.store.Stamp;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Together;
@@ -71,13 +73,25 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    return lookUp(lanes -> lanes.versions, keys);
+    return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    return lookUp(lanes -> lanes.stamps, keys);
   }
 
   @Override
   public CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit) {
     KeyPage.checkLimit(limit);
-    return lookUp(lanes -> lanes.listings, new Listing(prefix, after, limit));
+    return lookUp(lanes -> lanes.listings, new Listing(prefix, after, limit, false))
+        .thenApply(StampedPage::page);
+  }
+
+  @Override
+  public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
+    KeyPage.checkLimit(limit);
+    return lookUp(lanes -> lanes.listings, new Listing(prefix, after, limit, true));
   }
 
   @Override
@@ -105,7 +119,8 @@ final class PostgresStore implements RestorableStore {
     return call(lanes.installs, new Install(interval, token, holder))
         .handle((result, failure) -> {
           if (result instanceof InstallResult.Covered(Interval covered)) {
-            loop.schedule(SWEEP_DELAY, () -> lanes.sweeps.offer(new Install(covered, token, holder)));
+            loop.schedule(
+                SWEEP_DELAY, () -> lanes.sweeps.offer(new Install(covered, token, holder)));
           }
           return failure == null ? result : new InstallResult.Retry();
         });

@@ -1,7 +1,5 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.CommitMark;
-import dev.rangefence.store.history.Ruling;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +18,8 @@ import dev.rangefence.store.StoreContract;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +94,7 @@ class PostgresStoreTest extends StoreContract {
             "truncate rangefence.objects",
             "set session_replication_role = replica; delete from rangefence.objects",
             "update rangefence.slots set commits = commits + 1",
-"update rangefence.guards set token = 1")) {
+            "update rangefence.guards set token = 1")) {
       assertThatThrownBy(() -> sql(bypass)).hasMessageContaining("only through the cache");
     }
     assertThat(read(KEY).value()).isEqualTo(YES);
@@ -182,7 +182,7 @@ class PostgresStoreTest extends StoreContract {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).getConnection()) {
         Session session = new Session(standby, new Ruling.Open(0, CommitMark.NONE));
- assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
+        assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
             .hasMessageContaining("standby");
       }
       for (int i = 0; i < 5; i++) { // Past the pool's dead connections.

@@ -1,9 +1,9 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.CommitMark;
-import dev.rangefence.store.history.Ruling;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

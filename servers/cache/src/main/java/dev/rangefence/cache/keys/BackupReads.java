@@ -5,7 +5,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;

@@ -8,7 +8,6 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.Transaction.KeyCheck;
 import dev.rangefence.protocol.Transaction.PrefixCheck;

@@ -8,7 +8,6 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Write;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Stored;
 import java.util.LinkedHashSet;
 import java.util.List;

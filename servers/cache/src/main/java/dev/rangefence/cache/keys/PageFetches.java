@@ -5,7 +5,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.KeyPage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

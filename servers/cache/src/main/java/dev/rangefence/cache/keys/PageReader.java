@@ -1,6 +1,5 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.KeyPage;
 
 /** Waits for one page of a listing. It gets exactly one answer, on any thread. */

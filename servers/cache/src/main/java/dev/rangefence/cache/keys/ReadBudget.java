@@ -2,13 +2,10 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayDeque;

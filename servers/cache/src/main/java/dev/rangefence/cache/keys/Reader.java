@@ -1,7 +1,6 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Version;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Stored;
 
 /** Waits for one key that was not a hit. It gets exactly one answer, on any thread. */

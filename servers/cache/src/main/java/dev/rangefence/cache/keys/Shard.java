@@ -10,7 +10,6 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.util.LinkedHashMap;

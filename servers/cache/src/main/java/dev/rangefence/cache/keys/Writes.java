@@ -1,12 +1,12 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.store.history.Ruling;
-import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.LinkedHashSet;

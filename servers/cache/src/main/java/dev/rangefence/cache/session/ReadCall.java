@@ -1,7 +1,7 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Ages;
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shared;
