@@ -1,113 +1,115 @@
 package dev.rangefence.verify.history;
 
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
-import dev.rangefence.client.WriteOutcome;
-import dev.rangefence.core.Bytes;
+import dev.rangefence.client.Listing;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The record of a batch, which its caller fills alongside the real one. A single write is a batch
- * of one. A condition on a prefix is recorded as one on each key that anybody may write under it.
+ * A {@link Batch} that goes into the history, as one operation for each key. A check of a prefix is
+ * recorded as one of each <i>candidate</i>: each key under it that anybody may write. Check no key
+ * twice.
  */
 public final class RecordedBatch {
-  private record Part(Kind kind, long condition, long value) {}
-
-  private static final Part UNTOUCHED = new Part(Kind.CHECK, Operation.ALWAYS, Values.NONE);
-
   private final Recorder recorder;
   private final String client;
-  private final Map<Key, Part> parts = new LinkedHashMap<>();
+  private final Batch batch = new Batch();
+  private final Map<Key, Condition> conditions = new LinkedHashMap<>();
+
+  /** The id of each value that is put, and {@link Values#NONE} for a delete. */
+  private final Map<Key, Long> writes = new LinkedHashMap<>();
 
   RecordedBatch(Recorder recorder, String client) {
     this.recorder = recorder;
     this.client = client;
   }
 
-  /** A key has one condition: the last that is given. */
   public RecordedBatch check(Key key, Condition condition) {
-    long required =
-        switch (condition) {
-          case Condition.Always _ -> Operation.ALWAYS;
-          case Condition.IfPresent _ -> Operation.IF_PRESENT;
-          case Condition.IfVersion(Version version) -> version.value();
-        };
-    Part part = parts.getOrDefault(key, UNTOUCHED);
-    parts.put(key, new Part(part.kind, required, part.value));
+    batch.check(key, condition);
+    conditions.put(key, condition);
     return this;
   }
 
-  /** Returns the value to put, which no other write has. */
-  public Bytes put(Key key, int bytes) {
+  public RecordedBatch checkEmpty(Prefix prefix, List<Key> candidates) {
+    batch.checkEmpty(prefix);
+    candidates.forEach(key -> conditions.put(key, Condition.ifAbsent()));
+    return this;
+  }
+
+  /** Checks that the prefix still holds what all {@code pages} of a listing showed. */
+  public RecordedBatch checkUnchanged(List<Listing> pages, List<Key> candidates) {
+    batch.checkUnchanged(pages.getLast());
+    candidates.forEach(key -> conditions.put(key, Condition.ifAbsent()));
+    for (Listing page : pages) {
+      page.items().forEach(item -> conditions.put(item.key(), Condition.ifVersion(item.version())));
+    }
+    return this;
+  }
+
+  /** Puts a value that no other write has. */
+  public RecordedBatch put(Key key, int bytes) {
     long id = recorder.nextId();
-    parts.put(key, new Part(Kind.PUT, parts.getOrDefault(key, UNTOUCHED).condition, id));
-    return Values.make(key, id, bytes);
+    batch.put(key, Values.make(key, id, bytes));
+    writes.put(key, id);
+    return this;
   }
 
   public RecordedBatch delete(Key key) {
-    parts.put(
-        key, new Part(Kind.DELETE, parts.getOrDefault(key, UNTOUCHED).condition, Values.NONE));
+    batch.delete(key);
+    writes.put(key, Values.NONE);
     return this;
   }
 
-  /**
-   * Records the batch as of unknown outcome, sends it, and then records what became of it.
-   *
-   * @param conflicting the key that a conflict names
-   */
-  public <T> CompletableFuture<T> send(
-      Supplier<CompletableFuture<T>> send,
-      Function<T, @Nullable Key> conflicting,
-      Function<T, WriteOutcome> asWriteOutcome) {
-    long transaction = parts.size() > 1 ? recorder.nextId() : Operation.ALONE;
+  public List<Key> written() {
+    return List.copyOf(writes.keySet());
+  }
+
+  /** Records the batch as of unknown outcome, has it sent, and then records what became of it. */
+  public CompletableFuture<BatchOutcome> send(
+      Function<Batch, CompletableFuture<BatchOutcome>> send) {
+    Set<Key> keys = new LinkedHashSet<>(conditions.keySet());
+    keys.addAll(writes.keySet());
+    long transaction = recorder.nextId();
     long now = recorder.nanos();
-    List<Operation> open =
-        parts.entrySet().stream()
-            .map(entry -> {
-              Part part = entry.getValue();
-              return new Operation(
-                  client,
-                  entry.getKey(),
-                  part.kind,
-                  part.condition,
-                  part.value,
-                  Outcome.UNKNOWN,
-                  0,
-                  now,
-                  now,
-                  transaction);
-            })
-            .toList();
+    List<Operation> open = new ArrayList<>();
+    for (Key key : keys) {
+      long value = writes.getOrDefault(key, Values.NONE);
+      Kind kind =
+          !writes.containsKey(key) ? Kind.CHECK : value == Values.NONE ? Kind.DELETE : Kind.PUT;
+      Condition condition = conditions.getOrDefault(key, Condition.always());
+      open.add(Recorder.open(client, key, kind, condition, value, now, transaction));
+    }
     int place = recorder.add(open);
-    return send.get()
-        .whenComplete((result, _) -> {
+    return send.apply(batch)
+        .whenComplete((outcome, _) -> {
           long endNanos = recorder.nanos();
-          WriteOutcome outcome = result == null ? null : asWriteOutcome.apply(result);
-          Key named = outcome instanceof WriteOutcome.Conflict ? conflicting.apply(result) : null;
           recorder.replace(
-              place, open.stream().map(part -> ended(part, outcome, named, endNanos)).toList());
+              place, open.stream().map(part -> ended(part, outcome, endNanos)).toList());
         });
   }
 
-  private static Operation ended(
-      Operation part, @Nullable WriteOutcome outcome, @Nullable Key conflicting, long endNanos) {
+  private static Operation ended(Operation part, @Nullable BatchOutcome outcome, long endNanos) {
     return switch (outcome) {
-      case WriteOutcome.Committed(Version made) -> part.committed(made.value(), endNanos);
-      case WriteOutcome.Conflict(Version current) ->
-          part.key().equals(conflicting)
-              ? part.ended(Outcome.CONFLICT, current.value(), endNanos)
-              : part.ended(Outcome.SKIPPED, 0, endNanos);
-      case WriteOutcome.Refused _ -> part.ended(Outcome.REFUSED, 0, endNanos);
-      case WriteOutcome.Unknown _ -> part.ended(Outcome.UNKNOWN, 0, endNanos);
+      case BatchOutcome.Committed(Version made, _) -> part.committed(made.value(), endNanos);
+      case BatchOutcome.Conflict(Key key, Version current) when key.equals(part.key()) ->
+          part.ended(Outcome.CONFLICT, current.value(), endNanos);
+      case BatchOutcome.Conflict _ -> part.ended(Outcome.SKIPPED, 0, endNanos);
+      case BatchOutcome.Refused _ -> part.ended(Outcome.REFUSED, 0, endNanos);
+      case BatchOutcome.Unknown _ -> part.ended(Outcome.UNKNOWN, 0, endNanos);
       case null -> part.ended(Outcome.UNKNOWN, 0, endNanos);
     };
   }

@@ -1,17 +1,16 @@
 package dev.rangefence.verify.history;
 
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /**
  * Collects all that is to be of one instant: the keys of a read, a page of a listing, or the steps
@@ -31,17 +30,6 @@ public final class RecordedRead {
     this.startNanos = startNanos;
   }
 
-  /** Notes what {@code step} answers for {@code keys}, or else that their read failed. */
-  CompletableFuture<List<Versioned>> get(List<Key> keys, CompletableFuture<List<Versioned>> step) {
-    return step.whenComplete((found, _) -> {
-      if (found == null) {
-        failed(keys);
-      } else {
-        saw(keys, found);
-      }
-    });
-  }
-
   public synchronized void saw(List<Key> keys, List<Versioned> found) {
     for (int i = 0; i < keys.size(); i++) {
       Key key = keys.get(i);
@@ -53,17 +41,33 @@ public final class RecordedRead {
   }
 
   /**
-   * Notes a page of a listing, which is a look at every key that it could have shown.
+   * Notes a page of a listing, which is a look at every key that it could have shown. A key that is
+   * out of order or beyond the page's bounds is noted as garbled, which no history allows.
    *
-   * @param covered each key within the page's bounds that anybody may have written
+   * @param candidates each key under the prefix that anybody may write
    */
-  public synchronized void listed(Collection<Key> covered, Map<Key, Version> page) {
-    Set<Key> keys = new LinkedHashSet<>(covered);
-    keys.addAll(page.keySet());
-    for (Key key : keys) {
-      long version = page.getOrDefault(key, Version.ABSENT).value();
-      answers.add(new Answer(key, Kind.CHECK, Values.NONE, Outcome.OK, version));
+  public synchronized void listed(ListCursor cursor, Listing page, List<Key> candidates) {
+    NavigableSet<Key> unlisted = new TreeSet<>(candidates);
+    Key previous = cursor.after().orElse(null);
+    if (previous != null) {
+      unlisted.headSet(previous, true).clear();
     }
+    for (Listing.Item item : page.items()) {
+      Key key = item.key();
+      boolean inPlace =
+          cursor.prefix().matches(key) && (previous == null || previous.compareTo(key) < 0);
+      long version = item.version().value();
+      answers.add(
+          inPlace
+              ? new Answer(key, Kind.CHECK, Values.NONE, Outcome.OK, version)
+              : new Answer(key, Kind.READ, Values.GARBLED, Outcome.OK, version));
+      unlisted.remove(key);
+      previous = key;
+    }
+    if (page.next().isPresent()) {
+      unlisted.tailSet(page.items().getLast().key()).clear();
+    }
+    unlisted.forEach(key -> answers.add(new Answer(key, Kind.CHECK, Values.NONE, Outcome.OK, 0)));
   }
 
   /** Notes an outage of {@code keys}. A step that merely makes its function run again is none. */

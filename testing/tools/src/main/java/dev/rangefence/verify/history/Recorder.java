@@ -1,10 +1,13 @@
 package dev.rangefence.verify.history;
 
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
@@ -43,7 +46,37 @@ public final class Recorder {
   public CompletableFuture<List<Versioned>> read(
       String client, List<Key> keys, Supplier<CompletableFuture<List<Versioned>>> send) {
     RecordedRead read = startRead(client, nanos());
-    return read.get(keys, send.get()).whenComplete((_, _) -> read.finish());
+    return send.get()
+        .whenComplete((found, _) -> {
+          if (found == null) {
+            read.failed(keys);
+          } else {
+            read.saw(keys, found);
+          }
+          read.finish();
+        });
+  }
+
+  /**
+   * Records the page of a listing that {@code send} fetches.
+   *
+   * @param candidates each key under the prefix that anybody may write
+   */
+  public CompletableFuture<Listing> list(
+      String client,
+      ListCursor cursor,
+      List<Key> candidates,
+      Supplier<CompletableFuture<Listing>> send) {
+    RecordedRead read = startRead(client, nanos());
+    return send.get()
+        .whenComplete((page, _) -> {
+          if (page == null) {
+            read.failed(candidates);
+          } else {
+            read.listed(cursor, page, candidates);
+          }
+          read.finish();
+        });
   }
 
   /** Begins the record of a read in several steps, whose call was made at {@code startNanos}. */
@@ -85,18 +118,18 @@ public final class Recorder {
       int bytes,
       Condition condition,
       Function<Bytes, CompletableFuture<WriteOutcome>> send) {
-    RecordedBatch write = startBatch(client).check(key, condition);
-    Bytes value = write.put(key, bytes);
-    return write.send(() -> send.apply(value), _ -> key, outcome -> outcome);
+    long id = nextId();
+    Bytes value = Values.make(key, id, bytes);
+    return write(
+        open(client, key, Kind.PUT, condition, id, nanos(), Operation.ALONE),
+        () -> send.apply(value));
   }
 
   /** Records the delete that {@code send} makes. */
   public CompletableFuture<WriteOutcome> delete(
       String client, Key key, Condition condition, Supplier<CompletableFuture<WriteOutcome>> send) {
-    return startBatch(client)
-        .check(key, condition)
-        .delete(key)
-        .send(send, _ -> key, outcome -> outcome);
+    return write(
+        open(client, key, Kind.DELETE, condition, Values.NONE, nanos(), Operation.ALONE), send);
   }
 
   /** Notes something that is about to be done to the cluster. */
@@ -125,6 +158,44 @@ public final class Recorder {
   /** All so far. Writes that are still open have an unknown outcome. */
   public synchronized History history() {
     return new History(List.copyOf(operations), List.copyOf(events));
+  }
+
+  /** An operation that is about to be sent. Its outcome is unknown until it returns. */
+  static Operation open(
+      String client,
+      Key key,
+      Kind kind,
+      Condition condition,
+      long value,
+      long nanos,
+      long transaction) {
+    long required =
+        switch (condition) {
+          case Condition.Always _ -> Operation.ALWAYS;
+          case Condition.IfPresent _ -> Operation.IF_PRESENT;
+          case Condition.IfVersion(Version version) -> version.value();
+        };
+    return new Operation(
+        client, key, kind, required, value, Outcome.UNKNOWN, 0, nanos, nanos, transaction);
+  }
+
+  private CompletableFuture<WriteOutcome> write(
+      Operation open, Supplier<CompletableFuture<WriteOutcome>> send) {
+    int place = add(List.of(open));
+    return send.get()
+        .whenComplete((outcome, _) -> {
+          long endNanos = nanos();
+          Operation done =
+              switch (outcome) {
+                case WriteOutcome.Committed(Version made) -> open.committed(made.value(), endNanos);
+                case WriteOutcome.Conflict(Version current) ->
+                    open.ended(Outcome.CONFLICT, current.value(), endNanos);
+                case WriteOutcome.Refused _ -> open.ended(Outcome.REFUSED, 0, endNanos);
+                case WriteOutcome.Unknown _ -> open.ended(Outcome.UNKNOWN, 0, endNanos);
+                case null -> open.ended(Outcome.UNKNOWN, 0, endNanos);
+              };
+          replace(place, List.of(done));
+        });
   }
 
   /** A number for a value or a transaction, which no other has. */

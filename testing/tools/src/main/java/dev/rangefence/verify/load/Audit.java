@@ -1,6 +1,7 @@
 package dev.rangefence.verify.load;
 
 import dev.rangefence.client.Page;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.Waiting;
@@ -26,26 +27,32 @@ public final class Audit {
       stored.put(operation.key(), Versioned.ABSENT);
     }
     long startNanos = actor.recorder().nanos();
-    Key after = null;
-    do {
-      Page page = pageAfter(after, actor);
-      page.items()
-          .forEach(item -> stored.replace(item.key(), new Versioned(item.value(), item.version())));
-      after = page.resumeAfter();
-    } while (after != null);
+    everything(actor.client()).forEach(stored::replace);
     actor
         .recorder()
         .audited(List.copyOf(stored.keySet()), List.copyOf(stored.values()), startNanos);
     return stored;
   }
 
-  private static Page pageAfter(@Nullable Key after, Actor actor) {
+  /** All that storage holds. */
+  public static Map<Key, Versioned> everything(RangefenceClient client) {
+    Map<Key, Versioned> stored = new LinkedHashMap<>();
+    Key after = null;
+    do {
+      Page page = pageAfter(after, client);
+      page.items()
+          .forEach(item -> stored.put(item.key(), new Versioned(item.value(), item.version())));
+      after = page.resumeAfter();
+    } while (after != null);
+    return stored;
+  }
+
+  private static Page pageAfter(@Nullable Key after, RangefenceClient client) {
     AtomicReference<@Nullable Page> answer = new AtomicReference<>();
     Waiting.until(
         PATIENCE,
         () ->
-            actor
-                .client()
+            client
                 .scan(after)
                 .handle((page, _) -> {
                   answer.set(page);

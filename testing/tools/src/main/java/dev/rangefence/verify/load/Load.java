@@ -1,5 +1,6 @@
 package dev.rangefence.verify.load;
 
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
@@ -15,6 +16,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.Loops;
 import dev.rangefence.verify.check.OutagesEnd;
+import dev.rangefence.verify.history.RecordedBatch;
 import dev.rangefence.verify.history.Recorder;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +63,7 @@ public final class Load implements AutoCloseable {
   private final Recorder recorder;
   private final Traffic traffic;
   private final KeySpace keys;
+  private final Catalog catalog;
   private final SplittableRandom random;
   private volatile boolean resting;
 
@@ -81,6 +84,7 @@ public final class Load implements AutoCloseable {
     this.traffic = traffic;
     this.keys = new KeySpace(prefix, traffic.keys());
     this.random = new SplittableRandom(seed);
+    this.catalog = new Catalog(this, prefix, new SplittableRandom(~seed));
     for (int i = 0; i < traffic.clients(); i++) {
       String client = name + "-" + (i + 1);
       add(client, builder.get().name(client).copies(COPIES.get(i % COPIES.size())).build());
@@ -108,6 +112,8 @@ public final class Load implements AutoCloseable {
     stream(traffic.writesPerSecond() / 20.0, this::create);
     stream(traffic.writesPerSecond() / 2.0, actor -> read(actor, keys.aroundCreation(random)));
     stream(traffic.queriesPerSecond() / 100.0, this::abandonARead);
+    stream(traffic.queriesPerSecond() / 10.0, catalog::browse);
+    stream(traffic.writesPerSecond() / 5.0, catalog::change);
   }
 
   /** Runs {@code action} at a steady rate, on the load's loop, until it is cancelled or stopped. */
@@ -144,8 +150,13 @@ public final class Load implements AutoCloseable {
 
   /** Reads, and retries the keys if that fails. */
   public CompletableFuture<List<Versioned>> read(Actor actor, List<Key> wanted) {
+    return watchRead(wanted, () -> actor.read(wanted));
+  }
+
+  /** Sends any kind of read, and retries {@code wanted} if that fails. */
+  <T> CompletableFuture<T> watchRead(List<Key> wanted, Supplier<CompletableFuture<T>> send) {
     long startNanos = begin();
-    CompletableFuture<List<Versioned>> read = actor.read(wanted);
+    CompletableFuture<T> read = send.get();
     read.whenComplete((_, failure) -> {
       if (failure != null && failure.getCause() instanceof ReadException why) {
         readFailures.putIfAbsent(
@@ -154,6 +165,18 @@ public final class Load implements AutoCloseable {
       end(wanted, false, failure == null, startNanos);
     });
     return read;
+  }
+
+  /** Sends a batch, and retries each key that it writes if that fails. */
+  CompletableFuture<BatchOutcome> commit(Actor actor, RecordedBatch batch) {
+    long startNanos = begin();
+    CompletableFuture<BatchOutcome> write = batch.send(actor.client()::write);
+    write.thenAccept(outcome -> {
+      boolean answered =
+          outcome instanceof BatchOutcome.Committed || outcome instanceof BatchOutcome.Conflict;
+      end(batch.written(), true, answered, startNanos);
+    });
+    return write;
   }
 
   /** Puts a small value, and retries the key if that fails. */
@@ -296,7 +319,7 @@ public final class Load implements AutoCloseable {
         });
   }
 
-  private Actor anyActor() {
+  Actor anyActor() {
     return actors.get(random.nextInt(actors.size()));
   }
 

@@ -6,6 +6,7 @@ import static dev.rangefence.core.link.Role.STORAGE;
 
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.ClusterSpec;
@@ -20,12 +21,14 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
 import dev.rangefence.net.Security;
 import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.scenario.Census;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -61,7 +64,7 @@ final class OtherClusters {
       for (Key key : run.load().keys().subList(0, STRANGE_KEYS)) {
         client.write(key, STRANGE_VALUE, Condition.always()).join();
       }
-      var before = client.scan(null).join().items();
+      Map<Key, Versioned> before = Audit.everything(client);
 
       Steps.kill(run, machine);
       run.fault(
@@ -72,8 +75,9 @@ final class OtherClusters {
       boolean served = Waiting.until(PATIENCE, grants::tryToRewrite);
       run.expect("writes work beside the stranger", served, served ? "they do" : "they do not");
 
-      var after = client.scan(null).join().items();
-      long foreign = after.stream().filter(item -> !before.contains(item)).count();
+      Map<Key, Versioned> after = Audit.everything(client);
+      long foreign =
+          after.entrySet().stream().filter(item -> !before.entrySet().contains(item)).count();
       run.expect(
           "the stranger's data is untouched",
           before.size() == STRANGE_KEYS && after.equals(before),

@@ -5,6 +5,8 @@ import static dev.rangefence.core.link.Role.CONTROLLER;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminMessage;
+import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.verify.scenario.Census;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The leading controller removes itself from two voters, as when a lone one is replaced. It is cut
@@ -39,7 +42,7 @@ final class SelfRemoval {
       Rule slow = Rule.delay(successor.name(), leader.name(), SLOW_ANSWERS);
       run.fault(slow + ", and remove " + leader, () -> run.faults().add(slow));
       run.admin().withTimeout(REMOVING).removeController(leader.address());
-      Waiting.until(REMOVING, () -> !countsItselfAsAVoter(run, leader));
+      awaitLeaving(run, leader);
       Steps.whileCut(
           run, leader.name(), successor.name(), () -> expectNoLateLead(run, leader, successor));
       run.faults().lift(slow);
@@ -70,12 +73,24 @@ final class SelfRemoval {
         });
   }
 
-  private static boolean countsItselfAsAVoter(Run run, LocalNode controller) {
-    return run.cluster()
-        .access()
-        .about(controller.listenAddress())
-        .handle((about, _) -> about != null && about.controllers().contains(controller.address()))
-        .join();
+  /** Asks without waiting for answers, so that the moment is not missed. */
+  private static void awaitLeaving(Run run, LocalNode leader) {
+    AtomicBoolean left = new AtomicBoolean();
+    try (Caller<AdminMessage> caller = Steps.callerThrough(run.cluster().access())) {
+      for (long probes = REMOVING.dividedBy(BETWEEN_PROBES); probes > 0 && !left.get(); probes--) {
+        Steps.askStatus(caller, leader)
+            .thenAccept(reply -> {
+              List<Address> voters =
+                  switch (reply) {
+                    case AdminMessage.Status(ClusterStatus status) -> status.controllers();
+                    case AdminMessage.NotLeader(_, List<Address> controllers) -> controllers;
+                    default -> List.of(leader.address());
+                  };
+              left.compareAndSet(false, !voters.contains(leader.address()));
+            });
+        Waiting.sleep(BETWEEN_PROBES);
+      }
+    }
   }
 
   private static void expectNoLateLead(Run run, LocalNode leader, LocalNode successor) {

@@ -73,9 +73,13 @@ final class Steps {
 
   /** Whether this very controller answers as one that has just confirmed that it leads. */
   static CompletableFuture<Boolean> leads(Caller<AdminMessage> caller, LocalNode controller) {
-    return caller
-        .call(controller.listenAddress(), new AdminMessage.GetStatus(), PROBE_TIMEOUT)
-        .handle((reply, _) -> reply instanceof AdminMessage.Status);
+    return askStatus(caller, controller).handle((reply, _) -> reply instanceof AdminMessage.Status);
+  }
+
+  /** Asks one controller, past the proxy, and follows no hint to another. */
+  static CompletableFuture<AdminMessage> askStatus(
+      Caller<AdminMessage> caller, LocalNode controller) {
+    return caller.call(controller.listenAddress(), new AdminMessage.GetStatus(), PROBE_TIMEOUT);
   }
 
   static Caller<AdminMessage> callerThrough(ClusterAccess access) {
