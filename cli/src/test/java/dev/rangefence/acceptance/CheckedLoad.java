@@ -5,180 +5,117 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
-import dev.rangefence.client.Versioned;
-import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
-import java.nio.ByteBuffer;
+import dev.rangefence.net.internal.SystemClock;
+import dev.rangefence.verify.check.NothingLateOrTwice;
+import dev.rangefence.verify.check.NothingStale;
+import dev.rangefence.verify.history.History;
+import dev.rangefence.verify.history.Operation;
+import dev.rangefence.verify.history.Recorder;
+import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.scenario.Observed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
- * Writes and reads 20 KB values through two clients until it is stopped, and checks every answer:
- * intact, never refused, and no older than the last write acknowledged before the read began.
+ * Has one client write 20 KB values and another read them, for {@code verify}'s checkers to judge.
+ * Unlike the load of the scenarios it retries nothing, so it can be stopped while the cluster is
+ * down.
  */
 final class CheckedLoad implements AutoCloseable {
-  private static final int KEYS = 48;
+  private static final List<Key> KEYS = IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).toList();
   private static final int VALUE_BYTES = 20_000;
   private static final Duration WRITE_PAUSE = Duration.ofMillis(200);
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
-  private record Acknowledged(Version version, long stamp, long begunNanos, long endedNanos) {}
-
-  private static final class Slot {
-    final Key key;
-    final List<Acknowledged> writes = new ArrayList<>();
-
-    Slot(Key key) {
-      this.key = key;
-    }
-
-    synchronized void add(Acknowledged write) {
-      writes.add(write);
-    }
-
-    synchronized Acknowledged last() {
-      return writes.isEmpty() ? new Acknowledged(Version.ABSENT, 0, 0, 0) : writes.getLast();
-    }
-
-    synchronized List<Acknowledged> begunAfter(long nanos) {
-      return writes.stream().filter(write -> write.begunNanos() - nanos > 0).toList();
-    }
-  }
-
-  private final List<Slot> slots = new ArrayList<>();
-  private final RangefenceClient writer;
-  private final RangefenceClient reader;
-  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-  private final AtomicLong stamps = new AtomicLong();
-  private final Set<Long> refused = ConcurrentHashMap.newKeySet();
-  private final Set<Long> seen = ConcurrentHashMap.newKeySet();
-  private final Queue<String> wrongAnswers = new ConcurrentLinkedQueue<>();
-  private final Queue<String> failedReads = new ConcurrentLinkedQueue<>();
+  private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 0);
+  private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final Actor writer;
+  private final Actor reader;
   private volatile boolean stopped;
 
   /** Returns once every key has a value. */
   CheckedLoad(LocalCluster cluster) {
-    writer = cluster.newClient();
-    reader = cluster.newClient();
-    long startNanos = System.nanoTime();
-    for (int i = 0; i < KEYS; i++) {
-      Slot slot = new Slot(Key.of("load:" + i));
-      slots.add(slot);
-      repeat(WRITE_PAUSE, () -> write(slot));
-      repeat(READ_PAUSE, () -> read(reader, slot));
+    writer = new Actor("writer", cluster.newClient(), recorder);
+    reader = new Actor("reader", cluster.newClient(), recorder);
+    for (Key key : KEYS) {
+      repeat(WRITE_PAUSE, () -> writer.put(key, VALUE_BYTES, Condition.always()).join());
+      repeat(READ_PAUSE, () -> readOrFail(key));
     }
-    timeUntilEveryKeyIsWritten(startNanos);
+    timeUntilEveryKeyIsWritten();
   }
 
   private void repeat(Duration pause, Runnable step) {
-    threads.execute(() -> {
-      try {
-        while (!stopped) {
-          step.run();
-          Waiting.sleep(pause);
-        }
-      } catch (RuntimeException e) {
-        wrongAnswers.add("the client threw " + e);
-      }
-    });
+    Runnable loop =
+        () -> {
+          while (!stopped) {
+            step.run();
+            Waiting.sleep(pause);
+          }
+        };
+    loops.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
   }
 
-  private void write(Slot slot) {
-    long stamp = stamps.incrementAndGet();
-    long begunNanos = System.nanoTime();
-    switch (writer.write(slot.key, value(slot.key, stamp), Condition.always()).join()) {
-      case WriteOutcome.Committed done ->
-          slot.add(new Acknowledged(done.version(), stamp, begunNanos, System.nanoTime()));
-      case WriteOutcome.Refused _ -> refused.add(stamp);
-      case WriteOutcome.Conflict _ -> wrongAnswers.add("a plain write conflicted");
-      case WriteOutcome.Unknown _ -> {}
-    }
-  }
-
-  private static Bytes value(Key key, long stamp) {
-    byte[] bytes = new byte[VALUE_BYTES];
-    new SplittableRandom(key.position() + stamp).nextBytes(bytes);
-    return Bytes.wrap(ByteBuffer.wrap(bytes).putLong(stamp).array());
-  }
-
-  private void read(RangefenceClient client, Slot slot) {
-    Acknowledged before = slot.last();
-    Versioned answer;
+  /** A read that fails in the proper way is in the history as such. */
+  private void readOrFail(Key key) {
     try {
-      answer = client.get(slot.key);
-    } catch (ReadException e) {
-      failedReads.add(slot.key + ": " + e.getMessage());
-      return;
-    }
-    if (before.version().isAbove(answer.version())) {
-      wrongAnswers.add(slot.key + " had version " + answer.version() + " after " + before);
-    } else if (answer.found()) {
-      long stamp = answer.value().asBuffer().getLong();
-      seen.add(stamp);
-      if (!answer.value().equals(value(slot.key, stamp))
-          || (answer.version().equals(before.version()) && stamp != before.stamp())) {
-        wrongAnswers.add(slot.key + " had the wrong bytes for version " + answer.version());
-      }
+      reader.read(List.of(key)).join();
+    } catch (CompletionException e) {
+      assertThat(e).hasCauseInstanceOf(ReadException.class);
     }
   }
 
-  /** Waits until each key has committed a write that began after {@code nanos}. */
-  Duration timeUntilEveryKeyIsWritten(long nanos) {
-    assertThat(
-            Waiting.until(
-                PATIENCE, () -> slots.stream().noneMatch(s -> s.begunAfter(nanos).isEmpty())))
+  /** Waits until each key has committed a write that began after this call. */
+  Duration timeUntilEveryKeyIsWritten() {
+    long startNanos = recorder.nanos();
+    LongSupplier lastNanos =
+        () -> Observed.since(recorder, startNanos).where(Operation::isCommit).allAnsweredNanos(KEYS);
+    assertThat(Waiting.until(PATIENCE, () -> lastNanos.getAsLong() != Long.MAX_VALUE))
         .as("every key takes writes")
         .isTrue();
-    return Duration.ofNanos(
-        slots.stream()
-            .mapToLong(s -> s.begunAfter(nanos).getFirst().endedNanos() - nanos)
-            .max()
-            .orElseThrow());
+    return Duration.ofNanos(lastNanos.getAsLong() - startNanos);
   }
 
   /** Ends the load, and waits for the outcomes of the operations under way. */
   void stop() {
     stopped = true;
-    threads.close();
+    loops.forEach(CompletableFuture::join);
   }
 
   /** Reads every key once more, through {@code client}. None of these reads may fail. */
   void readEveryKey(RangefenceClient client) {
-    failedReads.clear();
-    slots.forEach(slot -> read(client, slot));
-    assertNoFailedRead();
+    Actor last = new Actor("last reader", client, recorder);
+    KEYS.forEach(key -> last.read(List.of(key)).join());
   }
 
   void assertNoFailedRead() {
-    assertThat(failedReads).as("failed reads").isEmpty();
+    assertThat(Observed.since(recorder, 0).reads().operations()).allMatch(Operation::wasAnswered);
   }
 
   void assertNoWrongAnswer() {
-    assertThat(wrongAnswers).as("wrong answers").isEmpty();
-    assertThat(seen)
+    History history = recorder.history();
+    assertThat(new NothingStale().check(history).violations()).isEmpty();
+    assertThat(new NothingLateOrTwice().check(history).violations()).isEmpty();
+    assertThat(history.operations().stream().filter(read -> read.isRead() && read.version() > 0).map(Operation::value).distinct())
         .as("writes that were read")
-        .hasSizeGreaterThanOrEqualTo(KEYS)
-        .noneMatch(refused::contains);
+        .hasSizeGreaterThanOrEqualTo(KEYS.size());
   }
 
   @Override
   public void close() {
-    stop();
-    writer.close();
-    reader.close();
+    try {
+      stop();
+    } finally {
+      writer.client().close();
+      reader.client().close();
+    }
   }
 }

@@ -57,7 +57,7 @@ class CrashIT {
 
   private void killAndRevive(LocalNode victim, CheckedLoad load) {
     victim.kill();
-    Duration outage = load.timeUntilEveryKeyIsWritten(System.nanoTime());
+    Duration outage = load.timeUntilEveryKeyIsWritten();
     System.out.println("writes resumed " + outage.toMillis() + " ms after " + victim + " died");
     assertThat(outage).as("writes resume after %s dies", victim).isLessThan(WRITES_RESUME);
     cluster.up();

@@ -22,7 +22,7 @@ class MaintenanceIT {
 
       cli.ok("cluster", "restart");
 
-      load.timeUntilEveryKeyIsWritten(System.nanoTime());
+      load.timeUntilEveryKeyIsWritten();
       load.stop();
       load.assertNoWrongAnswer();
       load.assertNoFailedRead();
@@ -39,7 +39,7 @@ class MaintenanceIT {
         assertThat(cli.ok("cluster", "add", role).out()).isEqualToIgnoringNewLines(role + "-4");
         cli.ok("cluster", "remove", role + "-1");
       }
-      load.timeUntilEveryKeyIsWritten(System.nanoTime());
+      load.timeUntilEveryKeyIsWritten();
       load.stop();
       load.assertNoFailedRead();
 
