@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  * down.
  */
 final class CheckedLoad implements AutoCloseable {
-  private static final List<Key> KEYS = IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).toList();
+  private static final List<Key> KEYS =
+      IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).toList();
   private static final int VALUE_BYTES = 20_000;
   private static final Duration WRITE_PAUSE = Duration.ofMillis(200);
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
@@ -77,7 +78,8 @@ final class CheckedLoad implements AutoCloseable {
   Duration timeUntilEveryKeyIsWritten() {
     long startNanos = recorder.nanos();
     LongSupplier lastNanos =
-        () -> Observed.since(recorder, startNanos).where(Operation::isCommit).allAnsweredNanos(KEYS);
+        () ->
+            Observed.since(recorder, startNanos).where(Operation::isCommit).allAnsweredNanos(KEYS);
     assertThat(Waiting.until(PATIENCE, () -> lastNanos.getAsLong() != Long.MAX_VALUE))
         .as("every key takes writes")
         .isTrue();
@@ -104,7 +106,11 @@ final class CheckedLoad implements AutoCloseable {
     History history = recorder.history();
     assertThat(new NothingStale().check(history).violations()).isEmpty();
     assertThat(new NothingLateOrTwice().check(history).violations()).isEmpty();
-    assertThat(history.operations().stream().filter(read -> read.isRead() && read.version() > 0).map(Operation::value).distinct())
+    assertThat(
+            history.operations().stream()
+                .filter(read -> read.isRead() && read.version() > 0)
+                .map(Operation::value)
+                .distinct())
         .as("writes that were read")
         .hasSizeGreaterThanOrEqualTo(KEYS.size());
   }

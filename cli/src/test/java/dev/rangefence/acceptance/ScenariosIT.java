@@ -93,7 +93,7 @@ class ScenariosIT {
     JsonNode report = Cli.rangefence().ok(words.toArray()).json();
 
     assertThat(report.get("ok").asBoolean()).isTrue();
-    assertThat(report.get("promises")).hasSize(4);
+    assertThat(report.get("promises")).hasSize(5);
     assertThat(report.get("operations").asLong()).isGreaterThan(10_000);
     assertThat(out.resolve("timeline.html")).isNotEmptyFile();
   }

@@ -17,7 +17,7 @@ public final class AcrossMachines {
   /** Returns one verdict for each promise. The times in a proof are by its observer's clock. */
   public static List<Verdict> check(List<History> histories, Timeframes frames) {
     List<Checker> ofOrder =
-        List.of(new NothingLost(), new NothingStale(), new NothingLateOrTwice());
+        List.of(new NothingLost(), new NothingStale(), new NothingLateOrTwice(), new NothingTorn());
     List<List<Verdict>> byObserver = new ArrayList<>();
     for (int observer = 0; observer < histories.size(); observer++) {
       History all = frames.seenFrom(observer);
@@ -35,7 +35,7 @@ public final class AcrossMachines {
                 comparingLong(
                     own -> Outage.in(own).stream().mapToLong(Outage::nanos).max().orElse(0)))
             .orElseThrow();
-    verdicts.add(new OutagesEnd().check(worst));
+    verdicts.add(verdicts.size() - 1, new OutagesEnd().check(worst));
     return verdicts;
   }
 

@@ -5,11 +5,16 @@ import dev.rangefence.verify.history.Operation;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Judges a history by one promise, a key at a time. */
+/** Judges a history by one promise. */
 public interface Checker {
-  /** The four promises, in order. */
+  /** The promises, in order. */
   List<Checker> PROMISES =
-      List.of(new NothingLost(), new NothingStale(), new NothingLateOrTwice(), new OutagesEnd());
+      List.of(
+          new NothingLost(),
+          new NothingStale(),
+          new NothingLateOrTwice(),
+          new OutagesEnd(),
+          new NothingTorn());
 
   static List<Verdict> checkAll(History history) {
     return PROMISES.stream().map(checker -> checker.check(history)).toList();

@@ -3,6 +3,7 @@ package dev.rangefence.verify.history;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
@@ -79,7 +80,35 @@ public final class Recorder {
         });
   }
 
-  /** Begins the record of a read in several steps, whose call was made at {@code startNanos}. */
+  /**
+   * Records a read in several steps. Each run of {@code steps} is a transaction, also one that is
+   * given up.
+   *
+   * @param wanted the keys that count as out if it fails
+   */
+  public <T> CompletableFuture<T> readInSteps(
+      String name,
+      RangefenceClient client,
+      List<Key> wanted,
+      Function<RecordedSnapshot, CompletableFuture<T>> steps) {
+    long startNanos = nanos();
+    return client
+        .snapshotAsync(view -> {
+          RecordedRead run = startRead(name, startNanos);
+          return steps.apply(new RecordedSnapshot(view, run)).whenComplete((_, _) -> run.finish());
+        })
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            RecordedRead read = startRead(name, startNanos);
+            read.failed(wanted);
+            read.finish();
+          }
+        });
+  }
+
+  /**
+   * Begins the record of any other read of one instant, whose call was made at {@code startNanos}.
+   */
   public RecordedRead startRead(String client, long startNanos) {
     return new RecordedRead(this, client, startNanos);
   }

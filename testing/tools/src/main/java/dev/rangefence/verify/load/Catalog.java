@@ -60,6 +60,19 @@ final class Catalog {
     }
   }
 
+  /** A read in steps, in which what {@code start} holds decides which schema is read. */
+  void follow(Actor actor, Key start) {
+    load.readInSteps(
+        actor,
+        List.of(start),
+        view ->
+            view.read(List.of(start))
+                .thenApply(found ->
+                    schemas.get(Math.floorMod(found.getFirst().version().value(), SCHEMAS)))
+                .thenCompose(schema ->
+                    view.read(List.of(schema.key)).thenCompose(_ -> view.read(schema.tables))));
+  }
+
   /** One batch, whose keys are read back at once if it commits. */
   void change(Actor actor) {
     Schema schema = anySchema();

@@ -17,6 +17,7 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.net.Loops;
 import dev.rangefence.verify.check.OutagesEnd;
 import dev.rangefence.verify.history.RecordedBatch;
+import dev.rangefence.verify.history.RecordedSnapshot;
 import dev.rangefence.verify.history.Recorder;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -113,6 +115,7 @@ public final class Load implements AutoCloseable {
     stream(traffic.writesPerSecond() / 2.0, actor -> read(actor, keys.aroundCreation(random)));
     stream(traffic.queriesPerSecond() / 100.0, this::abandonARead);
     stream(traffic.queriesPerSecond() / 10.0, catalog::browse);
+    stream(traffic.queriesPerSecond() / 20.0, actor -> catalog.follow(actor, keys.toRead(random)));
     stream(traffic.writesPerSecond() / 5.0, catalog::change);
   }
 
@@ -151,6 +154,16 @@ public final class Load implements AutoCloseable {
   /** Reads, and retries the keys if that fails. */
   public CompletableFuture<List<Versioned>> read(Actor actor, List<Key> wanted) {
     return watchRead(wanted, () -> actor.read(wanted));
+  }
+
+  public void readInPlace(Actor actor, List<Key> wanted) {
+    watchRead(wanted, () -> actor.readInPlace(wanted));
+  }
+
+  /** Reads in several steps, and retries {@code wanted} if that fails. */
+  public <T> void readInSteps(
+      Actor actor, List<Key> wanted, Function<RecordedSnapshot, CompletableFuture<T>> steps) {
+    watchRead(wanted, () -> recorder.readInSteps(actor.name(), actor.client(), wanted, steps));
   }
 
   /** Sends any kind of read, and retries {@code wanted} if that fails. */
@@ -222,7 +235,12 @@ public final class Load implements AutoCloseable {
 
   private void query(Actor actor) {
     int count = 1 + random.nextInt(MAX_QUERY_KEYS);
-    read(actor, Stream.generate(() -> keys.toRead(random)).limit(count).toList());
+    List<Key> wanted = Stream.generate(() -> keys.toRead(random)).limit(count).toList();
+    if (count % 3 == 1) {
+      readInPlace(actor, wanted);
+    } else {
+      read(actor, wanted);
+    }
   }
 
   /** Should its reply go to another caller, that one finds another key's bytes. */

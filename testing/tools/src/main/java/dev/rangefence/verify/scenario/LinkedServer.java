@@ -12,7 +12,7 @@ import dev.rangefence.net.Security;
 
 /** Makes this process an application with a cache server linked in, behind the proxy like any. */
 final class LinkedServer {
-  private static final String NAME = "linked";
+  static final String NAME = "linked";
   private static final int BUSY_KEYS = 32;
 
   private LinkedServer() {}

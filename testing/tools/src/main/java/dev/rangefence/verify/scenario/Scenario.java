@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * A story of faults. {@link Runner} starts a cluster and its load, has the story played, waits for
- * recovery, reads storage back and checks the four promises. {@link Scenarios} lists them all.
+ * recovery, reads storage back and checks the promises. {@link Scenarios} lists them all.
  */
 public interface Scenario {
   /** What users type. */

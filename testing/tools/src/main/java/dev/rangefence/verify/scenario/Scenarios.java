@@ -13,6 +13,7 @@ public final class Scenarios implements Iterable<String> {
           new Churn(),
           new GuardLoss(),
           new OwnerCrash(),
+          new Snapshots(),
           new Chaos(),
           new Traps(),
           new Operators(),

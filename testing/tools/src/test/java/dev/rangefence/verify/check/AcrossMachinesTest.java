@@ -84,7 +84,7 @@ class AcrossMachinesTest {
     List<History> histories = run(seed, 0.01, 80);
     assertThat(check(histories, 0.01))
         .extracting(Verdict::ok)
-        .containsExactly(true, false, true, true);
+        .containsExactly(true, false, true, true, false);
     assertThat(new Timeframes(histories, 0.01).medianBlurNanos()).isBetween(MILLI, 20 * MILLI);
   }
 

@@ -1,5 +1,7 @@
 package dev.rangefence.verify.check;
 
+import static dev.rangefence.verify.history.Event.Kind.DATA_DESTROYED;
+import static dev.rangefence.verify.history.Event.Kind.REPAIR;
 import static dev.rangefence.verify.history.Operation.IF_ABSENT;
 import static dev.rangefence.verify.history.Operation.IF_PRESENT;
 import static dev.rangefence.verify.history.Operation.Outcome.REFUSED;
@@ -7,6 +9,7 @@ import static dev.rangefence.verify.history.Operation.Outcome.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.verify.history.Values;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -130,6 +133,27 @@ class CheckersTest {
   }
 
   @Nested
+  class DestroyedData {
+    private final Checker stale = new NothingStale();
+
+    private Story destroyed() {
+      return put1().event(DATA_DESTROYED).after(1);
+    }
+
+    @Test
+    void keysAreAbsentAgainAndVersionsMayStartOver() {
+      accepts(stale, destroyed().put(2, 5).read(2, 5));
+    }
+
+    @Test
+    void anOldValueIsServedOnlyUntilTheNewClusterCommits() {
+      accepts(stale, destroyed().read(1, 10).put(2, 5));
+      catches(stale, destroyed().put(2, 5).read(1, 10), "nobody wrote");
+      catches(stale, destroyed().put(2, 10).read(1, 10), "nobody wrote");
+    }
+  }
+
+  @Nested
   class Fencing {
     private final Checker late = new NothingLateOrTwice();
 
@@ -168,6 +192,15 @@ class CheckersTest {
       accepts(
           out, put1().fault().after(5).put(2, UNKNOWN).meanwhile().fault().after(26).put(3, 30));
       catches(out, put1().fault().after(5).put(2, UNKNOWN).fault().after(26).put(3, 30), "31.0 s");
+    }
+
+    @Test
+    void anOutageWithoutAMajorityIsCountedFromTheRepair() {
+      Supplier<Story> repaired =
+          () -> put1().fault().after(1).put(2, REFUSED).after(40).event(REPAIR);
+      accepts(out, repaired.get().after(29).put(3, 30));
+      catches(out, repaired.get().after(31).put(3, 30), "out for 31.0 s");
+      catches(out, put1().event(REPAIR).after(1).put(2, REFUSED).after(31).put(3, 30), "31.0 s");
     }
 
     @Test

@@ -1,38 +1,39 @@
 package dev.rangefence.verify.history;
 
-import static org.assertj.core.api.Assertions.tuple;
-import java.net.URISyntaxException;
-import java.util.stream.Stream;
-import dev.rangefence.core.Prefix;
-import dev.rangefence.client.Listing;
-import dev.rangefence.client.ListCursor;
-import dev.rangefence.client.BatchOutcome;
-import dev.rangefence.verify.history.Operation.Kind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.net.internal.SystemClock;
+import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
 import java.io.IOException;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RecorderTest {
   private static final Key KEY = Key.of("a");
   private static final Prefix PREFIX = Prefix.of("{t}/");
-  private static final List<Key> TABLES = Stream.of("{t}/a", "{t}/b", "{t}/c", "{t}/d").map(Key::of).toList();
+  private static final List<Key> TABLES =
+      Stream.of("{t}/a", "{t}/b", "{t}/c", "{t}/d").map(Key::of).toList();
 
   private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 7);
 
@@ -90,16 +91,20 @@ class RecorderTest {
   void aFileOfFormatOneIsRead() throws IOException, URISyntaxException {
     History old = HistoryFile.read(Path.of(getClass().getResource("format-1.gz").toURI()));
 
-    assertThat(old.events()).extracting(Event::kind).containsExactly(Event.Kind.FAULT, Event.Kind.STEP);
+    assertThat(old.events())
+        .extracting(Event::kind)
+        .containsExactly(Event.Kind.FAULT, Event.Kind.STEP);
     assertThat(old.operations())
         .extracting(Operation::kind, Operation::version, Operation::transaction)
-        .containsExactly(tuple(Kind.PUT, 5L, Operation.ALONE), tuple(Kind.READ, 5L, Operation.ALONE));
+        .containsExactly(
+            tuple(Kind.PUT, 5L, Operation.ALONE), tuple(Kind.READ, 5L, Operation.ALONE));
   }
 
   @Test
   void aPageIsALookAtEveryKeyWithinItsBounds() {
     ListCursor cursor = ListCursor.of(PREFIX).after(TABLES.get(0)).limit(1);
-    Listing page = new Listing(cursor, List.of(new Listing.Item(TABLES.get(2), new Version(9))), true);
+    Listing page =
+        new Listing(cursor, List.of(new Listing.Item(TABLES.get(2), new Version(9))), true);
 
     recorder.list("c", cursor, TABLES, () -> completedFuture(page));
 
@@ -114,18 +119,28 @@ class RecorderTest {
   @Test
   void aPageThatIsOutOfOrderIsGarbled() {
     ListCursor cursor = ListCursor.of(PREFIX);
-    List<Listing.Item> items = TABLES.reversed().stream().map(key -> new Listing.Item(key, new Version(9))).toList();
+    List<Listing.Item> items =
+        TABLES.reversed().stream().map(key -> new Listing.Item(key, new Version(9))).toList();
 
     recorder.list("c", cursor, TABLES, () -> completedFuture(new Listing(cursor, items, false)));
 
-    assertThat(recorder.history().operations()).extracting(Operation::value).contains(Values.GARBLED);
+    assertThat(recorder.history().operations())
+        .extracting(Operation::value)
+        .contains(Values.GARBLED);
   }
 
   @Test
   void aCommittedBatchHasSeenWhatItCheckedAndAConflictOnlyTheKeyThatItNames() {
     Version five = new Version(5);
-    for (BatchOutcome outcome : List.of(new BatchOutcome.Committed(five, List.of()), new BatchOutcome.Conflict(TABLES.get(0), five))) {
-      recorder.startBatch("c").checkEmpty(PREFIX, TABLES.subList(0, 2)).put(TABLES.get(1), 20).send(_ -> completedFuture(outcome));
+    for (BatchOutcome outcome :
+        List.of(
+            new BatchOutcome.Committed(five, List.of()),
+            new BatchOutcome.Conflict(TABLES.get(0), five))) {
+      recorder
+          .startBatch("c")
+          .checkEmpty(PREFIX, TABLES.subList(0, 2))
+          .put(TABLES.get(1), 20)
+          .send(_ -> completedFuture(outcome));
     }
 
     assertThat(recorder.history().operations())

@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class SelfRemoval {
   /** Keeps the successor's answers in flight for long enough to cut in between. */
-  private static final Duration SLOW_ANSWERS = Duration.ofMillis(300);
+  private static final Duration SLOW_ANSWERS = Duration.ofMillis(400);
 
   private static final Duration REMOVING = Duration.ofSeconds(10);
   private static final Duration BETWEEN_PROBES = Duration.ofMillis(10);
@@ -43,6 +43,8 @@ final class SelfRemoval {
       run.fault(slow + ", and remove " + leader, () -> run.faults().add(slow));
       run.admin().withTimeout(REMOVING).removeController(leader.address());
       awaitLeaving(run, leader);
+      // A change takes two entries. By then the first is acknowledged, and the second is not.
+      Waiting.sleep(SLOW_ANSWERS.multipliedBy(5).dividedBy(4));
       Steps.whileCut(
           run, leader.name(), successor.name(), () -> expectNoLateLead(run, leader, successor));
       run.faults().lift(slow);
