@@ -23,6 +23,8 @@ final class Index {
   private static final int OFFSET_BITS = 17;
   private static final int SEGMENT_BITS = 20;
   private static final int HASH_SHIFT = OFFSET_BITS + SEGMENT_BITS;
+  private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
+  private static final int CURSOR_SLICE_SHIFT = Integer.SIZE + Byte.SIZE;
   private static final int MIN_SLOTS = 8;
   private static final long[] NO_TABLE = new long[1];
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
@@ -57,7 +59,7 @@ final class Index {
     long[] table = tables.get(Slices.of(key.position()));
     int mask = table.length - 1;
     int hash = hashBits(key.hashCode());
-    for (int at = hash & mask; ; at = (at + 1) & mask) {
+    for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getVolatile(table, at);
       if (slot == 0
           || (hashOf(slot) == hash
@@ -70,7 +72,7 @@ final class Index {
   /** Loads the key's first slot into the processor's cache. */
   long touchSlot(Key key) {
     long[] table = tables.get(Slices.of(key.position()));
-    return (long) SLOT.getAcquire(table, hashBits(key.hashCode()) & (table.length - 1));
+    return (long) SLOT.getAcquire(table, home(hashBits(key.hashCode()), table.length - 1));
   }
 
   /** Loads the start of what is most likely the key's entry. Returns nothing of meaning. */
@@ -78,7 +80,7 @@ final class Index {
     long[] table = tables.get(Slices.of(key.position()));
     int mask = table.length - 1;
     int hash = hashBits(key.hashCode());
-    for (int at = hash & mask; ; at = (at + 1) & mask) {
+    for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getAcquire(table, at);
       if (slot == 0 || hashOf(slot) == hash) {
         return slot == 0 ? 0 : entryOf(slot).touch();
@@ -86,19 +88,23 @@ final class Index {
     }
   }
 
-  /** See {@link Entries#scan}. A cursor is a slice in its high half and a slot in its low half. */
+  /**
+   * See {@link Entries#scan}. A cursor holds a slice, the size of its table and a slot. A table that
+   * has changed size has a new order, and is walked from its start.
+   */
   long scan(Interval interval, long cursor, Predicate<Entry> visitor) {
-    int slice = Math.max((int) (cursor >>> Integer.SIZE), Slices.of(interval.first()));
+    int slice = Math.max((int) (cursor >>> CURSOR_SLICE_SHIFT), Slices.of(interval.first()));
     int from = (int) cursor & Integer.MAX_VALUE;
     int budget = Entries.ENTRIES_PER_SCAN;
     for (; slice <= Slices.of(interval.last()); slice++, from = 0) {
       long[] table = tables.get(slice);
-      for (int at = from; at < table.length; at++) {
+      int sizeBits = Integer.numberOfTrailingZeros(table.length);
+      for (int at = sizeBits == (byte) (cursor >>> Integer.SIZE) ? from : 0; at < table.length; at++) {
         long slot = (long) SLOT.getVolatile(table, at);
         if (slot != 0) {
           Entry entry = entryOf(slot);
           if ((interval.contains(entry.position()) && !visitor.test(entry)) || --budget == 0) {
-            return ((long) slice << Integer.SIZE) | (at + 1);
+            return ((long) slice << CURSOR_SLICE_SHIFT) | ((long) sizeBits << Integer.SIZE) | (at + 1);
           }
         }
       }
@@ -128,7 +134,7 @@ final class Index {
     int mask = table.length - 1;
     int hole = placeOf(table, entry);
     for (int at = (hole + 1) & mask; table[at] != 0; at = (at + 1) & mask) {
-      int distanceFromHome = (at - hashOf(table[at])) & mask;
+      int distanceFromHome = (at - home(hashOf(table[at]), mask)) & mask;
       if (distanceFromHome >= ((at - hole) & mask)) {
         SLOT.setVolatile(table, hole, table[at]);
         hole = at;
@@ -153,7 +159,7 @@ final class Index {
 
   private static void place(long[] table, long slot) {
     int mask = table.length - 1;
-    int at = hashOf(slot) & mask;
+    int at = home(hashOf(slot), mask);
     while (table[at] != 0) {
       at = (at + 1) & mask;
     }
@@ -163,7 +169,7 @@ final class Index {
   private static int placeOf(long[] table, Entry entry) {
     long slot = slotOf(entry);
     int mask = table.length - 1;
-    int at = hashOf(slot) & mask;
+    int at = home(hashOf(slot), mask);
     while (table[at] != slot) {
       Invariant.check(table[at] != 0, "a live entry is in the index");
       at = (at + 1) & mask;
@@ -192,6 +198,15 @@ final class Index {
     return ((long) hashBits(entry.hash()) << HASH_SHIFT)
         | ((long) entry.segmentId() << OFFSET_BITS)
         | (entry.offset() / Entry.ALIGNMENT);
+  }
+
+  /**
+   * Where a hash's search starts. Each size of table has an order of its own. Otherwise a hand-over,
+   * which walks a large table, would pile its entries onto one end of the new owner's smaller one.
+   */
+  private static int home(int hash, int mask) {
+    long mixed = (hash + ((long) mask << Integer.SIZE)) * GOLDEN_RATIO;
+    return (int) (((mixed ^ (mixed >>> 29)) * GOLDEN_RATIO) >>> Integer.SIZE) & mask;
   }
 
   private static int hashBits(int hash) {
