@@ -64,7 +64,7 @@ public final class Cache {
     this.shared =
         new Shared(
             ownership,
-            new Entries(settings.memoryBytes(), loops.size()),
+            new Entries(settings.memoryBytes(), loops),
             new KeySets(),
             new ReadLeases(settings.leaseTableBytes()),
             new WritePauses(),

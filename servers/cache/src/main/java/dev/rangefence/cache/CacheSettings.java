@@ -6,8 +6,8 @@ import dev.rangefence.cache.memory.Entries;
  * How a cache server is sized.
  *
  * @param memoryBytes the limit on keys, values and their index
- * @param loops the number of threads that serve links and keys. Each has an equal share of the
- *     memory, and does not cache a value of more than a quarter of it.
+ * @param loops the number of threads that serve links and keys. A value is cached only if four for
+ *     each thread would fit in the memory.
  * @param handoverBytes the most that is copied from a range's last owner; 0 lets ranges arrive cold
  */
 public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {

@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -66,7 +67,7 @@ final class HitPathRaceTest {
    */
   @Test
   void readersNeverSeeRemovedOrRecycledEntries() throws Exception {
-    Entries entries = new Entries(Entries.MIN_PARTITION_BYTES, 1);
+    Entries entries = new Entries(Entries.MIN_PARTITION_BYTES, List.<Executor>of(Runnable::run));
     List<Key> keys = IntStream.range(0, 2000).mapToObj(i -> Key.of("{" + i % 3 + "}" + i)).toList();
     AtomicLongArray floors = new AtomicLongArray(keys.size());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {

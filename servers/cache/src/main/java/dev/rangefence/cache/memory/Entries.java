@@ -7,13 +7,14 @@ import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A server's entries. Any thread reads them, between {@link #pin} and {@link #unpin}, without a
- * lock. They are changed through {@link Partition}s, each with its own thread, slices and share of
- * the limit. A partition's thread needs no pin for its own entries.
+ * lock. They are changed through {@link Partition}s, each with its own thread and slices. A
+ * partition's thread needs no pin for its own entries.
  */
 public final class Entries {
   public static final long MIN_PARTITION_BYTES = 1 << 20;
@@ -35,24 +36,22 @@ public final class Entries {
 
   private final Pins pins = new Pins();
   private final Index index;
+  private final SegmentPool pool;
   private final List<Partition> partitions = new ArrayList<>();
   private final Cleaner.Cleanable memory;
 
-  /** Takes memory only as entries arrive. */
-  public Entries(long limitBytes, int partitionCount) {
-    long shareBytes = limitBytes / partitionCount;
+  /** Takes memory only as entries arrive. There is one partition for each of {@code threads}. */
+  public Entries(long limitBytes, List<? extends Executor> threads) {
+    long shareBytes = limitBytes / threads.size();
     int segmentBytes =
         (int) Math.min(Index.MAX_SEGMENT_BYTES, Long.highestOneBit(shareBytes / MIN_SEGMENTS));
-    int segmentsEach = (int) (shareBytes / segmentBytes);
-    MemorySegment[] memoryById = new MemorySegment[1 + partitionCount * segmentsEach];
+    MemorySegment[] memoryById = new MemorySegment[1 + (int) (limitBytes / segmentBytes)];
     index = new Index(memoryById);
-    List<SegmentPool> pools = new ArrayList<>();
-    for (int i = 0; i < partitionCount; i++) {
-      int firstId = 1 + i * segmentsEach;
-      pools.add(new SegmentPool(shareBytes, segmentBytes, pins, memoryById, firstId));
-      partitions.add(new Partition(index, pools.getLast()));
+    pool = new SegmentPool(limitBytes, segmentBytes, pins, memoryById);
+    for (Executor thread : threads) {
+      partitions.add(new Partition(index, pool, partitions, thread));
     }
-    memory = CLEANER.register(this, () -> pools.forEach(SegmentPool::close));
+    memory = CLEANER.register(this, pool::close);
   }
 
   /** Returns what {@link #unpin} needs. While any pin is held, evicted memory is not used again. */
@@ -129,7 +128,7 @@ public final class Entries {
 
   /** All the memory that is held, the index included. */
   public long bytes() {
-    return partitions.stream().mapToLong(Partition::bytes).sum();
+    return pool.heldBytes();
   }
 
   /**

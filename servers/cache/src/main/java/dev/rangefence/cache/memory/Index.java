@@ -89,8 +89,8 @@ final class Index {
   }
 
   /**
-   * See {@link Entries#scan}. A cursor holds a slice, the size of its table and a slot. A table that
-   * has changed size has a new order, and is walked from its start.
+   * See {@link Entries#scan}. A cursor holds a slice, the size of its table and a slot. A table
+   * that has changed size has a new order, and is walked from its start.
    */
   long scan(Interval interval, long cursor, Predicate<Entry> visitor) {
     int slice = Math.max((int) (cursor >>> CURSOR_SLICE_SHIFT), Slices.of(interval.first()));
@@ -99,12 +99,16 @@ final class Index {
     for (; slice <= Slices.of(interval.last()); slice++, from = 0) {
       long[] table = tables.get(slice);
       int sizeBits = Integer.numberOfTrailingZeros(table.length);
-      for (int at = sizeBits == (byte) (cursor >>> Integer.SIZE) ? from : 0; at < table.length; at++) {
+      for (int at = sizeBits == (byte) (cursor >>> Integer.SIZE) ? from : 0;
+          at < table.length;
+          at++) {
         long slot = (long) SLOT.getVolatile(table, at);
         if (slot != 0) {
           Entry entry = entryOf(slot);
           if ((interval.contains(entry.position()) && !visitor.test(entry)) || --budget == 0) {
-            return ((long) slice << CURSOR_SLICE_SHIFT) | ((long) sizeBits << Integer.SIZE) | (at + 1);
+            return ((long) slice << CURSOR_SLICE_SHIFT)
+                | ((long) sizeBits << Integer.SIZE)
+                | (at + 1);
           }
         }
       }
@@ -201,8 +205,9 @@ final class Index {
   }
 
   /**
-   * Where a hash's search starts. Each size of table has an order of its own. Otherwise a hand-over,
-   * which walks a large table, would pile its entries onto one end of the new owner's smaller one.
+   * Where a hash's search starts. Each size of table has an order of its own. Otherwise a
+   * hand-over, which walks a large table, would pile its entries onto one end of the new owner's
+   * smaller one.
    */
   private static int home(int hash, int mask) {
     long mixed = (hash + ((long) mask << Integer.SIZE)) * GOLDEN_RATIO;

@@ -6,7 +6,10 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * is kept to a tenth of the memory. If it is read before it reaches the end, it moves to the main
  * queue; if not, only its ghost stays, which lets it skip probation should it come back soon. At
  * the end of the main queue an entry pays one use to go round again, or is evicted if it has none.
+ *
+ * <p>The memory and both queues are the whole server's, so that one {@code {tag}} can use all of
+ * it. Each partition holds the segments that it filled, and only its own thread cleans them.
  *
  * <p>Overwritten entries leave holes. Segments with many are compacted before anything is evicted,
  * and, once a third of the memory is holes, before any more is taken from the system.
@@ -32,27 +38,27 @@ public final class Partition {
   /** Allowing one entry for this much of the limit keeps the index within an eighth of it. */
   private static final int LIMIT_BYTES_PER_ENTRY = 256;
 
-  /** The segment that is being filled, and the full ones, oldest first. */
-  private static final class Line {
-    final SequencedSet<Segment> sealed = new LinkedHashSet<>();
-    @Nullable Segment open;
-  }
-
   private final Index index;
   private final SegmentPool pool;
-  private final Line probation = new Line();
-  private final Line main = new Line();
+  private final List<Partition> all;
+  private final Executor thread;
+  private final SegmentQueue probation = new SegmentQueue();
+  private final SegmentQueue main = new SegmentQueue();
   private final SequencedSet<Segment> sparse = new LinkedHashSet<>();
   private final Ghosts ghosts = new Ghosts();
-  private long indexBytes;
-  private long otherHeapBytes;
+  private final AtomicBoolean askedForRoom = new AtomicBoolean();
+  private boolean closed;
+  private long segmentBytes;
   private long liveBytes;
   private long entries;
   private long evictions;
 
-  Partition(Index index, SegmentPool pool) {
+  /** {@code all} are the partitions that share the pool, this one included. */
+  Partition(Index index, SegmentPool pool, List<Partition> all, Executor thread) {
     this.index = index;
     this.pool = pool;
+    this.all = all;
+    this.thread = thread;
   }
 
   /**
@@ -67,13 +73,13 @@ public final class Partition {
     remove(key);
     Bytes bytes = value == null ? Bytes.EMPTY : value;
     int size = Entry.size(key.length(), bytes.length());
-    if (size > pool.limitBytes() / 4 || !makeRoom(size)) {
+    if (size > pool.limitBytes() / 4 / all.size() || !makeRoom(size)) {
       return;
     }
     Entry entry = append(uses > 0 || ghosts.contains(key.hashCode()) ? main : probation, size);
     if (entry != null) {
       entry.write(key, version, bytes, sinceNanos, tenureId, uses);
-      indexBytes += index.add(entry);
+      pool.chargeHeap(index.add(entry));
       liveBytes += size;
       entries++;
     }
@@ -98,12 +104,12 @@ public final class Partition {
     }
   }
 
-  /** Counts heap that is held for this partition's keys against its limit. It may be negative. */
+  /** Counts heap that is held for this partition's keys against the limit. It may be negative. */
   public void chargeHeap(long bytes) {
-    otherHeapBytes += bytes;
+    pool.chargeHeap(bytes);
   }
 
-  // Other threads read the next three for statistics, where a slightly old figure will do.
+  // Other threads read the next two for statistics, where a slightly old figure will do.
 
   long entries() {
     return entries;
@@ -113,27 +119,32 @@ public final class Partition {
     return evictions;
   }
 
-  long bytes() {
-    return pool.allocatedBytes() + heapBytes();
-  }
-
-  private long heapBytes() {
-    return indexBytes + ghosts.bytes() + otherHeapBytes;
-  }
-
   private boolean hasTooManyEntries() {
-    return entries >= pool.limitBytes() / LIMIT_BYTES_PER_ENTRY;
+    long total = 0;
+    for (Partition partition : all) {
+      total += partition.entries;
+    }
+    return total >= pool.limitBytes() / LIMIT_BYTES_PER_ENTRY;
   }
 
+  /**
+   * Keeps every partition's spare segments free. It leaves that to the one with the oldest entries,
+   * as long as its own spare ones last.
+   */
   private boolean makeRoom(int size) {
-    if (pool.isDry() && !sparse.isEmpty() && liveBytes < pool.inUseBytes() * 2 / 3) {
+    if (!sparse.isEmpty() && liveBytes < segmentBytes * 2 / 3 && pool.isDry()) {
       compact();
     }
-    long wantedBytes = size + (long) SPARE_SEGMENTS * pool.segmentBytes();
-    int cleanings = MAX_CLEANINGS + 2 * size / pool.segmentBytes();
-    while (pool.inUseBytes() + heapBytes() + wantedBytes > pool.limitBytes()
-        || hasTooManyEntries()) {
-      if (cleanings-- == 0) {
+    long spareBytes = (long) SPARE_SEGMENTS * pool.segmentBytes();
+    for (int cleanings = maxCleanings(size); isShortOf(size); cleanings--) {
+      Partition oldest = nextToClean();
+      if (!oldest.equals(this)) {
+        oldest.askForRoom(size);
+        if (pool.roomBytes() >= size + spareBytes) {
+          return true;
+        }
+      }
+      if (cleanings == 0) {
         return false;
       }
       clean();
@@ -141,12 +152,75 @@ public final class Partition {
     return true;
   }
 
+  private int maxCleanings(int size) {
+    return MAX_CLEANINGS + 2 * size / pool.segmentBytes();
+  }
+
+  private boolean isShortOf(int size) {
+    return pool.roomBytes() < size + (long) SPARE_SEGMENTS * pool.segmentBytes() * all.size()
+        || hasTooManyEntries();
+  }
+
+  /** Ends its thread's use of the memory, even if another partition has asked it for room. */
+  public void close() {
+    closed = true;
+  }
+
+  /** From any thread. */
+  private void askForRoom(int size) {
+    if (askedForRoom.compareAndSet(false, true)) {
+      thread.execute(() -> {
+        askedForRoom.set(false);
+        for (int left = maxCleanings(size);
+            left > 0 && !closed && isShortOf(size) && nextToClean().equals(this);
+            left--) {
+          clean();
+        }
+      });
+    }
+  }
+
+  /** This one, unless another's next segment has waited over twice as long. */
+  private Partition nextToClean() {
+    if (canCompact()) {
+      return this;
+    }
+    boolean onProbation = isProbationsTurn();
+    Partition chosen = this;
+    long own = queue(onProbation).oldest();
+    long before = own == SegmentQueue.NEVER ? own : own - (pool.now() - own);
+    for (Partition other : all) {
+      long oldest = other.queue(onProbation).oldest();
+      if (oldest < before) {
+        before = oldest;
+        chosen = other;
+      }
+    }
+    return chosen;
+  }
+
+  private boolean isProbationsTurn() {
+    long excess = 0;
+    for (Partition partition : all) {
+      excess += partition.probation.size() * 9L - partition.main.size();
+    }
+    return excess > 0;
+  }
+
+  private SegmentQueue queue(boolean onProbation) {
+    return onProbation ? probation : main;
+  }
+
+  private boolean canCompact() {
+    return !sparse.isEmpty() && !hasTooManyEntries();
+  }
+
   private void clean() {
-    if (!sparse.isEmpty() && !hasTooManyEntries()) {
+    if (canCompact()) {
       compact();
-    } else if (probation.sealed.size() * 9 > main.sealed.size()) {
+    } else if (probation.size() > 0 && (main.size() == 0 || isProbationsTurn())) {
       evictFrom(probation);
-    } else if (!main.sealed.isEmpty()) {
+    } else if (main.size() > 0) {
       evictFrom(main);
     }
   }
@@ -157,38 +231,38 @@ public final class Partition {
             .limit(COMPACTION_CHOICES)
             .min(comparingInt(Segment::liveBytes))
             .orElseThrow();
-    Line line = main.sealed.contains(segment) ? main : probation;
-    segment.forEachLive(entry -> relocate(segment, entry, line));
+    SegmentQueue queue = main.contains(segment) ? main : probation;
+    segment.forEachLive(entry -> relocate(segment, entry, queue));
     review(segment);
   }
 
-  private void evictFrom(Line line) {
-    Segment segment = line.sealed.removeFirst();
+  private void evictFrom(SegmentQueue queue) {
+    Segment segment = queue.removeFirst();
     if (segment.isCold()) {
-      segment.forEachLive(entry -> keepOrEvict(segment, entry, line));
+      segment.forEachLive(entry -> keepOrEvict(segment, entry, queue));
       review(segment);
     } else {
       // Nearly all of it would survive, so it goes round whole and nothing is copied.
       segment.forEachLive(entry -> entry.setUses(Math.max(0, entry.uses() - 1)));
-      main.sealed.add(segment);
+      main.add(segment, pool.now());
     }
   }
 
-  private void keepOrEvict(Segment segment, Entry entry, Line line) {
+  private void keepOrEvict(Segment segment, Entry entry, SegmentQueue queue) {
     int uses = entry.uses();
     if (uses > 0) {
       entry.setUses(uses - 1);
       relocate(segment, entry, main);
     } else {
-      if (line == probation) {
-        ghosts.add(entry.hash(), entries);
+      if (queue == probation) {
+        pool.chargeHeap(ghosts.add(entry.hash(), entries));
       }
       evict(segment, entry);
     }
   }
 
-  private void relocate(Segment segment, Entry entry, Line line) {
-    Entry copy = append(line, entry.size());
+  private void relocate(Segment segment, Entry entry, SegmentQueue queue) {
+    Entry copy = append(queue, entry.size());
     if (copy == null) {
       evict(segment, entry);
     } else {
@@ -204,27 +278,28 @@ public final class Partition {
   }
 
   private void unlink(Segment segment, Entry entry) {
-    indexBytes += index.remove(entry);
+    pool.chargeHeap(index.remove(entry));
     segment.remove(entry);
     liveBytes -= entry.size();
     entries--;
   }
 
-  private @Nullable Entry append(Line line, int size) {
-    Segment open = line.open;
+  private @Nullable Entry append(SegmentQueue queue, int size) {
+    Segment open = queue.open;
     if (open != null && open.fits(size)) {
       return open.append(size);
     }
-    Segment fresh = pool.take(size, heapBytes());
+    Segment fresh = pool.take(size);
     if (fresh == null) {
       return null;
     }
+    segmentBytes += fresh.bytes();
     if (size > pool.segmentBytes()) {
-      line.sealed.add(fresh);
+      queue.add(fresh, pool.now());
     } else {
-      line.open = fresh;
+      queue.open = fresh;
       if (open != null) {
-        line.sealed.add(open);
+        queue.add(open, pool.now());
         review(open);
       }
     }
@@ -234,9 +309,10 @@ public final class Partition {
   /** Looks again at a segment that is no longer being filled. */
   private void review(Segment segment) {
     if (segment.isEmpty()) {
-      probation.sealed.remove(segment);
-      main.sealed.remove(segment);
+      probation.remove(segment);
+      main.remove(segment);
       sparse.remove(segment);
+      segmentBytes -= segment.bytes();
       pool.retire(segment);
     } else if (segment.isSparse()) {
       sparse.add(segment);

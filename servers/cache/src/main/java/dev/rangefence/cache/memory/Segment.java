@@ -10,6 +10,7 @@ final class Segment {
   private final MemorySegment memory;
   private int usedBytes;
   private int liveBytes;
+  private long queuedAt;
 
   Segment(int id, MemorySegment memory) {
     this.id = id;
@@ -43,6 +44,15 @@ final class Segment {
   void remove(Entry entry) {
     entry.markRemoved();
     liveBytes -= entry.size();
+  }
+
+  /** When it last joined the back of a queue, by {@link SegmentPool#now}. */
+  long queuedAt() {
+    return queuedAt;
+  }
+
+  void setQueuedAt(long now) {
+    queuedAt = now;
   }
 
   int liveBytes() {

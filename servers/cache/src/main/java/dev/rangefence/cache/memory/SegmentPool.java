@@ -8,39 +8,42 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's native memory, which never passes the limit. A segment is in use, then retired
- * while readers may still be in it, then idle. Memory is taken from the system only when no segment
- * is idle. Segments have one size and are cut from one block, but for those that hold a single
- * larger entry.
+ * A server's native memory, which never passes the limit. Any partition may take any of it. A
+ * segment is in use, then retired while readers may still be in it, then idle. Memory is taken from
+ * the system only when no segment is idle. Segments have one size and are cut from one block, but
+ * for those that hold a single larger entry.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Written under the lock, and read without it.
 final class SegmentPool {
+  /** No segment has the id 0. */
+  private static final int FIRST_ID = 1;
+
   private record Retired(Segment segment, long graceEpoch) {}
 
   private final long limitBytes;
   private final int segmentBytes;
   private final Pins pins;
   private final MemorySegment[] memoryById;
-  private final int firstId;
   private final @Nullable Segment[] segments;
   private final NativeBlock block;
   private final Map<Integer, NativeBlock> largeBlocks = new HashMap<>();
   private final BitSet takenIds = new BitSet();
   private final Queue<Retired> retired = new ArrayDeque<>();
   private final ArrayDeque<Segment> idle = new ArrayDeque<>();
-  private long allocatedBytes;
-  private long inUseBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
+  private volatile long allocatedBytes;
+  private volatile long inUseBytes;
+  private volatile long taken;
 
-  /** Uses as many ids from {@code firstId} up as there are segments in {@code limitBytes}. */
-  SegmentPool(
-      long limitBytes, int segmentBytes, Pins pins, MemorySegment[] memoryById, int firstId) {
+  SegmentPool(long limitBytes, int segmentBytes, Pins pins, MemorySegment[] memoryById) {
     this.limitBytes = limitBytes;
     this.segmentBytes = segmentBytes;
     this.pins = pins;
     this.memoryById = memoryById;
-    this.firstId = firstId;
     this.segments = new Segment[(int) (limitBytes / segmentBytes)];
     this.block = new NativeBlock((long) segments.length * segmentBytes);
   }
@@ -53,33 +56,44 @@ final class SegmentPool {
     return segmentBytes;
   }
 
-  long allocatedBytes() {
-    return allocatedBytes;
+  /** Counts heap against the limit. It may be negative. */
+  void chargeHeap(long bytes) {
+    if (bytes != 0) {
+      heapBytes.addAndGet(bytes);
+    }
+  }
+
+  long heldBytes() {
+    return allocatedBytes + heapBytes.get();
+  }
+
+  /** What is left of the limit once idle and retired segments are used again. */
+  long roomBytes() {
+    return limitBytes - inUseBytes - heapBytes.get();
+  }
+
+  /** The number of segments taken so far, which is the clock by which they age. */
+  long now() {
+    return taken;
   }
 
   /** Whether the next segment would have to be memory that has never been used. */
-  boolean isDry() {
+  synchronized boolean isDry() {
     return idle.isEmpty() && retired.isEmpty();
   }
 
-  long inUseBytes() {
-    return inUseBytes;
-  }
-
   Segment segmentOf(Entry entry) {
-    return requireNonNull(segments[entry.segmentId() - firstId]);
+    return requireNonNull(segments[entry.segmentId() - FIRST_ID]);
   }
 
   /**
    * Returns an empty segment that {@code entryBytes} fit in, or null if there is no room just now.
-   *
-   * @param heapBytes how much of the limit is spent elsewhere
    */
-  @Nullable Segment take(int entryBytes, long heapBytes) {
+  synchronized @Nullable Segment take(int entryBytes) {
     reclaim();
     int bytes = Math.max(entryBytes, segmentBytes);
     boolean standard = bytes == segmentBytes;
-    long roomBytes = limitBytes - heapBytes;
+    long roomBytes = limitBytes - heapBytes.get();
     while (!idle.isEmpty() && allocatedBytes + (standard ? 0 : bytes) > roomBytes) {
       free(idle.pop());
     }
@@ -92,16 +106,17 @@ final class SegmentPool {
       return null;
     }
     inUseBytes += bytes;
+    taken++;
     return segment;
   }
 
   /** Takes back a segment that the index no longer leads to. */
-  void retire(Segment segment) {
+  synchronized void retire(Segment segment) {
     inUseBytes -= segment.bytes();
     retired.add(new Retired(segment, pins.graceEpoch()));
   }
 
-  void close() {
+  synchronized void close() {
     largeBlocks.values().forEach(NativeBlock::free);
     block.free();
   }
@@ -128,10 +143,10 @@ final class SegmentPool {
     } else {
       place = takenIds.previousClearBit(segments.length - 1); // Leaves no hole in a huge page.
       NativeBlock own = new NativeBlock(bytes);
-      largeBlocks.put(firstId + place, own);
+      largeBlocks.put(FIRST_ID + place, own);
       memory = own.memory();
     }
-    Segment segment = new Segment(firstId + place, memory);
+    Segment segment = new Segment(FIRST_ID + place, memory);
     takenIds.set(place);
     segments[place] = segment;
     memoryById[segment.id()] = segment.memory();
@@ -140,8 +155,8 @@ final class SegmentPool {
   }
 
   private void free(Segment segment) {
-    takenIds.clear(segment.id() - firstId);
-    segments[segment.id() - firstId] = null;
+    takenIds.clear(segment.id() - FIRST_ID);
+    segments[segment.id() - FIRST_ID] = null;
     allocatedBytes -= segment.bytes();
     NativeBlock own = largeBlocks.remove(segment.id());
     if (own == null) {

@@ -6,11 +6,16 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,7 +34,7 @@ final class EntriesTest {
   @BeforeEach
   @BeforeTry
   void startEmpty() {
-    entries = new Entries(LIMIT, 1);
+    entries = new Entries(LIMIT, List.<Executor>of(Runnable::run));
     partition = entries.partition(0);
   }
 
@@ -140,6 +145,34 @@ final class EntriesTest {
               });
     }
     assertThat(expected).isEmpty();
+  }
+
+  @Test
+  void oneTagCanTakeAllTheMemoryAndGivesItBack() {
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    entries = new Entries(8L * LIMIT, Collections.<Executor>nCopies(8, tasks::add));
+    int fit = 8 * LIMIT / 1100;
+
+    for (String prefix : List.of("spread-", "{one}", "spread again-", "{two}")) {
+      SplittableRandom random = new SplittableRandom(1);
+      int lateMisses = 0;
+      for (int i = 0; i < 30 * fit; i++) {
+        Key key = Key.of(prefix + random.nextInt(fit * 3 / 4));
+        Entry entry = entries.find(key);
+        if (entry == null) {
+          partition = entries.partition(entries.partitionOf(key.position()));
+          put(key.toUtf8(), 1000);
+          lateMisses += i >= 29 * fit ? 1 : 0;
+        } else {
+          entry.countUse();
+        }
+        while (i % 50 == 0 && !tasks.isEmpty()) {
+          tasks.remove().run();
+        }
+        assertThat(entries.bytes()).isLessThan(8L * (LIMIT + LIMIT / 100));
+      }
+      assertThat(lateMisses).as("misses on %s once it is warm", prefix).isLessThan(fit / 100);
+    }
   }
 
   private void put(String key, int valueBytes) {
