@@ -65,13 +65,16 @@ class GatewayIT {
       assertThat(redis.call("SET " + key + " four EX 9")).startsWith("-ERR").contains("expiry");
       assertThat(redis.call("CLIENT TRACKING ON")).startsWith("-ERR").contains("stale");
       assertThat(redis.call("RF.CAS " + key + " 0 five")).startsWith("-CONFLICT");
-      assertThat(redis.call("DEL " + key + " none")).isEqualTo("+1");
+      assertThat(redis.call("DEL " + key + " none")).startsWith("-CROSSSLOT");
+      assertThat(redis.call("MSET " + key + " six {" + key + "}:twin six")).isEqualTo("+OK");
+      assertThat(redis.call("DEL " + key + " {" + key + "}:twin {" + key + "}:none"))
+          .isEqualTo("+2");
       assertThat(redis.call("RF.GET " + key)).isEqualTo("+ 0");
     }
   }
 
   @Test
-  void jedisStoresBinaryDataAndItsTransactionsChangeNothing() {
+  void jedisStoresBinaryDataAndItsTransactionsAcrossTagsChangeNothing() {
     byte[] key = {0, '\r', '\n', -1};
     byte[] value = new byte[200_000];
     new Random().nextBytes(value);
@@ -83,6 +86,7 @@ class GatewayIT {
               () -> {
                 try (AbstractTransaction transaction = jedis.multi()) {
                   transaction.set("in-transaction", "x");
+                  transaction.set("of-another-tag", "x");
                   transaction.exec();
                 }
               })

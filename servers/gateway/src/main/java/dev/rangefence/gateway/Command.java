@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Limits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,11 +49,27 @@ record Command(List<byte[]> words, long heldBytes, @Nullable String dropped) {
 
   /** All words after the name. */
   List<Key> keys() {
+    if (size() - 1 > Limits.MAX_KEYS_PER_READ) {
+      throw new BadCommand(
+          Verb.of(this).turnDown("too many keys; the limit is " + Limits.MAX_KEYS_PER_READ).text());
+    }
     List<Key> keys = new ArrayList<>(size() - 1);
     for (int i = 1; i < size(); i++) {
       keys.add(key(i));
     }
     return keys;
+  }
+
+  Prefix prefix(int index) {
+    try {
+      return Prefix.copyOf(words.get(index));
+    } catch (IllegalArgumentException wrong) {
+      throw new BadCommand("ERR " + wrong.getMessage());
+    }
+  }
+
+  BadCommand wrongNumberOfArguments() {
+    return new BadCommand("ERR wrong number of arguments for '" + keyword(0) + "' command");
   }
 
   Version version(int index) {

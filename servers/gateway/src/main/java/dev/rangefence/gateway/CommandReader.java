@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * the connection instead would make stock clients send their earlier writes again.
  */
 final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
-  private static final int MAX_WORDS = Limits.MAX_KEYS_PER_READ + 1;
+  private static final int MAX_WORDS = 2 * Limits.MAX_BATCH_KEYS + 1;
   private static final int MAX_BYTES_BEFORE_LOGIN = 4096;
   private static final int FIRST_ROOM_BYTES = 16 << 10;
   private static final int WORD_OVERHEAD_BYTES = 24;

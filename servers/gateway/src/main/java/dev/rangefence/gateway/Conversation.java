@@ -10,25 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /** What one Redis client has set up on its connection, and the commands that change that. */
 final class Conversation {
-  static final String NO_TRANSACTIONS = "each write stands alone; use RF.GET and RF.CAS";
-
   private static final int MAX_FAILED_LOGINS = 5;
   private static final int MAX_NAME_BYTES = 256;
 
   private final LoopContext shard;
   private final MemoryPool.Account memory;
+  private final Transaction transaction;
   private final long id;
   private Set<Right> rights;
   private @Nullable Bytes name;
   private int failedLogins;
   private boolean resp3;
-  private boolean inRefusedTransaction;
   private boolean wantsOtherDatabase;
   private boolean over;
 
   Conversation(LoopContext shard, MemoryPool.Account memory, long id) {
     this.memory = memory;
     this.shard = shard;
+    this.transaction = new Transaction(shard, memory);
     this.id = id;
     this.rights = rightsWithNoLogin(shard);
   }
@@ -53,8 +52,8 @@ final class Conversation {
     return resp3;
   }
 
-  boolean inRefusedTransaction() {
-    return inRefusedTransaction;
+  Transaction transaction() {
+    return transaction;
   }
 
   boolean wantsOtherDatabase() {
@@ -62,14 +61,12 @@ final class Conversation {
   }
 
   /**
-   * Hears of each command before any check can turn it down. Some commands change the meaning of
-   * those after them, and clients send those on without waiting for the reply, or despite it.
+   * Hears of each command before any check can turn it down. Some clients carry on after a failed
+   * SELECT, and would then overwrite the keys of database 0.
    */
   void expect(Command command) {
-    switch (command.keyword(0)) {
-      case "SELECT" -> wantsOtherDatabase = command.size() != 2 || !command.keyword(1).equals("0");
-      case "MULTI" -> inRefusedTransaction = true;
-      default -> {}
+    if (command.keyword(0).equals("SELECT")) {
+      wantsOtherDatabase = command.size() != 2 || !command.keyword(1).equals("0");
     }
   }
 
@@ -151,7 +148,7 @@ final class Conversation {
     name = null;
     resp3 = false;
     wantsOtherDatabase = false;
-    inRefusedTransaction = false;
+    transaction.clear();
     return new Resp.Status("RESET");
   }
 
@@ -179,23 +176,5 @@ final class Conversation {
       throw new BadCommand("ERR a connection's name has at most " + MAX_NAME_BYTES + " bytes");
     }
     return name.length() == 0 ? null : name;
-  }
-
-  /**
-   * Clients send a whole transaction before they read MULTI's reply. If its writes then ran one by
-   * one, the application would be told of a failure and find them applied. So they are refused.
-   */
-  Resp multi() {
-    return new Resp.Problem("ERR MULTI is not supported: " + NO_TRANSACTIONS);
-  }
-
-  Resp endTransaction(Command command) {
-    if (!inRefusedTransaction) {
-      return new Resp.Problem("ERR " + command.keyword(0) + " without MULTI");
-    }
-    inRefusedTransaction = false;
-    return command.keyword(0).equals("DISCARD")
-        ? Resp.Status.OK
-        : new Resp.Problem("EXECABORT Transaction discarded, as transactions are not supported");
   }
 }

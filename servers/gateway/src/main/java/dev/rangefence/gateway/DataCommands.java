@@ -1,65 +1,86 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
-import dev.rangefence.client.WriteOutcome;
-import dev.rangefence.client.WriteOutcome.Committed;
-import dev.rangefence.client.WriteOutcome.Conflict;
-import dev.rangefence.client.WriteOutcome.Refused;
-import dev.rangefence.client.WriteOutcome.Unknown;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import java.time.Duration;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.gateway.DataCommand.ListKeys;
+import dev.rangefence.gateway.DataCommand.Read;
+import dev.rangefence.gateway.DataCommand.Write;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The commands that read and write keys, each as calls of the Java client. */
+/** Reads the arguments of the commands that concern keys. Each may throw {@link BadCommand}. */
 final class DataCommands {
   static final String NO_EXPIRY = "values never expire";
 
+  private static final Function<Version, Resp> NULL = _ -> new Resp.Null();
+  private static final Function<Version, Resp> ZERO = _ -> new Resp.Count(0);
+
+  /** An error rather than a null, so that a caller who checks nothing still finds out. */
+  private static final Function<Version, Resp> CONFLICT =
+      current -> new Resp.Problem("CONFLICT " + current + " is the key's version");
+
   private DataCommands() {}
 
-  static CompletableFuture<Resp> get(Conversation from, Command command, Duration timeout) {
-    return read(from, command, timeout, answers -> valueOf(answers.getFirst()));
+  static DataCommand get(Command command) {
+    return new Read(command.keys(), answers -> valueOf(answers.getFirst()));
   }
 
-  static CompletableFuture<Resp> getAll(Conversation from, Command command, Duration timeout) {
-    return read(
-        from,
-        command,
-        timeout,
+  static DataCommand getAll(Command command) {
+    return new Read(
+        command.keys(),
         answers -> new Resp.Array(answers.stream().map(DataCommands::valueOf).toList()));
   }
 
-  static CompletableFuture<Resp> exists(Conversation from, Command command, Duration timeout) {
-    return read(
-        from,
-        command,
-        timeout,
+  static DataCommand exists(Command command) {
+    return new Read(
+        command.keys(),
         answers -> new Resp.Count(answers.stream().filter(Versioned::found).count()));
   }
 
-  static CompletableFuture<Resp> getWithVersion(
-      Conversation from, Command command, Duration timeout) {
-    return read(
-        from,
-        command,
-        timeout,
+  static DataCommand getWithVersion(Command command) {
+    return new Read(
+        command.keys(),
         answers ->
             new Resp.Array(
                 List.of(valueOf(answers.getFirst()), versionOf(answers.getFirst().version()))));
   }
 
-  private static CompletableFuture<Resp> read(
-      Conversation from, Command command, Duration timeout, Function<List<Versioned>, Resp> reply) {
-    return from.shard()
-        .client()
-        .getAllAsync(command.keys(), timeout)
-        .handle((answers, failure) ->
-            failure == null ? reply.apply(answers) : Failures.ofRead(failure));
+  /** {@code RF.LIST prefix [AFTER key] [COUNT n]}. */
+  static DataCommand list(Command command) {
+    ListCursor cursor = ListCursor.of(command.prefix(1));
+    try {
+      for (int i = 2; i < command.size(); i += 2) {
+        cursor =
+            switch (i + 1 < command.size() ? command.keyword(i) : "") {
+              case "AFTER" -> cursor.after(command.key(i + 1));
+              case "COUNT" -> cursor.limit(Integer.parseInt(command.keyword(i + 1)));
+              default -> throw new BadCommand("ERR syntax error");
+            };
+      }
+    } catch (IllegalArgumentException wrong) {
+      throw new BadCommand("ERR wrong AFTER or COUNT: " + wrong.getMessage());
+    }
+    return new ListKeys(
+        cursor,
+        page ->
+            new Resp.Array(
+                List.of(
+                    page.next().isPresent()
+                        ? new Resp.Bulk(page.keys().getLast().bytes())
+                        : new Resp.Null(),
+                    keysOf(page))));
+  }
+
+  static Resp keysOf(Listing page) {
+    return new Resp.Array(
+        page.keys().stream().<Resp>map(key -> new Resp.Bulk(key.bytes())).toList());
   }
 
   private static Resp valueOf(Versioned answer) {
@@ -71,9 +92,9 @@ final class DataCommands {
     return Resp.text(version.toString());
   }
 
-  static CompletableFuture<Resp> set(Conversation from, Command command, Duration timeout) {
-    return write(from, command.key(1), command.bytes(2), conditionOf(command), timeout)
-        .thenApply(outcome -> replyTo(outcome, _ -> Resp.Status.OK, _ -> new Resp.Null()));
+  static DataCommand set(Command command) {
+    return new Write(
+        one(command, command.bytes(2)), conditionOf(command), (_, _) -> Resp.Status.OK, NULL);
   }
 
   private static Condition conditionOf(Command set) {
@@ -98,69 +119,45 @@ final class DataCommands {
     return ifAbsent ? Condition.ifAbsent() : ifPresent ? Condition.ifPresent() : Condition.always();
   }
 
-  static CompletableFuture<Resp> setIfAbsent(Conversation from, Command command, Duration timeout) {
-    return write(from, command.key(1), command.bytes(2), Condition.ifAbsent(), timeout)
-        .thenApply(outcome -> replyTo(outcome, _ -> new Resp.Count(1), _ -> new Resp.Count(0)));
+  static DataCommand setAll(Command command) {
+    return new Write(pairs(command), Condition.always(), (_, _) -> Resp.Status.OK, NULL);
   }
 
-  static CompletableFuture<Resp> compareAndSet(
-      Conversation from, Command command, Duration timeout) {
+  static DataCommand setAllIfAbsent(Command command) {
+    return new Write(pairs(command), Condition.ifAbsent(), (_, _) -> new Resp.Count(1), ZERO);
+  }
+
+  static DataCommand compareAndSet(Command command) {
     Condition condition = Condition.ifVersion(command.version(2));
-    return write(from, command.key(1), command.bytes(3), condition, timeout)
-        .thenApply(outcome -> replyTo(outcome, DataCommands::versionOf, DataCommands::conflict));
+    return new Write(
+        one(command, command.bytes(3)), condition, (version, _) -> versionOf(version), CONFLICT);
   }
 
-  static CompletableFuture<Resp> compareAndDelete(
-      Conversation from, Command command, Duration timeout) {
-    return write(from, command.key(1), null, Condition.ifVersion(command.version(2)), timeout)
-        .thenApply(outcome -> replyTo(outcome, _ -> Resp.Status.OK, DataCommands::conflict));
+  static DataCommand compareAndDelete(Command command) {
+    Condition condition = Condition.ifVersion(command.version(2));
+    return new Write(one(command, null), condition, (_, _) -> Resp.Status.OK, CONFLICT);
   }
 
-  /** An error rather than a null, so that a caller who checks nothing still finds out. */
-  private static Resp conflict(Version current) {
-    return new Resp.Problem("CONFLICT " + current + " is the key's version");
+  /** A lone key is deleted only if it is there, which is how its owner tells us whether it was. */
+  static DataCommand delete(Command command) {
+    List<Change> changes =
+        command.keys().stream().distinct().map(key -> new Change(key, null)).toList();
+    Condition condition = changes.size() == 1 ? Condition.ifPresent() : Condition.always();
+    return new Write(changes, condition, (_, removed) -> new Resp.Count(removed), ZERO);
   }
 
-  /** Deletes each key only if it is there, which is how the owner tells us whether it was. */
-  static CompletableFuture<Resp> delete(Conversation from, Command command, Duration timeout) {
-    List<CompletableFuture<WriteOutcome>> deletes =
-        command.keys().stream()
-            .distinct()
-            .map(key -> write(from, key, null, Condition.ifPresent(), timeout))
-            .toList();
-    return CompletableFuture.allOf(deletes.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> replyToDeletes(deletes.stream().map(CompletableFuture::join).toList()));
+  private static List<Change> one(Command command, @Nullable Bytes value) {
+    return List.of(new Change(command.key(1), value));
   }
 
-  /** {@code REFUSED} promises that nothing changed, so a command done in part is unknown. */
-  private static Resp replyToDeletes(List<WriteOutcome> outcomes) {
-    long deleted = outcomes.stream().filter(Committed.class::isInstance).count();
-    Resp reply = new Resp.Count(deleted);
-    for (WriteOutcome outcome : outcomes) {
-      if (outcome instanceof Unknown unknown) {
-        return Failures.unknown(unknown.detail());
-      } else if (outcome instanceof Refused refused) {
-        reply =
-            deleted == 0
-                ? Failures.refused(refused.detail())
-                : Failures.unknown("only some keys were deleted: " + refused.detail());
-      }
+  private static List<Change> pairs(Command command) {
+    if (command.size() % 2 == 0) {
+      throw command.wrongNumberOfArguments();
     }
-    return reply;
-  }
-
-  private static CompletableFuture<WriteOutcome> write(
-      Conversation from, Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
-    return from.shard().client().write(key, value, condition, timeout);
-  }
-
-  private static Resp replyTo(
-      WriteOutcome outcome, Function<Version, Resp> onCommit, Function<Version, Resp> onConflict) {
-    return switch (outcome) {
-      case Committed(Version version) -> onCommit.apply(version);
-      case Conflict(Version current) -> onConflict.apply(current);
-      case Refused refused -> Failures.refused(refused.detail());
-      case Unknown unknown -> Failures.unknown(unknown.detail());
-    };
+    List<Change> changes = new ArrayList<>();
+    for (int i = 1; i < command.size(); i += 2) {
+      changes.add(new Change(command.key(i), command.bytes(i + 1)));
+    }
+    return changes;
   }
 }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one connection's commands in program order, and answers each in time.
  *
- * <p>A command is queued, then running, then answered. Reads in a row run together, like the keys
- * of one MGET. Any other command starts when all before it are answered, and runs alone.
+ * <p>A command is queued, then running, then answered. Reads in a row run side by side. Any other
+ * command starts when all before it are answered, and runs alone.
  *
  * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
  * has a deadline that counts from its arrival, and a connection closes only after its last reply.
@@ -42,9 +42,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   /** The shortest default timeout among stock clients is Jedis's 2 s. */
   static final Duration TIME_LIMIT = Duration.ofMillis(1500);
-
-  /** So that a read behind a write that used up all its time still has enough to reach a backup. */
-  private static final Duration READ_GRACE = Duration.ofMillis(250);
 
   private static final Logger LOG = System.getLogger(RedisSession.class.getName());
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -69,7 +66,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private long queuedBytes;
   private int running;
-  private boolean writing;
+  private boolean alone;
   private boolean advancing;
   private boolean finishing;
   private boolean willLookAgain;
@@ -150,6 +147,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     regulateReading();
     if (finishing && queue.isEmpty()) {
       replies.closeAfterLast();
+      if (running == 0) {
+        conversation.transaction().clear();
+      }
     }
   }
 
@@ -177,7 +177,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private boolean mayStart(Verb verb) {
-    boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !writing);
+    boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !alone);
     return inOrder
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
@@ -189,17 +189,14 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (running++ == 0) {
       excusedUntilNanos = nowNanos;
     }
-    writing = next.verb.kind() == Verb.Kind.WRITE;
+    alone = next.verb.kind() != Verb.Kind.READ;
     queuedBytes -= next.heldBytes();
     Replies.Slot slot = replies.reserve();
-    if (writing && !left.isPositive()) {
-      finish(next, slot, Failures.refused("earlier commands on this connection took too long"));
-    } else {
-      next.verb
-          .start(conversation, next.command, writing ? left : left.plus(READ_GRACE))
-          .thenAccept(reply -> finish(next, slot, reply))
-          .exceptionally(this::report);
-    }
+    boolean writes = next.verb.writes(conversation);
+    next.verb
+        .start(conversation, next.command, left)
+        .thenAccept(reply -> finish(next, slot, reply, writes))
+        .exceptionally(this::report);
   }
 
   /** A future would keep a bug to itself, and the client would wait for ever. */
@@ -208,14 +205,14 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     return null;
   }
 
-  private void finish(Queued done, Replies.Slot slot, Resp reply) {
+  private void finish(Queued done, Replies.Slot slot, Resp reply, boolean ofWrite) {
     if (!advancing && !(reply instanceof Resp.Problem)) {
       excuseProgress();
     }
     running--;
-    writing = false;
+    alone = false;
     memory.release(done.heldBytes());
-    slot.fill(reply, conversation.resp3());
+    slot.fill(reply, conversation.resp3(), ofWrite);
     advance();
   }
 
@@ -265,6 +262,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     abandon();
+    advance();
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Replies {
   private static final int BATCH_BYTES = 256 << 10;
 
-  /** Errors and the replies to writes are always smaller, and are never replaced. */
+  /** A reply this small is never replaced. */
   private static final int SMALL_BYTES = 1024;
 
   private static final long MAX_REPLY_BYTES = 1 << 30;
@@ -33,14 +33,14 @@ final class Replies {
     private boolean resp3;
     private long heldBytes;
 
-    /** Takes the reply, or an error in its stead if there is no memory for it. */
-    void fill(Resp answer, boolean inResp3) {
+    /** Takes the reply. If there is no memory for that of a read, an error takes its place. */
+    void fill(Resp answer, boolean inResp3, boolean ofWrite) {
       long bytes = answer.maxBytes();
       window = Math.clamp(Math.min(window + 1, WINDOW_BYTES / bytes), MIN_WINDOW, MAX_WINDOW);
-      if (bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
+      if (ofWrite || bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
         memory.take(bytes);
       } else if (bytes > MAX_REPLY_BYTES || !memory.tryTake(bytes)) {
-        fill(Failures.unavailable("the gateway has no memory left for replies"), inResp3);
+        fill(Failures.unavailable("the gateway has no memory left for replies"), inResp3, false);
         return;
       }
       if (answer instanceof Resp.Problem problem) {
@@ -98,7 +98,7 @@ final class Replies {
     if (!closing) {
       closing = true;
       if (last != null) {
-        reserve().fill(last, false);
+        reserve().fill(last, false, false);
       }
       queueFlush();
     }

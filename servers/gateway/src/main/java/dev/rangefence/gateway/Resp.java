@@ -35,6 +35,9 @@ sealed interface Resp {
 
   record Null() implements Resp {}
 
+  /** What a transaction answers if a watch has stopped it. */
+  record NullArray() implements Resp {}
+
   record Array(List<Resp> items) implements Resp {}
 
   /** A map, as its keys and values in turn. */
@@ -53,7 +56,7 @@ sealed interface Resp {
           case Bulk(Bytes bytes) -> bytes.length();
           case Array(List<Resp> items) -> maxBytes(items);
           case Pairs(List<Resp> items) -> maxBytes(items);
-          case Count _, Null _ -> 0;
+          case Count _, Null _, NullArray _ -> 0;
         };
   }
 
@@ -71,6 +74,7 @@ sealed interface Resp {
       case Problem(String text) -> line(out, '-', text);
       case Count(long value) -> line(out, ':', Long.toString(value));
       case Null _ -> line(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
+      case NullArray _ -> line(out, resp3 ? '_' : '*', resp3 ? "" : "-1");
       case Bulk(Bytes bytes) -> {
         line(out, '$', Integer.toString(bytes.length()));
         bytes.writeTo(out);

@@ -1,11 +1,14 @@
 package dev.rangefence.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.rangefence.core.link.Right;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * The table of commands.
@@ -20,7 +23,11 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     /** Concerns the connection or the gateway only. */
     LOCAL,
     READ,
-    WRITE
+    /** A read that no other may overtake. */
+    WATCH,
+    WRITE,
+    /** Its commands had their rights checked as they were queued. */
+    EXEC
   }
 
   /** Starts a command. It may throw {@link BadCommand}, and its future never fails. */
@@ -29,40 +36,58 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     CompletableFuture<Resp> start(Conversation conversation, Command command, Duration timeout);
   }
 
+  /** So that a read behind a write that used up all its time still has enough to reach a backup. */
+  private static final Duration READ_GRACE = Duration.ofMillis(250);
+
   private static final int MANY = Integer.MAX_VALUE;
   private static final Map<String, Verb> BY_NAME = new HashMap<>();
-  private static final Verb UNKNOWN =
-      local(Kind.LOCAL, 1, MANY, (_, command) -> notSupported(command, "see docs/gateway.md"));
+  private static final Verb UNKNOWN = lacking("see docs/gateway.md");
 
   static {
-    add("GET", new Verb(Kind.READ, 2, 2, DataCommands::get));
-    add("MGET", new Verb(Kind.READ, 2, MANY, DataCommands::getAll));
-    add("EXISTS", new Verb(Kind.READ, 2, MANY, DataCommands::exists));
-    add("RF.GET", new Verb(Kind.READ, 2, 2, DataCommands::getWithVersion));
-    add("SET", new Verb(Kind.WRITE, 3, MANY, DataCommands::set));
-    add("SETNX", new Verb(Kind.WRITE, 3, 3, DataCommands::setIfAbsent));
-    add("DEL UNLINK", new Verb(Kind.WRITE, 2, MANY, DataCommands::delete));
-    add("RF.CAS", new Verb(Kind.WRITE, 4, 4, DataCommands::compareAndSet));
-    add("RF.CAD", new Verb(Kind.WRITE, 3, 3, DataCommands::compareAndDelete));
+    add("GET", data(Kind.READ, 2, 2, DataCommands::get));
+    add("MGET", data(Kind.READ, 2, MANY, DataCommands::getAll));
+    add("EXISTS", data(Kind.READ, 2, MANY, DataCommands::exists));
+    add("RF.GET", data(Kind.READ, 2, 2, DataCommands::getWithVersion));
+    add("RF.LIST", data(Kind.READ, 2, 6, DataCommands::list));
+    add("SET", data(Kind.WRITE, 3, MANY, DataCommands::set));
+    add("SETNX", data(Kind.WRITE, 3, 3, DataCommands::setAllIfAbsent));
+    add("MSET", data(Kind.WRITE, 3, MANY, DataCommands::setAll));
+    add("MSETNX", data(Kind.WRITE, 3, MANY, DataCommands::setAllIfAbsent));
+    add("DEL UNLINK", data(Kind.WRITE, 2, MANY, DataCommands::delete));
+    add("RF.CAS", data(Kind.WRITE, 4, 4, DataCommands::compareAndSet));
+    add("RF.CAD", data(Kind.WRITE, 3, 3, DataCommands::compareAndDelete));
 
-    add("HELLO", local(Kind.OPEN, 1, MANY, Conversation::hello));
-    add("AUTH", local(Kind.OPEN, 2, 3, Conversation::auth));
-    add("RESET", local(Kind.OPEN, 1, 1, (conversation, _) -> conversation.reset()));
-    add("QUIT", local(Kind.OPEN, 1, MANY, (conversation, _) -> conversation.end(Resp.Status.OK)));
-    add("CLIENT", local(Kind.LOCAL, 2, MANY, Conversation::client));
-    add("MULTI", local(Kind.LOCAL, 1, MANY, (conversation, _) -> conversation.multi()));
-    add("EXEC DISCARD", local(Kind.LOCAL, 1, MANY, Conversation::endTransaction));
-    add("PING", local(Kind.LOCAL, 1, 2, (_, command) -> ServerCommands.ping(command)));
-    add("ECHO", local(Kind.LOCAL, 2, 2, (_, command) -> new Resp.Bulk(command.bytes(1))));
-    add("SELECT", local(Kind.LOCAL, 2, 2, (conversation, _) -> conversation.select()));
-    add("INFO", local(Kind.LOCAL, 1, MANY, (conversation, _) -> ServerCommands.info(conversation)));
+    add(
+        "WATCH",
+        new Verb(Kind.WATCH, 2, MANY, (from, it, time) -> from.transaction().watch(it, time)));
+    add(
+        "RF.WATCH",
+        new Verb(Kind.WATCH, 2, 2, (from, it, time) -> from.transaction().watchPrefix(it, time)));
+    add("EXEC", new Verb(Kind.EXEC, 1, 1, (from, _, time) -> from.transaction().exec(time)));
+    add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
+    add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
+    add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
 
-    lacking(
+    add("HELLO", immediate(Kind.OPEN, 1, MANY, Conversation::hello));
+    add("AUTH", immediate(Kind.OPEN, 2, 3, Conversation::auth));
+    add("RESET", immediate(Kind.OPEN, 1, 1, (from, _) -> from.reset()));
+    add("QUIT", immediate(Kind.OPEN, 1, MANY, (from, _) -> from.end(Resp.Status.OK)));
+    add("CLIENT", local(2, MANY, Conversation::client));
+    add("PING", local(1, 2, (_, command) -> ServerCommands.ping(command)));
+    add("ECHO", local(2, 2, (_, command) -> new Resp.Bulk(command.bytes(1))));
+    add("SELECT", local(2, 2, (from, _) -> from.select()));
+    add("INFO", local(1, MANY, (from, _) -> ServerCommands.info(from)));
+
+    add(
         "EXPIRE PEXPIRE EXPIREAT PEXPIREAT PERSIST SETEX PSETEX GETEX TTL PTTL",
-        DataCommands.NO_EXPIRY);
-    lacking("WATCH UNWATCH EVAL EVALSHA FCALL MSET MSETNX", Conversation.NO_TRANSACTIONS);
-    lacking("KEYS SCAN", "use 'rangefence export' to list keys");
-    lacking("CLUSTER", "connect as to a single server");
+        lacking(DataCommands.NO_EXPIRY));
+    add("KEYS SCAN", lacking("use RF.LIST for the keys of one {tag}, or 'rangefence export'"));
+    add("CLUSTER", lacking("connect as to a single server"));
+    // Redisson sends a script again for ever if it hears "ERR unknown command".
+    Resp noScripts = new Resp.Problem("ERR scripts are not supported: use WATCH and MULTI");
+    add(
+        "EVAL EVAL_RO EVALSHA EVALSHA_RO FCALL FCALL_RO FUNCTION SCRIPT",
+        local(1, MANY, (_, _) -> noScripts));
   }
 
   private static void add(String names, Verb verb) {
@@ -71,58 +96,105 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     }
   }
 
-  private static void lacking(String names, String why) {
-    add(names, local(Kind.LOCAL, 1, MANY, (_, command) -> notSupported(command, why)));
-  }
-
   /** Clients that probe for a feature look for the words "unknown command". */
-  private static Resp notSupported(Command command, String why) {
-    return new Resp.Problem(
-        "ERR unknown command '" + command.keyword(0) + "', not supported by Rangefence: " + why);
+  private static Verb lacking(String why) {
+    return local(
+        1,
+        MANY,
+        (_, command) ->
+            new Resp.Problem(
+                "ERR unknown command '"
+                    + command.keyword(0)
+                    + "', not supported by Rangefence: "
+                    + why));
   }
 
+  /** A command that a transaction queues, and that runs alone otherwise. */
+  private static Verb data(
+      Kind kind, int minWords, int maxWords, Function<Command, DataCommand> parser) {
+    return new Verb(
+        kind,
+        minWords,
+        maxWords,
+        (from, command, timeout) ->
+            from.transaction().isOpen()
+                ? completedFuture(
+                    from.transaction().queue(parser.apply(command), command.heldBytes()))
+                : LoneCommands.run(from, parser.apply(command), timeout));
+  }
+
+  /** A command that touches no key, so that a transaction need only queue its reply. */
   private static Verb local(
+      int minWords, int maxWords, BiFunction<Conversation, Command, Resp> answer) {
+    return immediate(
+        Kind.LOCAL,
+        minWords,
+        maxWords,
+        (from, command) -> {
+          Resp reply = answer.apply(from, command);
+          if (reply instanceof Resp.Problem(String text)) {
+            throw new BadCommand(text);
+          }
+          return from.transaction().isOpen()
+              ? from.transaction().queue(new DataCommand.Answered(reply), reply.maxBytes())
+              : reply;
+        });
+  }
+
+  private static Verb immediate(
       Kind kind, int minWords, int maxWords, BiFunction<Conversation, Command, Resp> answer) {
     return new Verb(
         kind,
         minWords,
         maxWords,
-        (conversation, command, _) ->
-            CompletableFuture.completedFuture(answer.apply(conversation, command)));
+        (from, command, _) -> completedFuture(answer.apply(from, command)));
   }
 
   static Verb of(Command command) {
     return BY_NAME.getOrDefault(command.keyword(0), UNKNOWN);
   }
 
+  /** Whether it would change data if it started now. */
+  boolean writes(Conversation from) {
+    return kind == Kind.EXEC
+        ? from.transaction().writes()
+        : kind == Kind.WRITE && !from.transaction().isOpen();
+  }
+
   /** Checks rights and arguments, and starts the command. The future never fails. */
-  CompletableFuture<Resp> start(Conversation conversation, Command command, Duration timeout) {
-    conversation.expect(command);
+  CompletableFuture<Resp> start(Conversation from, Command command, Duration timeLeft) {
+    from.expect(command);
     try {
-      check(conversation, command);
-      return action.start(conversation, command, timeout);
+      check(from, command);
+      if (!writes(from)) {
+        return action.start(
+            from, command, (timeLeft.isNegative() ? Duration.ZERO : timeLeft).plus(READ_GRACE));
+      } else if (timeLeft.isPositive()) {
+        return action.start(from, command, timeLeft);
+      }
+      throw new BadCommand(
+          Failures.refused("earlier commands on this connection took too long").text());
     } catch (BadCommand bad) {
-      return CompletableFuture.completedFuture(bad.reply());
+      from.transaction().noticeFailure(command);
+      return completedFuture(bad.reply());
     }
   }
 
-  private void check(Conversation conversation, Command command) {
-    if (kind != Kind.OPEN && !conversation.loggedIn()) {
+  private void check(Conversation from, Command command) {
+    boolean reads = kind == Kind.READ || kind == Kind.WATCH;
+    if (kind != Kind.OPEN && !from.loggedIn()) {
       throw new BadCommand("NOAUTH Authentication required.");
-    } else if (kind == Kind.READ && !conversation.may(Right.READ)) {
+    } else if (reads && !from.may(Right.READ)) {
       throw new BadCommand("NOPERM this user has no right to read");
-    } else if (kind == Kind.WRITE && !conversation.may(Right.WRITE)) {
+    } else if (kind == Kind.WRITE && !from.may(Right.WRITE)) {
       throw new BadCommand("NOPERM this user has no right to write");
     } else if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
-      throw new BadCommand(
-          "ERR wrong number of arguments for '" + command.keyword(0) + "' command");
-    } else if ((kind == Kind.READ || kind == Kind.WRITE) && conversation.wantsOtherDatabase()) {
+      throw command.wrongNumberOfArguments();
+    } else if ((reads || kind == Kind.WRITE) && from.wantsOtherDatabase()) {
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
-    } else if (kind == Kind.WRITE && conversation.inRefusedTransaction()) {
-      throw new BadCommand("REFUSED it follows MULTI, which is not supported; send DISCARD first");
     }
   }
 

@@ -8,6 +8,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -30,7 +31,7 @@ class CommandsTest {
   void stringsBehaveAsInRedis() {
     assertThat(rig.ask("SET k v XX", "set k v nx", "SET k w NX", "SET k  XX KEEPTTL", "SETNX k x"))
         .isEqualTo("$-1|+OK|$-1|+OK|:0|");
-    assertThat(rig.ask("GET k", "MGET k none", "EXISTS k k none", "DEL k k none", "GET k"))
+    assertThat(rig.ask("GET k", "MGET k none", "EXISTS k k none", "DEL k k", "GET k"))
         .isEqualTo("$0||*2|$0||$-1|:2|:1|$-1|");
   }
 
@@ -56,8 +57,9 @@ class CommandsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SET k v EX 10", "SET k v GET", "SET k v NX XX", "SETEX k 1 v", "EXPIRE k 1", "WATCH k",
-        "MSET k v", "CLIENT TRACKING ON", "CLIENT REPLY OFF", "SELECT 1", "SET k", "RF.CAS k -1 v",
+        "SET k v EX 10", "SET k v GET", "SET k v NX XX", "SETEX k 1 v", "EXPIRE k 1", "WATCH",
+        "MSET k v w", "CLIENT TRACKING ON", "CLIENT REPLY OFF", "SELECT 1", "SET k",
+            "RF.CAS k -1 v",
         "HSET k f v", "AUTH secret", "EXEC", "a\r\n+OK"
       })
   void whatCannotBeHonouredGetsOneErrorAndChangesNothing(String command) {
@@ -65,25 +67,80 @@ class CommandsTest {
     assertThat(rig.client.table).isEmpty();
   }
 
-  @Test
-  void noWriteOfARefusedTransactionIsApplied() {
-    assertThat(rig.ask("MULTI", "SET k v", "EXEC", "SET other v"))
-        .matches("-ERR MULTI[^|]+\\|-REFUSED[^|]+\\|-EXECABORT[^|]+\\|\\+OK\\|");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"HSET k f v", "SET k", "SET k v EX 1", "SELECT 1", "MULTI", "WATCH k", "EVAL x 0"})
+  void anErrorInATransactionDiscardsAllOfIt(String wrong) {
+    assertThat(rig.ask("MULTI", "SET k v", wrong, "SELECT 0", "SET k w", "EXEC", "SET other v"))
+        .matches("\\+OK\\|\\+QUEUED\\|-ERR[^|]+\\|(\\+QUEUED\\|){2}-EXECABORT[^|]+\\|\\+OK\\|");
     assertThat(rig.client.table).containsOnlyKeys(Key.of("other"));
+    assertThat(rig.memory.usedBytes()).isZero();
   }
 
   @Test
-  void aTransactionThatArrivesWhenMemoryIsFullIsStillRefusedWhole() {
+  void aWatchOrMultiThatFailedStillGuardsTheWritesAfterIt() {
+    assertThat(secured.ask("MULTI", "AUTH w", "SET k v", "EXEC")).contains("+QUEUED|-EXECABORT");
+    assertThat(secured.ask("WATCH " + "k".repeat(5000), "MULTI", "SET k v", "EXEC"))
+        .startsWith("-ERR")
+        .contains("+QUEUED|-EXECABORT");
+    assertThat(secured.client.table).isEmpty();
+  }
+
+  @Test
+  void noReadOvertakesAWatch() {
+    rig.client.holding = true;
+    rig.ask("WATCH k", "GET k");
+    assertThat(rig.client.held).hasSize(1);
+  }
+
+  @Test
+  void aWatchedKeyThatWasSeenToComeAndGoStopsTheTransaction() {
+    assertThat(rig.ask("WATCH k", "SET k v", "GET k", "DEL k", "MULTI", "SET k w", "EXEC"))
+        .endsWith("*-1|");
+    assertThat(rig.client.table).isEmpty();
+  }
+
+  @Test
+  void writesAcrossTagsChangeNothing() {
+    rig.ask("SET a 1");
+    for (String commands :
+        List.of(
+            "MSET a 2 b 2",
+            "MSETNX b 2 c 2",
+            "DEL a b",
+            "MULTI;SET a 2;GET b;EXEC",
+            "WATCH b;MULTI;SET a 2;EXEC")) {
+      assertThat(rig.ask(commands.split(";", -1))).matches(".*-CROSSSLOT[^|]+\\|");
+    }
+    assertThat(rig.ask("MGET a b c")).isEqualTo("*3|$1|1|$-1|$-1|");
+  }
+
+  @Test
+  void aClosedConnectionGivesItsTransactionsMemoryBack() {
+    rig.ask("WATCH k", "MULTI", "SET k " + "v".repeat(100_000));
+    assertThat(rig.memory.usedBytes()).isGreaterThan(100_000);
+    rig.channel.close();
+    rig.replies();
+    assertThat(rig.memory.usedBytes()).isZero();
+  }
+
+  @Test
+  void scriptsAreRefusedInWordsOnWhichNoClientResends() {
+    assertThat(rig.ask("EVALSHA abc 0", "EVALSHA_RO abc 0")).matches("(-ERR scripts[^|]+\\|){2}");
+  }
+
+  @Test
+  void aMultiThatArrivesWhenMemoryIsFullStillHoldsBackItsWrites() {
     rig.client.holding = true;
     rig.ask("SET first " + "v".repeat(100_000));
     MemoryPool.Account others = rig.memory.newAccount();
     others.take(64 << 20);
     rig.ask("MULTI");
     others.release(64 << 20);
-    rig.ask("SET k v", "EXEC");
+    rig.ask("SET k v", "DISCARD");
     rig.client.holding = false;
 
-    assertThat(rig.finish(0, Duration.ZERO)).matches("\\+OK\\|-ERR MULTI.*-REFUSED.*-EXECABORT.*");
+    assertThat(rig.finish(0, Duration.ZERO)).isEqualTo("+OK|+OK|+QUEUED|+OK|");
     assertThat(rig.client.table).containsOnlyKeys(Key.of("first"));
   }
 
@@ -118,9 +175,8 @@ class CommandsTest {
     rig.client.failing.put(Key.of("no"), new WriteOutcome.Refused(Reason.TIMEOUT, "no"));
     rig.client.failing.put(Key.of("maybe"), new WriteOutcome.Unknown(Reason.TIMEOUT, "maybe"));
 
-    assertThat(rig.ask("SET no v", "SET maybe v", "DEL none no", "DEL maybe no"))
+    assertThat(rig.ask("SET no v", "SET maybe v", "DEL no", "DEL maybe"))
         .isEqualTo("-REFUSED no|-UNKNOWN maybe|-REFUSED no|-UNKNOWN maybe|");
-    assertThat(rig.ask("SET k v", "DEL k no")).startsWith("+OK|-UNKNOWN only some");
   }
 
   @ParameterizedTest

@@ -1,0 +1,43 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
+import java.util.List;
+import java.util.function.Function;
+
+/** What a command asks for and how it is answered, whether it runs alone or in a transaction. */
+sealed interface DataCommand {
+  record Read(List<Key> keys, Function<List<Versioned>, Resp> reply) implements DataCommand {}
+
+  record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {}
+
+  /**
+   * @param condition what must hold of each of the keys
+   * @param onConflict takes the version of a key of which it does not
+   */
+  record Write(
+      List<Change> changes,
+      Condition condition,
+      OnCommit onCommit,
+      Function<Version, Resp> onConflict)
+      implements DataCommand {
+    List<Key> keys() {
+      return changes.stream().map(Change::key).toList();
+    }
+  }
+
+  /** A command that touches no key, and whose reply is known already. */
+  record Answered(Resp reply) implements DataCommand {}
+
+  /** The reply to a write that was applied. */
+  @FunctionalInterface
+  interface OnCommit {
+    /** Takes the new version, and the number of keys that lost their value. */
+    Resp reply(Version version, int removed);
+  }
+}

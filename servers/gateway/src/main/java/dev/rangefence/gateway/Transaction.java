@@ -1,0 +1,220 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Limits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What one connection has watched, and what it has queued since {@code MULTI}.
+ *
+ * <p>Clients send a whole transaction before they read its first reply. So any of its commands that
+ * fails, a {@code WATCH} or the {@code MULTI} included, makes the {@code EXEC} fail too.
+ */
+final class Transaction {
+  private static final int MAX_COMMANDS = 8192;
+  private static final int COMMAND_OVERHEAD_BYTES = 160;
+
+  private final LoopContext context;
+  private final MemoryPool.Account memory;
+  private final List<DataCommand> queued = new ArrayList<>();
+  private final Map<Key, Version> watchedKeys = new LinkedHashMap<>();
+  private final Map<Prefix, Listing> watchedPrefixes = new LinkedHashMap<>();
+  private long heldBytes;
+  private boolean open;
+  private boolean broken;
+  private boolean sawAChange;
+
+  Transaction(LoopContext context, MemoryPool.Account memory) {
+    this.context = context;
+    this.memory = memory;
+  }
+
+  /** Whether commands are being queued. */
+  boolean isOpen() {
+    return open;
+  }
+
+  boolean writes() {
+    return queued.stream().anyMatch(DataCommand.Write.class::isInstance);
+  }
+
+  /** Hears of each command that was turned down. */
+  void noticeFailure(Command command) {
+    switch (command.keyword(0)) {
+      case "MULTI" -> {
+        open = true;
+        broken = true;
+      }
+      case "WATCH", "RF.WATCH" -> broken = true;
+      case "EXEC", "DISCARD" -> {
+        if (open) {
+          clear();
+        }
+      }
+      default -> broken |= open;
+    }
+  }
+
+  /**
+   * A watched key that is absent, created and deleted has its first version again. That is harmless
+   * unless this connection saw it in between.
+   */
+  void noticeRead(List<Key> keys, List<Versioned> answers) {
+    for (int i = 0; i < keys.size() && !watchedKeys.isEmpty(); i++) {
+      Version watched = watchedKeys.get(keys.get(i));
+      sawAChange |= watched != null && !watched.equals(answers.get(i).version());
+    }
+  }
+
+  Resp multi() {
+    requireClosed("MULTI");
+    open = true;
+    return Resp.Status.OK;
+  }
+
+  Resp queue(DataCommand command, long bytes) {
+    if (queued.size() == MAX_COMMANDS) {
+      throw new BadCommand("ERR a transaction has too many commands; the limit is " + MAX_COMMANDS);
+    }
+    hold(bytes + COMMAND_OVERHEAD_BYTES);
+    queued.add(command);
+    return new Resp.Status("QUEUED");
+  }
+
+  CompletableFuture<Resp> watch(Command command, Duration timeout) {
+    requireClosed("WATCH");
+    List<Key> keys = command.keys();
+    List<Key> added =
+        keys.stream().distinct().filter(key -> !watchedKeys.containsKey(key)).toList();
+    if (watchedKeys.size() + added.size() > Limits.MAX_BATCH_KEYS) {
+      throw new BadCommand("ERR too many keys are watched; the limit is " + Limits.MAX_BATCH_KEYS);
+    }
+    hold(added.stream().mapToLong(key -> key.length() + COMMAND_OVERHEAD_BYTES).sum());
+    return context
+        .client()
+        .getAllAsync(keys, timeout)
+        .handle((answers, failure) -> {
+          if (failure != null) {
+            return breakWith(Failures.ofRead(failure));
+          }
+          noticeRead(keys, answers);
+          for (int i = 0; i < keys.size(); i++) {
+            watchedKeys.putIfAbsent(keys.get(i), answers.get(i).version());
+          }
+          return Resp.Status.OK;
+        });
+  }
+
+  /** {@code RF.WATCH prefix} answers with the very keys that must then stay as they are. */
+  CompletableFuture<Resp> watchPrefix(Command command, Duration timeout) {
+    requireClosed("RF.WATCH");
+    Prefix prefix = command.prefix(1);
+    if (watchedPrefixes.size() == Limits.MAX_BATCH_PREFIXES) {
+      throw new BadCommand(
+          "ERR too many prefixes are watched; the limit is " + Limits.MAX_BATCH_PREFIXES);
+    }
+    return context
+        .client()
+        .listAsync(ListCursor.of(prefix), timeout)
+        .handle((page, failure) ->
+            failure == null ? watch(prefix, page) : breakWith(Failures.ofRead(failure)));
+  }
+
+  private Resp watch(Prefix prefix, Listing page) {
+    Resp keys = DataCommands.keysOf(page);
+    if (page.next().isPresent()) {
+      return breakWith(
+          new Resp.Problem(
+              "ERR the prefix has too many keys to watch; the limit is "
+                  + Limits.MAX_KEYS_PER_PAGE));
+    } else if (!tryHold(keys.maxBytes())) {
+      return breakWith(Failures.unavailable("the gateway has no memory left for transactions"));
+    }
+    Listing earlier = watchedPrefixes.putIfAbsent(prefix, page);
+    sawAChange |= earlier != null && !earlier.items().equals(page.items());
+    return keys;
+  }
+
+  Resp unwatch() {
+    if (open) {
+      return queue(new DataCommand.Answered(Resp.Status.OK), 0);
+    }
+    clear();
+    return Resp.Status.OK;
+  }
+
+  Resp discard() {
+    requireOpen("DISCARD");
+    clear();
+    return Resp.Status.OK;
+  }
+
+  CompletableFuture<Resp> exec(Duration timeout) {
+    requireOpen("EXEC");
+    if (broken) {
+      throw new BadCommand("EXECABORT Transaction discarded because of previous errors.");
+    }
+    CompletableFuture<Resp> reply =
+        sawAChange
+            ? CompletableFuture.completedFuture(new Resp.NullArray())
+            : new Execution(
+                    context,
+                    memory,
+                    List.copyOf(queued),
+                    Map.copyOf(watchedKeys),
+                    Map.copyOf(watchedPrefixes),
+                    timeout)
+                .start();
+    return reply.whenComplete((_, _) -> clear());
+  }
+
+  void clear() {
+    queued.clear();
+    watchedKeys.clear();
+    watchedPrefixes.clear();
+    memory.release(heldBytes);
+    heldBytes = 0;
+    open = false;
+    broken = false;
+    sawAChange = false;
+  }
+
+  private Resp breakWith(Resp.Problem problem) {
+    broken = true;
+    return problem;
+  }
+
+  private void hold(long bytes) {
+    if (!tryHold(bytes)) {
+      throw new BadCommand("ERR the gateway has no memory left for transactions");
+    }
+  }
+
+  private boolean tryHold(long bytes) {
+    boolean taken = memory.tryTake(bytes);
+    heldBytes += taken ? bytes : 0;
+    return taken;
+  }
+
+  private void requireOpen(String command) {
+    if (!open) {
+      throw new BadCommand("ERR " + command + " without MULTI");
+    }
+  }
+
+  private void requireClosed(String command) {
+    if (open) {
+      throw new BadCommand("ERR " + command + " inside MULTI is not allowed");
+    }
+  }
+}
