@@ -10,8 +10,9 @@
  * that the drift bound buys, in `termHasRunOut`. A value is the number of the write that
  * stored it, and 0 is "not found". Variables under "ghost" are read by assertions alone.
  *
- * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS. Each BUG_ name breaks
- * one rule, and `check` requires that an assertion then fails. TOKENS and WRITES bound the search.
+ * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE. Each BUG_
+ * name breaks one rule, and `check` requires that an assertion then fails. TOKENS and WRITES bound
+ * the search.
  */
 
 #ifndef TOKENS
@@ -36,6 +37,13 @@ byte grantee[TOKENS + 1];     /* L5: the committed assignments, by token */
 byte tenureOf[TOKENS + 1];
 byte owner = NOBODY;
 bool expired[2];
+
+/*
+ * Tokens are numbered in the order of their grants, which also names their holders. Storage sees
+ * `valueOf` that number. The two differ once restored controllers have issued a value again.
+ */
+byte reissued;                /* the grant that repeats the one before it, or 0 */
+#define valueOf(t) ((reissued != 0 && (t) >= reissued) -> (t) - 1 : (t))
 
 /* ---- Storage ---- */
 byte guard;                   /* 0: none */
@@ -86,9 +94,15 @@ byte appliedWrites, refusedWrites;
 
 /* ================================ Storage ================================ */
 
+#ifdef BUG_ANY_HOLDER
+#define isOwnGuard(t) (valueOf(t) == valueOf(guard))
+#else
+#define isOwnGuard(t) (t == guard)                                /* G10 */
+#endif
+
 inline install(t) {
   if
-  :: t > floor && t >= guard ->                                   /* G2, G6 */
+  :: valueOf(t) > floor && (valueOf(t) > valueOf(guard) || isOwnGuard(t)) ->  /* G2, G6 */
      guard = t;
      add(installsConfirmed, t);
      fencedTenure = (tenureOf[t] > fencedTenure -> tenureOf[t] : fencedTenure)
@@ -99,7 +113,7 @@ inline install(t) {
 #ifdef BUG_FENCING_OFF
 #define guardAdmits(w) true
 #else
-#define guardAdmits(w) (write[w].token == guard)                  /* G4 */
+#define guardAdmits(w) (valueOf(write[w].token) == valueOf(guard))  /* G4 */
 #endif
 
 #ifdef BUG_RESEND_APPLIES
@@ -120,7 +134,7 @@ inline apply(w) {
      stored = w;
      write[w].reply = Applied
   :: guardAdmits(w) && !isNewer(w) ->
-     write[w].reply = (write[w].version == write[stored].version -> Applied : write[w].reply)
+     write[w].reply = (w == stored -> Applied : write[w].reply)   /* G10: the same write */
   :: else -> write[w].reply = Fenced
   fi;
   write[w].reply = (server[0].mark == w || server[1].mark == w -> write[w].reply : 0)
@@ -128,7 +142,7 @@ inline apply(w) {
 
 inline loseGuards() {
 #ifndef BUG_NO_FLOOR
-  floor = guard;                                                  /* G6 */
+  floor = valueOf(guard);                                         /* G6 */
 #endif
   guard = 0
 }
@@ -191,6 +205,13 @@ end:
 #ifdef GUARD_LOSS
   :: d_step { owner == s && issued < TOKENS && guard == 0 && has(installsConfirmed, issued) ->
        grant(s, tenureOf[issued - 1]) }                           /* G6: a fresh token */
+#endif
+#ifdef RESTORE
+  /* The last grant is forgotten, and its value issued to the next owner. */
+  :: d_step { owner == NOBODY && !expired[s] && issued < TOKENS && reissued == 0 && issued > 0 ->
+       grant(s, issued); reissued = issued }
+  :: d_step { owner == s && issued < TOKENS && issued == reissued ->
+       grant(s, tenureOf[issued - 1]) }                           /* It was outranked. */
 #endif
   od
 }
@@ -299,7 +320,7 @@ inline sendWrite(tenureInMap) {
 #ifdef BUG_VERSION_WITHOUT_TOKEN
   write[writes].version = me.sequence;
 #else
-  write[writes].version = me.token * (WRITES + 1) + me.sequence;  /* G5 */
+  write[writes].version = valueOf(me.token) * (WRITES + 1) + me.sequence;  /* G5 */
 #endif
   write[writes].routedBy = tenureInMap;
   write[writes].expected = me.entry;                              /* C7 */

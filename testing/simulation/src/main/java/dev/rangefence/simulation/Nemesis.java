@@ -1,8 +1,16 @@
 package dev.rangefence.simulation;
 
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.testkit.SimProcess;
@@ -26,6 +34,7 @@ import java.util.stream.Stream;
 final class Nemesis {
   private static final Logger LOG = System.getLogger(Nemesis.class.getName());
   private static final Duration MAX_FAULT = Duration.ofSeconds(12);
+  private static final Bytes INTRUDER = Bytes.utf8("from another holder");
 
   private enum Fault {
     MOVE_RANGE,
@@ -46,7 +55,10 @@ final class Nemesis {
     STALL_READ_REPLY,
     DELAY,
     RESET,
-    CLOCK
+    CLOCK,
+    CUT_OWNER_FROM_ONE_STORAGE_NODE,
+    REISSUE_TOKEN,
+    REPEAT_VERSION
   }
 
   private final SimCluster cluster;
@@ -134,10 +146,44 @@ final class Nemesis {
       case STALL_WRITE -> stall(Nemesis::isWrite);
       case STALL_READ_REPLY ->
           stall(message -> message instanceof StorageMessage.FromLeader(_, StorageMessage.Found _));
+      case CUT_OWNER_FROM_ONE_STORAGE_NODE -> holdOneWay(owner(), pick(cluster.storage));
+      case REISSUE_TOKEN -> cluster.observer.run(() -> reissueToken(workload.focus()));
+      case REPEAT_VERSION -> cluster.observer.run(() -> repeatVersion(workload.focus()));
       case DELAY -> delay(pick(everybody));
       case RESET -> world.wires().reset(pick(everybody), "*");
       case CLOCK -> upsetClock(random.nextBoolean() ? owner() : pick(everybody));
     }
+  }
+
+  /** Plays a server to which restored controllers have granted the owner's token again (G10). */
+  private void reissueToken(Key key) {
+    Store store = cluster.observerStore;
+    Interval at = Interval.at(key.position());
+    store
+        .install(at, Token.NONE, HolderId.NOBODY)
+        .thenAccept(probed -> {
+          if (probed instanceof InstallResult.Outranked(_, Token guard)) {
+            store
+                .install(at, guard, new HolderId(random.nextLong()))
+                .thenAccept(result -> {
+                  if (result instanceof InstallResult.Covered) {
+                    store.write(key, Version.of(guard, Version.MAX_SEQUENCE), INTRUDER);
+                  }
+                });
+          }
+        });
+  }
+
+  /** Sends another value under the key's version, which must not pass for a resend (G10). */
+  private void repeatVersion(Key key) {
+    Store store = cluster.observerStore;
+    store
+        .read(key)
+        .thenAccept(stored -> {
+          if (stored.value() != null) {
+            store.write(key, stored.version(), INTRUDER);
+          }
+        });
   }
 
   private void drain(String cache) {

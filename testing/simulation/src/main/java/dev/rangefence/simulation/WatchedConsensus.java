@@ -10,12 +10,13 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.storage.tablet.Command;
+import dev.rangefence.storage.tablet.TabletMachine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Shows the oracle what a storage node's state machines apply, and changes nothing. */
+/** Shows the oracle what a storage node's state machines apply, and checks their invariants. */
 record WatchedConsensus(Consensus real, Oracle oracle) implements Consensus {
   @Override
   public Member self() {
@@ -57,6 +58,7 @@ record WatchedConsensus(Consensus real, Oracle oracle) implements Consensus {
         oracle.applied(
             group, entry.index(), (Command) entry.command(), (Command.Result) results.get(i));
       }
+      ((TabletMachine) real).tablets().checkInvariants();
       return results;
     }
 

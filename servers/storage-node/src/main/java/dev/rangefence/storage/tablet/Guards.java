@@ -135,6 +135,20 @@ public final class Guards {
     return standing.equals(offered);
   }
 
+  void checkInvariants() {
+    Invariant.check(!floor.isAbove(highest), "the floor counts as a token that was seen");
+    Invariant.check(!floorLost || guards.isEmpty(), "no guard stands without a floor");
+    for (Span<Guard> span : guards.spans()) {
+      Token token = span.value().token();
+      Invariant.check(
+          span.interval().equals(span.interval().intersection(bounds)),
+          "guards are inside their tablet");
+      Invariant.check(
+          token.isAbove(floor) && !token.isAbove(highest),
+          "a guard is above the floor, and was seen");
+    }
+  }
+
   private boolean isUnderFloor(Token token) {
     return floor.isAbove(Token.NONE) && !token.isAbove(floor);
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.store.directory.GroupLife;
 import dev.rangefence.store.directory.TabletPhase;
@@ -156,6 +157,26 @@ public final class Tablets {
     return tablet == null || tablet.phase == TabletPhase.HANDED_OVER
         ? new Elsewhere(position, forwards.get(position))
         : new Later();
+  }
+
+  /** Throws if the tablets or their guards contradict each other. */
+  public void checkInvariants() {
+    Invariant.check(
+        life == GroupLife.ACTIVE || byFirst.isEmpty(), "only an active group has tablets");
+    byFirst.forEach((first, tablet) -> {
+      Interval bounds = tablet.bounds();
+      Long next = byFirst.higherKey(first);
+      boolean leaving = tablet.phase != TabletPhase.SERVING && tablet.phase != TabletPhase.INCOMING;
+      Invariant.check(first == bounds.first(), "a tablet is filed under its first position");
+      Invariant.check(next == null || next > bounds.last(), "tablets do not overlap");
+      Invariant.check(
+          leaving == (tablet.destination != null),
+          "a tablet that is leaving, and no other, has a destination");
+      Invariant.check(
+          !tablet.phase.isOwned() || forwards.spans(bounds).isEmpty(),
+          "a tablet that is here is not forwarded");
+      tablet.guards.checkInvariants();
+    });
   }
 
   /** Notes that the entry being applied leaves a tablet without a floor. */

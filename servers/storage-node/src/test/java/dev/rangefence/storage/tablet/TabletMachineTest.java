@@ -243,6 +243,8 @@ final class TabletMachineTest {
 
   private static Result apply(TabletMachine machine, Command command) {
     Command logged = machine.codec().decode(machine.codec().encode(command));
-    return machine.apply(List.of(new Entry<>(machine.appliedIndex() + 1, logged))).getFirst();
+    List<Result> results = machine.apply(List.of(new Entry<>(machine.appliedIndex() + 1, logged)));
+    machine.tablets().checkInvariants();
+    return results.getFirst();
   }
 }

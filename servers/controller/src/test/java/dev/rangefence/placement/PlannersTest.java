@@ -1,0 +1,213 @@
+package dev.rangefence.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.placement.Decision.EndGroup;
+import dev.rangefence.placement.Decision.Enrol;
+import dev.rangefence.placement.Decision.PutGroups;
+import dev.rangefence.placement.GroupPlan.Stage;
+import dev.rangefence.placement.Step.Decide;
+import dev.rangefence.placement.Step.Send;
+import dev.rangefence.raft.Entry;
+import dev.rangefence.store.directory.GroupLife;
+import dev.rangefence.store.directory.NodeReport;
+import dev.rangefence.store.directory.NodeReport.LeaderReport;
+import dev.rangefence.store.directory.NodeReport.ReplicaReport;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.PlacementMessage.NodeName;
+import dev.rangefence.store.directory.StorageCounters;
+import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
+import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** What the planners make of a plan and some reports. Each node's name is one letter. */
+final class PlannersTest {
+  private static final Duration GONE_AFTER = Duration.ofSeconds(60);
+  private static final List<Interval> THIRDS = Interval.ALL.divide(3);
+
+  private final SimWorld world = new SimWorld(1);
+  private final Plan plan = new Plan(_ -> {});
+  private final NodeReports reports =
+      new NodeReports(plan, world.process("controller-1", Role.CONTROLLER).clock(), GONE_AFTER);
+
+  /** What each live node would report. */
+  private final Map<String, Map<Integer, ReplicaReport>> nodes = new TreeMap<>();
+
+  @Test
+  void aNewClusterWaitsForItsNodesAndThenCoversEveryPosition() {
+    enrol("ab");
+    assertThat(groupSteps()).isEmpty();
+    enrol("c");
+
+    decide(((Decide) groupSteps().getFirst()).decision());
+
+    assertThat(plan.groups.values()).hasSize(3).allMatch(group -> group.members().size() == 3);
+    assertThat(plan.groups.values().stream().flatMap(group -> group.seed().stream()))
+        .hasSize(24)
+        .satisfies(seeds ->
+            assertThat(seeds.stream().mapToDouble(Interval::share).sum()).isBetween(0.999, 1.001));
+  }
+
+  @Test
+  void anEvenClusterIsLeftAlone() {
+    threeGroups();
+    assertThat(groupSteps()).isEmpty();
+    assertThat(LeaderPlanner.steps(reports, _ -> false)).isEmpty();
+    assertThat(TabletPlanner.steps(reports, Set.of())).isEmpty();
+  }
+
+  @Test
+  void aNodeThatIsGoneIsReplacedByAddingFirst() {
+    threeGroups();
+    nodes.remove("c");
+    runs(3, "abc", THIRDS.get(2));
+    pass(GONE_AFTER.minusSeconds(1));
+    assertThat(groupSteps()).isEmpty();
+    pass(Duration.ofSeconds(2));
+    enrol("d");
+
+    groupSteps().forEach(step -> decide(((Decide) step).decision()));
+
+    assertThat(plan.groups.values())
+        .allMatch(group -> "c".equals(group.leaving()) && group.members().contains("d"));
+  }
+
+  @Test
+  void aNodeThatLeadsTwoGroupsGivesOneToTheNodeThatLeadsNone() {
+    threeGroups();
+    runs(3, "abc", THIRDS.get(2));
+    pass(Duration.ofSeconds(1));
+
+    assertThat(LeaderPlanner.steps(reports, _ -> false))
+        .containsExactly(new Send(1, new Order.TransferLead("c")));
+  }
+
+  @Test
+  void aTabletThatIsTooLargeToHelpIsSplitRatherThanMoved() {
+    threeGroups();
+    runs(1, "abc", new Interval(Long.MIN_VALUE, THIRDS.get(1).last()));
+    runs(2, "bca");
+    pass(Duration.ofSeconds(1));
+
+    assertThat(TabletPlanner.steps(reports, Set.of()))
+        .containsExactly(new Send(1, new Order.Split(Long.MIN_VALUE)));
+  }
+
+  @Test
+  void aVoterThatThePlanLacksIsAdoptedRatherThanRemoved() {
+    threeGroups();
+    enrol("d");
+    runs(1, "abd", THIRDS.get(0));
+
+    assertThat(groupSteps()).containsExactly(new Decide(PutGroups.of(group(1, "abd"))));
+  }
+
+  @Test
+  void noGroupIsMadeWhileSomePositionsMayBeInOneThatThePlanLacks() {
+    threeGroups();
+    enrol("d");
+    runs(3, "cab");
+    assertThat(groupSteps()).noneMatch(step -> makesGroup(step, 4));
+
+    runs(3, "cab", THIRDS.get(2));
+    assertThat(groupSteps()).anyMatch(step -> makesGroup(step, 4));
+  }
+
+  @Test
+  void aGroupWithNoDataIsEndedOnlyIfOthersServeEveryPosition() {
+    threeGroups();
+    nodes.values().forEach(node -> node.put(3, new ReplicaReport(3, 0, 0, false, null)));
+    pass(Duration.ofSeconds(20));
+    assertThat(reports.hasNoData(plan.groups.get(3))).isTrue();
+    assertThat(groupSteps()).isEmpty();
+
+    runs(2, "bca", THIRDS.get(1), THIRDS.get(2));
+    assertThat(groupSteps()).containsExactly(new Decide(new EndGroup(3)));
+  }
+
+  private static boolean makesGroup(Step step, int id) {
+    return step instanceof Decide(PutGroups(List<GroupPlan> groups))
+        && groups.getFirst().id() == id;
+  }
+
+  private void threeGroups() {
+    enrol("abc");
+    List<String> members = List.of("abc", "bca", "cab");
+    for (int id = 1; id <= 3; id++) {
+      decide(PutGroups.of(group(id, members.get(id - 1))));
+      runs(id, members.get(id - 1), THIRDS.get(id - 1));
+    }
+  }
+
+  /** The first of {@code voters} leads. */
+  private void runs(int group, String voters, Interval... tablets) {
+    LeaderReport lead =
+        new LeaderReport(
+            GroupLife.ACTIVE,
+            names(voters).stream().map(name -> new NodeName(name, addressOf(name))).toList(),
+            List.of(),
+            List.of(tablets).stream()
+                .map(bounds ->
+                    new TabletInfo(new TabletRoute(bounds, 1, group), TabletPhase.SERVING, 0, 1))
+                .toList());
+    nodes.forEach((name, replicas) -> {
+      if (voters.contains(name)) {
+        replicas.put(
+            group, new ReplicaReport(group, 1, 10, true, voters.startsWith(name) ? lead : null));
+      }
+    });
+  }
+
+  private void enrol(String letters) {
+    for (String name : names(letters)) {
+      nodes.put(name, new TreeMap<>());
+      decide(new Enrol(name, addressOf(name)));
+    }
+  }
+
+  private void pass(Duration time) {
+    for (long millis = 0; millis < time.toMillis(); millis += 200) {
+      world.runFor(Duration.ofMillis(200));
+      nodes.forEach((name, replicas) ->
+          reports.hear(
+              new NodeReport(
+                  name,
+                  addressOf(name),
+                  false,
+                  List.copyOf(replicas.values()),
+                  StorageCounters.ZERO)));
+    }
+  }
+
+  private List<Step> groupSteps() {
+    pass(Duration.ofMillis(200));
+    return GroupPlanner.steps(reports, 3, Set.of());
+  }
+
+  private void decide(Decision decision) {
+    plan.apply(List.of(new Entry<>(1, decision)));
+    plan.checkInvariants();
+  }
+
+  private static GroupPlan group(int id, String members) {
+    return new GroupPlan(id, Stage.ACTIVE, names(members), null, List.of());
+  }
+
+  private static List<String> names(String letters) {
+    return letters.chars().mapToObj(Character::toString).toList();
+  }
+
+  private static Address addressOf(String name) {
+    return new Address(name, 1);
+  }
+}
