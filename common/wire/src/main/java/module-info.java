@@ -1,5 +1,5 @@
 /** What applications see of keys, values and the transport. The rest is for Rangefence alone. */
-@SuppressWarnings({"module", "exports", "requires-automatic", "requires-transitive-automatic"})
+@SuppressWarnings({"module", "requires-automatic", "requires-transitive-automatic"})
 module dev.rangefence.wire {
   requires com.dynatrace.hash4j;
   requires io.netty.buffer;

@@ -1,5 +1,5 @@
 /** The Java client. Start at {@link dev.rangefence.client.RangefenceClient}. */
-@SuppressWarnings({"exports", "requires-automatic"})
+@SuppressWarnings({"requires-automatic"})
 module dev.rangefence.client {
   requires io.netty.buffer;
   requires transitive dev.rangefence.wire;
