@@ -46,6 +46,12 @@ public interface Replica<C, R> {
    */
   LogPosition position();
 
+  /**
+   * Says that the witnesses refuse terms below {@code term}. A leader in one steps down and is
+   * admitted anew, in case the replica that asked for their promise never claimed it. Any thread.
+   */
+  void notePromise(long term);
+
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();
 
@@ -61,7 +67,10 @@ public interface Replica<C, R> {
    */
   CompletableFuture<Boolean> add(Member member);
 
-  /** Removes a voter or a learner, which may be this replica. The result is as for {@link #add}. */
+  /**
+   * Removes a voter or a learner. The result is as for {@link #add}. Asked to remove itself, a
+   * leader hands over and returns false, so that its successor is asked.
+   */
   CompletableFuture<Boolean> remove(String name);
 
   /** Asks the voter {@code name} to take over. The result says whether it was seen to. */

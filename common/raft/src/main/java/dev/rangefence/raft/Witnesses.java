@@ -27,7 +27,8 @@ public interface Witnesses {
 
   /**
    * @param term before they answer, the witnesses promise to act on no answer from an earlier term,
-   *     since a twin of the asker may still lead in one. Zero asks for no promise.
+   *     since a twin of the asker may still lead in one. Zero asks for no promise. Those who refuse
+   *     a leader must {@linkplain Replica#notePromise tell it} the term.
    */
   record Question(Occasion occasion, long term) {}
 

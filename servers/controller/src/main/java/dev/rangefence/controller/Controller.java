@@ -81,7 +81,10 @@ public final class Controller {
     loop.every(Duration.ofSeconds(1), () -> meters.update(machine.ledger(), leader));
   }
 
-  /** A controller is known to the group by its address, so that is all that anyone configures. */
+  /**
+   * A controller is named after its first address, so that is all that anyone configures. Its
+   * folder keeps that name if it moves.
+   */
   public static Member memberAt(Address address) {
     return new Member("at-" + address.toString().replaceAll("[^A-Za-z0-9.-]", "_"), address);
   }

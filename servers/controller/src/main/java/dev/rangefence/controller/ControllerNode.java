@@ -97,8 +97,10 @@ public final class ControllerNode implements RunningNode {
 
   private static Consensus openConsensus(Host host, Path folder) {
     try {
+      String name =
+          JRaftConsensus.ownerOf(folder).orElse(Controller.memberAt(host.address()).name());
       return JRaftConsensus.start(
-          Controller.memberAt(host.address()),
+          new Member(name, host.address()),
           folder,
           host.network(),
           host.server(),

@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Clock;
@@ -104,6 +105,18 @@ final class NodeReports {
             Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
             nowNanos,
             emptySinceNanos));
+  }
+
+  /**
+   * Where another process reports under the same name, if this report is to be ignored for it. The
+   * name stays with the one that has it, unless its groups have admitted only the other.
+   */
+  Optional<Address> rivalOf(NodeReport report) {
+    readClock();
+    return lastReport(report.name())
+        .filter(last -> isReporting(report.name()) && !last.address().equals(report.address()))
+        .filter(last -> hasHealthyReplica(last) || !hasHealthyReplica(report))
+        .map(NodeReport::address);
   }
 
   void forget(String node) {
@@ -258,6 +271,10 @@ final class NodeReports {
   boolean isCatchingUp(String node, GroupPlan group) {
     Lead lead = lead(group);
     return isUp(node) && lead != null && !isHealthyVoter(node, group, lead);
+  }
+
+  private static boolean hasHealthyReplica(NodeReport report) {
+    return report.replicas().stream().anyMatch(ReplicaReport::healthy);
   }
 
   private static Optional<ReplicaReport> replicaIn(NodeReport report, int group) {

@@ -140,6 +140,13 @@ public final class Placement implements AutoCloseable {
 
   /** A deposed leader may not know that a replica is wanted again, so it must delete nothing. */
   private CompletableFuture<PlacementMessage> duties(PlacementLeader leader, NodeReport report) {
+    Optional<Address> rival = leader.reports.rivalOf(report);
+    if (rival.isPresent()) {
+      return completedFuture(
+          new Failed(
+              StorageAdminException.Kind.REFUSED,
+              "the process at " + rival.get() + " has this node's name: stop one of the two"));
+    }
     leader.hear(report);
     CompletableFuture<Boolean> leads =
         leader.surplusOf(report).isEmpty() ? completedFuture(true) : replica().barrier();

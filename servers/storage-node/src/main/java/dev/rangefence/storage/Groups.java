@@ -62,7 +62,10 @@ final class Groups {
   }
 
   private void hold(int id, List<Member> peers) {
-    if (!open.containsKey(id) && !deleting.contains(id)) {
+    Group held = open.get(id);
+    if (held != null) {
+      held.locate(peers);
+    } else if (!deleting.contains(id)) {
       LOG.log(Level.INFO, "opening a replica of {0}", Group.nameOf(id));
       open.put(
           id,

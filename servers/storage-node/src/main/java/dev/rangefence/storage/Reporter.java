@@ -5,11 +5,14 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.storage.group.Group;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Report;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells placement how this node is doing, and takes up the duties that come back. One report is
@@ -32,6 +35,8 @@ final class Reporter {
   private final RequestCounts counts;
   private final CompletableFuture<Void> mayStop = new CompletableFuture<>();
   private long answeredNanos;
+  private volatile boolean hadDuties;
+  private volatile @Nullable String refusal;
   private volatile boolean stopping;
   private volatile boolean closed;
 
@@ -51,6 +56,13 @@ final class Reporter {
     stopping = true;
     loop.schedule(LONGEST_STAY, () -> mayStop.complete(null));
     return mayStop;
+  }
+
+  /** An empty node may be meant to hold replicas, so it is not ready before it has been told. */
+  Optional<String> trouble() {
+    return !hadDuties && refusal == null && groups.all().isEmpty()
+        ? Optional.of("waiting for the controllers to say what this node holds: start them")
+        : Optional.ofNullable(refusal);
   }
 
   void close() {
@@ -74,7 +86,9 @@ final class Reporter {
             answeredNanos = loop.clock().nanos();
             needed = duties.needed();
             groups.fulfil(duties);
+            hadDuties = true;
           }
+          refusal = reply instanceof PlacementMessage.Failed failed ? failed.why() : null;
           if (report.stopping() && !needed) {
             mayStop.complete(null);
           }

@@ -96,7 +96,9 @@ public final class StorageServer {
 
   /** Why some group cannot count on this node just now, if one cannot. */
   public Optional<String> trouble() {
-    return groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst();
+    return reporter
+        .trouble()
+        .or(() -> groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst());
   }
 
   /** Gives up the lead of every group, once its peers can do without this node. */

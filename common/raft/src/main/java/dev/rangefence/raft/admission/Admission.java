@@ -3,231 +3,153 @@ package dev.rangefence.raft.admission;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Witnesses;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * G9: keeps a replica out of its group, at every start, until it is known to break no promise that
- * it made before. Raft assumes that a disk keeps each vote and each acknowledged entry, and loses
- * committed entries if one does not.
+ * G9: keeps a replica out of its group at every start, until it can break no promise that was made
+ * under its name. Raft assumes that a voter is one process, whose disk keeps each vote and each
+ * acknowledged entry. A replica cannot know that of itself, so every start is treated alike: its
+ * disk may be empty, old or a copy, and the process before it may still be alive.
  *
- * <pre>ASKING -> ANNOUNCING -> CATCHING_UP -> MEMBER</pre>
+ * <pre>outside -> below the floor -> at the floor</pre>
  *
- * <p>ASKING compares the disk with what peers remember of it. ANNOUNCING has them record a new
- * boot, so that any earlier copy of the disk is recognised from then on. Each needs a hearing with
- * enough evidence, and what is enough depends on the disk's {@link Standing}:
+ * <p>An {@link Applicant} gets the replica in. It draws a new {@link Boot}, which shuts out the
+ * predecessor wherever the {@link Roster} has it, and finds a <i>floor</i>: an entry that follows
+ * all that predecessors can have helped to commit. From then on the replica follows, and votes only
+ * for logs that reach the floor, its own included. It is outside again when:
  *
  * <ul>
- *   <li>SOUND: a majority with sound disks remembers nothing newer. So a group carries on when one
- *       node is gone and another restarts.
- *   <li>BEHIND: a leader commits a new entry, the <i>floor</i>, while this replica is silent. That
- *       entry follows all that the replica may have acknowledged. A candidate who holds one of its
- *       forgotten votes lacks the entry, so the majority that has it will not elect that candidate.
- *   <li>UNPROVEN: the same; or else every other voter answers, and none leads. Then no forgotten
- *       acknowledgement can still be counted, and the floor is the end of the longest log. This is
- *       how a group is founded, with a floor of nothing, and how it resumes when all of its disks
- *       are copies.
+ *   <li>a later boot has its name;
+ *   <li>it meets a term that has leapt, by a claim that it did not answer. Some majority has then
+ *       gone on without it, perhaps with its twin or under older voters, and it must not carry an
+ *       outdated history into a term that the witnesses accept;
+ *   <li>nobody leads it to the floor, which may be the uncommitted tail of a voter that has died.
  * </ul>
- *
- * <p>With a floor, the replica gives up its vote in every term that it heard of. In CATCHING_UP it
- * takes entries but does not stand. Nor does it vote, unless there was no leader to catch up from,
- * and then only for a candidate whose log reaches the floor.
- *
- * <p>Marks lag, so a disk that seems SOUND may still have lost its last moments. Every replica
- * therefore gives up its vote in the terms that it heard of, and heeds the {@link Hearsay} of its
- * peers' logs.
  */
 public final class Admission {
-  private static final Duration PAUSE = Duration.ofMillis(50);
-
-  private enum Phase {
-    ASKING,
-    ANNOUNCING,
-    CATCHING_UP,
-    MEMBER
-  }
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final long FLOOR_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
-  private final Records records;
+  private final Roster roster;
   private final LocalReplica replica;
-  private final Peers peers;
-  private final Hearsay hearsay;
+  private final Responder responder;
+  private final Applicant applicant;
 
-  /** Those who have been heard in this admission, and so may be shown its new boot. */
-  private final Set<String> heardFrom = new HashSet<>();
+  /** Null while the replica is outside. */
+  private @Nullable LogPosition floor;
 
-  private Phase phase = Phase.ASKING;
-  private Mark found = Mark.BLANK;
-  private LogPosition floor = LogPosition.START;
-  private boolean floorIsCommitted;
-  private long highestTerm;
-  private long highestBoot;
-  private boolean amongStrangers;
-  private boolean stopped;
-  private Timer timer = Timer.NONE;
+  private volatile boolean atFloor;
+  private long trustedTerm;
+  private long ledNanos;
+  private Timer ticker = Timer.NONE;
 
-  public Admission(Loop loop, Records records, LocalReplica replica, Peers peers) {
+  public Admission(
+      Loop loop, Roster roster, LocalReplica replica, Peers peers, Witnesses witnesses) {
     this.loop = loop;
-    this.records = records;
+    this.roster = roster;
     this.replica = replica;
-    this.peers = peers;
-    this.hearsay = new Hearsay(loop.clock());
+    this.responder = new Responder(roster, replica, this::onClaim);
+    this.applicant = new Applicant(loop, roster, replica, responder, peers, witnesses, this::admit);
   }
 
   public void start() {
-    View view = replica.view();
-    found = new Mark(records.own.boot(), view.term(), view.last().index());
-    checkAgainst(records.own);
-    hear();
+    if (roster.disk() == DiskState.INTACT && replica.state().term() == 0) {
+      roster.mark(DiskState.BEHIND); // Only the roster is left of it.
+    }
+    ticker = loop.every(TICK, this::tick);
+    applicant.apply();
   }
 
   public void stop() {
-    stopped = true;
-    timer.cancel();
+    ticker.cancel();
+    applicant.stop();
+  }
+
+  /** Completes with nothing if the disk did not take what had to be stored. */
+  public CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
+    return responder.answer(inquiry);
   }
 
   /** Whether the replica may take entries and snapshots, and acknowledge them. */
   public boolean mayFollow() {
-    return phase == Phase.CATCHING_UP || phase == Phase.MEMBER;
+    return floor != null && !roster.isSuperseded();
   }
 
-  /** The candidate may be this replica. */
   public boolean mayVoteFor(LogPosition candidate) {
-    return (phase == Phase.MEMBER && hearsay.allows(candidate))
-        || (phase == Phase.CATCHING_UP && !floorIsCommitted && candidate.reaches(floor));
+    return floor != null && mayFollow() && candidate.reaches(floor);
   }
 
-  /** Whether the replica may stand for election. Only a leader ever answers a client. */
+  /** Whether the replica may vote for itself. Any thread may ask. */
   public boolean mayStand() {
-    return phase == Phase.MEMBER;
+    return atFloor;
+  }
+
+  /** Call it with the term of each Raft message, before asking what the replica may do. */
+  public void noteTerm(long term) {
+    if (floor == null) {
+      return;
+    }
+    if (Boot.isLeap(trustedTerm, term)) {
+      leave(term);
+    } else {
+      trustedTerm = Math.max(trustedTerm, term);
+    }
   }
 
   /** What the replica is waiting for, in an operator's words. */
   public @Nullable String obstacle() {
-    if (mayFollow()) {
-      return mayStand() ? null : "catching up";
-    } else if (amongStrangers) {
-      return "a peer's disk is from another cluster, or this one is: remove the one that is";
+    if (floor == null) {
+      return applicant.obstacle();
     }
-    return switch (records.standing) {
-      case SOUND -> "waiting for a majority to confirm that this disk is current";
-      case UNPROVEN -> "this disk is new or a copy: waiting for a leader, or for every peer";
-      case BEHIND -> "this disk has lost data: waiting for a majority without it to elect a leader";
-    };
+    return atFloor ? null : Obstacles.CATCHING_UP;
   }
 
-  private void hear() {
-    Set<String> informed = phase == Phase.ANNOUNCING ? Set.copyOf(heardFrom) : Set.of();
-    boolean wantsProof = records.standing != Standing.SOUND;
-    Hearing.hold(
-            records,
-            peers,
-            peer -> {
-              Mark mark = informed.contains(peer) ? records.own : Mark.BLANK;
-              return new Inquiry(records.self(), records.lineage, mark, wantsProof);
-            })
-        .thenAccept(hearing -> {
-          if (!stopped) {
-            weigh(hearing, informed);
-          }
-        });
+  private void admit(LogPosition newFloor, long term) {
+    floor = newFloor;
+    trustedTerm = term;
+    ledNanos = loop.clock().nanos();
+    tick();
   }
 
-  private void weigh(Hearing hearing, Set<String> informed) {
-    amongStrangers = hearing.foreign();
-    hearing
-        .answers()
-        .forEach((peer, testimony) -> {
-          highestTerm = Math.max(highestTerm, testimony.view().term());
-          highestBoot = Math.max(highestBoot, testimony.yours().boot());
-          if (testimony.lineage() == records.lineage) {
-            hearsay.note(testimony.view());
-          }
-          if (heardFrom.add(peer)) {
-            checkAgainst(testimony.yours());
-          }
-        });
-    List<String> voters = hearing.voters(replica.view());
-    settleLineage(hearing, voters);
-    Hearing evidence = phase == Phase.ASKING ? hearing : hearing.only(informed::contains);
-    if (records.lineage == 0 || !suffices(evidence, voters)) {
-      timer = loop.schedule(PAUSE, this::hear);
-    } else if (phase == Phase.ASKING) {
-      records.own = new Mark(Math.max(highestBoot, records.own.boot()) + 1, 0, 0);
-      proceed(records.save(), Phase.ANNOUNCING, this::hear);
-    } else if (records.standing == Standing.SOUND) {
-      proceed(replica.forfeitVotesThrough(highestTerm), Phase.MEMBER, () -> {});
-    } else {
-      proceed(replica.forfeitVotesThrough(highestTerm), Phase.CATCHING_UP, this::awaitFloor);
+  /** The claimant has the witnesses' word that nothing beyond its floor counts below its term. */
+  private void onClaim(LogPosition claimedFloor, long term) {
+    if (floor != null) {
+      atFloor = false;
+      admit(floor.max(claimedFloor), Math.max(trustedTerm, term));
     }
   }
 
-  private void checkAgainst(Mark shown) {
-    if (found.isOlderThan(shown)) {
-      records.markBehind();
-      phase = Phase.ASKING;
+  private void tick() {
+    if (floor == null) {
+      return;
+    }
+    if (roster.isSuperseded()) {
+      leave(replica.state().term() + 1);
+    } else if (!atFloor) {
+      approach(floor, replica.state());
     }
   }
 
-  /** Takes the lineage from a peer. If none has one, the first voter by name draws it. */
-  private void settleLineage(Hearing hearing, List<String> voters) {
-    if (records.lineage == 0) {
-      records.lineage = hearing.testimonies().mapToLong(Testimony::lineage).max().orElse(0);
-    }
-    if (records.lineage == 0
-        && hearing.unanimous(voters)
-        && Collections.min(voters).equals(hearing.self())) {
-      records.lineage = loop.random().nextLong(1, Long.MAX_VALUE);
-    }
-  }
-
-  /** Decides whether a hearing is evidence enough, and raises the floor to what it calls for. */
-  private boolean suffices(Hearing hearing, List<String> voters) {
-    if (records.standing == Standing.SOUND) {
-      return hearing.majority(voters, peer -> peer.standing() == Standing.SOUND)
-          || hearing.unanimous(voters);
-    }
-    Optional<LogPosition> proof = hearing.proof();
-    if (proof.isPresent() && hearing.majority(voters, peer -> true)) {
-      floor = floor.max(proof.get());
-      floorIsCommitted = true;
-      return true;
-    }
-    if (records.standing == Standing.UNPROVEN && hearing.unanimous(voters)) {
-      floor = hearing.views().map(View::last).reduce(floor, LogPosition::max);
-      floorIsCommitted = false;
-      return true;
-    }
-    return false;
-  }
-
-  private void awaitFloor() {
-    if (replica.view().last().reaches(floor)) {
-      records.standing = Standing.SOUND;
-      records.save().thenRun(() -> phase = Phase.MEMBER);
-    } else {
-      timer = loop.schedule(PAUSE, this::awaitFloor);
+  private void approach(LogPosition goal, ReplicaState own) {
+    if (own.last().reaches(goal)) {
+      roster.mark(DiskState.INTACT);
+      atFloor = true;
+    } else if (own.leader() != null) {
+      ledNanos = loop.clock().nanos();
+    } else if (loop.clock().nanos() - ledNanos > FLOOR_PATIENCE_NANOS) {
+      leave(own.term());
     }
   }
 
-  /** Moves on once a write to the disk has worked. If it fails, the hearing is held again. */
-  private void proceed(CompletableFuture<Boolean> write, Phase next, Runnable step) {
-    write.thenAccept(written -> {
-      if (stopped) {
-        return;
-      }
-      if (written) {
-        phase = next;
-        step.run();
-      } else {
-        timer = loop.schedule(PAUSE, this::hear);
-      }
-    });
+  /** A later {@code term} ends this replica's lead, if it has it. */
+  private void leave(long term) {
+    floor = null;
+    atFloor = false;
+    replica.raiseTerm(term).thenRun(applicant::apply);
   }
 }

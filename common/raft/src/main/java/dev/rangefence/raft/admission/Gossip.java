@@ -2,34 +2,29 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.admission.Inquiry.Look;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/**
- * Keeps showing an admitted replica's mark to its peers, so that they would notice if its disk were
- * rolled back within one boot. Their answers also tell how they are doing.
- */
+/** Keeps an admitted replica in touch with its peers: their boots, addresses and health. */
 public final class Gossip {
   private static final Duration PAUSE = Duration.ofMillis(250);
-  private static final int ROUNDS_PER_SAVE = 20;
 
   private final Loop loop;
-  private final Records records;
+  private final Roster roster;
   private final LocalReplica replica;
-  private final Peers peers;
-  private final Map<String, View> views = new TreeMap<>();
+  private final Inquirer inquirer;
+  private final Map<String, ReplicaState> states = new TreeMap<>();
   private Timer timer = Timer.NONE;
-  private long rounds;
-  private boolean saving;
 
-  public Gossip(Loop loop, Records records, LocalReplica replica, Peers peers) {
-    this.records = records;
-    this.replica = replica;
-    this.peers = peers;
+  public Gossip(Loop loop, Roster roster, LocalReplica replica, Peers peers) {
     this.loop = loop;
+    this.roster = roster;
+    this.replica = replica;
+    this.inquirer = new Inquirer(roster, peers);
   }
 
   public void start() {
@@ -41,59 +36,30 @@ public final class Gossip {
   }
 
   /** How {@code peer} was when last asked, if it answered. */
-  public Optional<View> viewOf(String peer) {
-    return Optional.ofNullable(views.get(peer));
+  public Optional<ReplicaState> stateOf(String peer) {
+    return Optional.ofNullable(states.get(peer));
   }
 
   private void round() {
-    View view = replica.view();
-    if (!view.admitted() || saving) {
+    ReplicaState own = replica.state();
+    roster.setVoters(own.voters());
+    if (!own.admitted()) {
       return;
     }
-    Mark own = records.own;
-    records.own = new Mark(own.boot(), view.term(), Math.max(own.index(), view.settledIndex()));
-    if (++rounds % ROUNDS_PER_SAVE == 0 && records.standing == Standing.SOUND) {
-      records.forgetAllBut(view.voters());
-      views.keySet().removeIf(name -> records.find(name).isEmpty());
-      records.save();
+    if (own.fit()) {
+      roster.addresses().forgetAllBut(own.voters());
+      states.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
     }
-    Inquiry inquiry = new Inquiry(records.self(), records.lineage, records.own, false);
-    records
-        .known()
-        .forEach(peer ->
-            peers
-                .ask(peer, inquiry)
-                .thenAccept(answer -> take(peer.name(), answer, view.voters())));
-  }
-
-  private void take(String peer, Optional<Testimony> answer, List<String> voters) {
-    if (answer.isEmpty() || records.isForeign(answer.get().lineage())) {
-      views.remove(peer);
-      return;
+    roster.save();
+    for (Member peer : roster.addresses().members()) {
+      inquirer
+          .ask(peer.address(), new Look(), true)
+          .thenAccept(answer -> {
+            states.remove(peer.name());
+            answer
+                .filter(it -> it.name().equals(peer.name()) && it.lineage() == roster.lineage())
+                .ifPresent(it -> states.put(peer.name(), it.state()));
+          });
     }
-    Testimony testimony = answer.get();
-    views.put(peer, testimony.view());
-    records.hearOf(testimony.known().stream().filter(it -> voters.contains(it.name())).toList());
-    if (records.own.isOlderThan(testimony.yours()) && !saving) {
-      outdo(testimony.yours());
-    }
-  }
-
-  /**
-   * A peer that missed the admission remembers a disk that has since been made good. Left alone,
-   * its record would condemn this disk at the next start.
-   */
-  private void outdo(Mark remembered) {
-    Mark before = records.own;
-    records.own = new Mark(remembered.boot() + 1, before.term(), before.index());
-    saving = true;
-    records
-        .save()
-        .thenAccept(written -> {
-          saving = false;
-          if (!written) {
-            records.own = before;
-          }
-        });
   }
 }

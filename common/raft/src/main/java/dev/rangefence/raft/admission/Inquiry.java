@@ -1,10 +1,33 @@
 package dev.rangefence.raft.admission;
 
+import dev.rangefence.core.codec.Tag;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
+import java.util.List;
 
 /**
- * Shows a peer a mark, and asks for its {@link Testimony}.
+ * Asks a peer for its {@link Report}. The peer first stores the {@code boots} that are new to it.
  *
- * @param wantsProof asks a leader to commit a new entry before it answers
+ * @param admitted whether the sender is
  */
-public record Inquiry(Member from, long lineage, Mark mark, boolean wantsProof) {}
+public record Inquiry(
+    Member from, long lineage, List<Boot> boots, boolean admitted, Purpose purpose) {
+
+  /** What else the peer is to do before it answers. */
+  public sealed interface Purpose {}
+
+  /** Nothing. */
+  @Tag(1)
+  public record Look() implements Purpose {}
+
+  /** Commit a new entry, if it leads. */
+  @Tag(2)
+  public record Prove() implements Purpose {}
+
+  /**
+   * Enter {@code term}, and vote for no log that lacks {@code acknowledged}. The witnesses have
+   * named that position, and promised to refuse earlier terms.
+   */
+  @Tag(3)
+  public record Claim(long term, LogPosition acknowledged) implements Purpose {}
+}

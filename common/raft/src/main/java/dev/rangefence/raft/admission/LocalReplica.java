@@ -6,11 +6,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** What admission needs of the replica that it guards. Futures complete on admission's loop. */
 public interface LocalReplica {
-  View view();
+  ReplicaState state();
 
   /** Commits and applies a new entry, if this replica leads. */
   CompletableFuture<Optional<LogPosition>> prove();
 
-  /** Durably enters {@code term} as one who has voted in it. The result says if that worked. */
-  CompletableFuture<Boolean> forfeitVotesThrough(long term);
+  /**
+   * Durably enters {@code term}, unless it is in a later one, and finishes its writes to the log.
+   * The result says whether that worked.
+   */
+  CompletableFuture<Boolean> raiseTerm(long term);
 }

@@ -1,6 +1,6 @@
 package dev.rangefence.raft.admission;
 
-import dev.rangefence.raft.Member;
+import dev.rangefence.core.Address;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -8,5 +8,5 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface Peers {
   /** Completes on admission's loop within seconds, with nothing if there was no answer. */
-  CompletableFuture<Optional<Testimony>> ask(Member peer, Inquiry inquiry);
+  CompletableFuture<Optional<Report>> ask(Address address, Inquiry inquiry);
 }

@@ -6,22 +6,33 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /** A file that holds one value, and is replaced whole: a checksum, a format version, the value. */
 public final class CheckedFile<T> {
-  /** The version of everything that a replica keeps on disk, apart from its machine's files. */
-  public static final int FORMAT_VERSION = 2;
+  /** The format of the log, the vote and the snapshots' manifests. */
+  private static final int FIRST_FORMAT = 2;
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final Path path;
+  private final int format;
   private final Codec<T> codec;
+  private final Map<Integer, Function<ByteBuffer, T>> olderFormats;
 
   public CheckedFile(Path path, Codec<T> codec) {
+    this(path, FIRST_FORMAT, codec, Map.of());
+  }
+
+  public CheckedFile(
+      Path path, int format, Codec<T> codec, Map<Integer, Function<ByteBuffer, T>> olderFormats) {
     this.path = path;
+    this.format = format;
     this.codec = codec;
+    this.olderFormats = olderFormats;
   }
 
   /**
@@ -38,36 +49,22 @@ public final class CheckedFile<T> {
       throw new DamagedException(path, "its checksum is wrong");
     }
     int version = content.getInt();
-    if (version != FORMAT_VERSION) {
+    Function<ByteBuffer, T> reader = version == format ? codec::decode : olderFormats.get(version);
+    if (reader == null) {
       throw new IOException(
           "%s has disk format %d, but this release reads only format %d"
-              .formatted(path, version, FORMAT_VERSION));
+              .formatted(path, version, format));
     }
-    return Optional.of(codec.decode(content));
+    return Optional.of(reader.apply(content));
   }
 
   /** Replaces the value, atomically and durably. */
   public void write(T value) throws IOException {
-    Path draft = newDraft();
-    fill(draft, value);
-    publish(draft);
-  }
-
-  /** The first of the three steps of {@link #write}: makes a new, empty file. */
-  public Path newDraft() throws IOException {
-    Path draft = path.resolveSibling(path.getFileName() + ".new");
-    Files.deleteIfExists(draft);
-    return Files.createFile(draft);
-  }
-
-  public void fill(Path draft, T value) throws IOException {
     byte[] body = codec.encode(value);
     ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + body.length);
-    content.putInt(0).putInt(FORMAT_VERSION).put(body);
+    content.putInt(0).putInt(format).put(body);
+    Path draft = path.resolveSibling(path.getFileName() + ".new");
     Files.write(draft, content.putInt(0, checksum(content.array())).array());
-  }
-
-  public void publish(Path draft) throws IOException {
     Folders.sync(draft);
     Folders.rename(draft, path);
   }

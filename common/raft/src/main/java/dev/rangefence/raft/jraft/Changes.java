@@ -7,8 +7,8 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.admission.Gossip;
-import dev.rangefence.raft.admission.Records;
-import dev.rangefence.raft.admission.View;
+import dev.rangefence.raft.admission.ReplicaState;
+import dev.rangefence.raft.admission.Roster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -31,21 +31,17 @@ final class Changes {
 
   private final NodeImpl node;
   private final Loop loop;
-  private final Records records;
+  private final Roster roster;
   private final Gossip gossip;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
   private volatile Membership membership = new Membership(List.of(), List.of());
 
   Changes(
-      NodeImpl node,
-      Loop loop,
-      Records records,
-      Gossip gossip,
-      Supplier<Optional<String>> followed) {
+      NodeImpl node, Loop loop, Roster roster, Gossip gossip, Supplier<Optional<String>> followed) {
     this.node = node;
     this.loop = loop;
-    this.records = records;
+    this.roster = roster;
     this.gossip = gossip;
     this.followed = followed;
   }
@@ -63,7 +59,7 @@ final class Changes {
     List<String> voters = votersOf(node);
     membership =
         new Membership(
-            voters.stream().flatMap(name -> records.find(name).stream()).toList(),
+            voters.stream().flatMap(name -> roster.addresses().find(name).stream()).toList(),
             learner == null || voters.contains(learner.name()) ? List.of() : List.of(learner));
   }
 
@@ -71,13 +67,13 @@ final class Changes {
     if (learner != null || !node.isLeader(false)) {
       return CompletableFuture.completedFuture(false);
     }
-    records.meet(member);
+    roster.addresses().suggest(member);
     PeerId peer = Library.peer(member.name());
     learner = member;
     BooleanSupplier ready =
         () ->
             node.getCurrentConf().contains(peer)
-                || gossip.viewOf(member.name()).filter(View::admitted).isPresent();
+                || gossip.stateOf(member.name()).filter(ReplicaState::admitted).isPresent();
     return await(ready, JOIN_PATIENCE)
         .thenCompose(admitted ->
             admitted
@@ -94,7 +90,7 @@ final class Changes {
   }
 
   CompletableFuture<Boolean> transfer(String name) {
-    if (name.equals(records.self().name())) {
+    if (name.equals(roster.self().name())) {
       return CompletableFuture.completedFuture(node.isLeader(false));
     }
     // The leader takes no commands until the attempt ends, so it is not made in vain.
@@ -105,7 +101,7 @@ final class Changes {
   }
 
   boolean canLead(String name) {
-    return gossip.viewOf(name).filter(View::fit).isPresent();
+    return gossip.stateOf(name).filter(ReplicaState::fit).isPresent();
   }
 
   private static void include(Configuration voters, PeerId peer) {

@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.core.State;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,24 +23,15 @@ final class ElectionPacer {
   private static final int WIDEST_SPREAD_MS = 6400;
   private static final int HASTY_TIMEOUT_MS = 20;
 
-  private static final int FOR_EVER_MS = 1 << 30;
-
   private final Node node;
-  private final BooleanSupplier mustNotWin;
   private final Clock clock;
   private final Duration timeout;
   private @Nullable String leader;
   private long heardNanos;
   private long lastVoteTerm;
   private boolean hasty;
-  private boolean held;
 
-  /**
-   * @param mustNotWin whether the replica has yet to catch up, and has come to a part of the log
-   *     where it is the only voter. It would win with no message that could be held back.
-   */
-  ElectionPacer(Node node, Clock clock, Duration timeout, BooleanSupplier mustNotWin) {
-    this.mustNotWin = mustNotWin;
+  ElectionPacer(Node node, Clock clock, Duration timeout) {
     this.node = node;
     this.clock = clock;
     this.timeout = timeout;
@@ -60,6 +50,11 @@ final class ElectionPacer {
     }
   }
 
+  /** A claim has ended the term, and so any leader's. */
+  void leaderDeposed() {
+    heardNanos = clock.nanos() - timeout.toNanos();
+  }
+
   /** This replica has asked for votes in {@code term}, or has given its own. */
   void tookPartInVote(long term) {
     if (term > lastVoteTerm) {
@@ -70,11 +65,6 @@ final class ElectionPacer {
   }
 
   void tick() {
-    if (held != (node.getNodeState() == State.STATE_FOLLOWER && mustNotWin.getAsBoolean())) {
-      held = !held;
-      hasty = false;
-      node.resetElectionTimeoutMs(held ? FOR_EVER_MS : (int) timeout.toMillis());
-    }
     if (node.isLeader(false)) {
       spread(NARROW_SPREAD_MS);
     }
@@ -99,10 +89,7 @@ final class ElectionPacer {
   }
 
   private void hasten() {
-    if (!hasty
-        && !held
-        && node.getNodeState() == State.STATE_FOLLOWER
-        && !mustNotWin.getAsBoolean()) {
+    if (!hasty && node.getNodeState() == State.STATE_FOLLOWER) {
       hasty = true;
       node.resetElectionTimeoutMs(HASTY_TIMEOUT_MS);
     }

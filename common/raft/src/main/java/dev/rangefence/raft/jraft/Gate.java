@@ -15,10 +15,13 @@ import com.google.protobuf.Message;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Admission;
-import dev.rangefence.raft.admission.Records;
+import dev.rangefence.raft.admission.Boot;
+import dev.rangefence.raft.admission.Roster;
+import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.jraft.RaftMessage.Call;
 import dev.rangefence.raft.jraft.RaftMessage.Declined;
 import dev.rangefence.raft.jraft.RaftMessage.Reply;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -39,29 +42,32 @@ final class Gate {
 
   private final String group;
   private final NodeImpl node;
-  private final Records records;
+  private final Roster roster;
   private final Admission admission;
   private final Vitals vitals;
   private final ElectionPacer pacer;
-  private final Surroundings around;
+  private final ForkCheck forks;
+  private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
 
   Gate(
       String group,
       NodeImpl node,
-      Records records,
+      Roster roster,
       Admission admission,
       Vitals vitals,
       ElectionPacer pacer,
-      Surroundings around) {
+      ForkCheck forks,
+      NodeContext context) {
     this.group = group;
     this.node = node;
-    this.records = records;
+    this.roster = roster;
     this.admission = admission;
     this.vitals = vitals;
     this.pacer = pacer;
-    this.around = around;
+    this.forks = forks;
+    this.context = context;
   }
 
   /** Takes no more requests, and leaves none unanswered. What the node says in parting passes. */
@@ -73,68 +79,91 @@ final class Gate {
   /** JRaft calls this on any thread, often with a lock held. Requests leave in order. */
   void send(String to, Message request, Duration timeout, InvokeCallback callback) {
     // Even from the loop itself it queues, so as not to pass what another thread has queued.
-    around
+    context
         .loop()
         .execute(() -> {
-          Optional<Member> peer = records.find(to);
+          Optional<Member> peer = roster.addresses().find(to);
+          Packet packet = new Packet(request);
+          admission.noteTerm(packet.term());
           if (peer.isEmpty() || !maySend(request)) {
-            deliver(request, new Declined("it was held back"), callback);
+            callback.complete(null, new RemotingException("it was held back"));
             return;
           }
           Duration patience = timeout;
           if (request instanceof RequestVoteRequest vote) {
-            patience = Surroundings.DISK_PATIENCE;
+            patience = NodeContext.DISK_PATIENCE;
             if (!vote.getPreVote()) {
               pacer.tookPartInVote(vote.getTerm());
             }
           }
-          around
+          context
               .peers()
               .call(
                   peer.get().address(),
-                  new Call(group, to, records.lineage(), new Packet(request)),
+                  new Call(
+                      group, roster.self().name(), to, roster.lineage(), roster.boots(), packet),
                   patience)
-              .whenComplete((reply, failure) -> deliver(request, reply, callback));
+              .whenComplete((reply, failure) -> deliver(to, request, reply, callback));
         });
   }
 
   CompletableFuture<RaftMessage> receive(String from, Call call) {
     Message request = call.request().message();
-    if (closed || call.lineage() != records.lineage() || !mayReceive(request)) {
+    if (closed
+        || !call.to().equals(roster.self().name())
+        || !counts(call.from(), call.lineage(), call.boots(), call.request())
+        || !mayReceive(request)) {
       return CompletableFuture.completedFuture(new Declined("the replica cannot take that now"));
     }
     Response response = new Response();
     open.add(response);
     if (request instanceof AppendEntriesRequest append) {
       if (append.getTerm() >= vitals.term()) {
+        if (forks.contradicts(append)) {
+          vitals.fail(
+              new DamagedException(Path.of(group), "it has entries that the group gave up"));
+          response.finish(new Declined("the replica needs a new copy"));
+          return response.reply;
+        }
         pacer.heardFrom(from);
         vitals.catchUp.onLeaderCommitted(append.getCommittedIndex());
       }
       response.handle(done -> node.handleAppendEntriesRequest(append, done));
     } else {
       // These wait for the disk, or for a whole snapshot.
-      around.workers().execute(() -> response.handle(done -> handleSlowly(request, done)));
+      context.workers().execute(() -> response.handle(done -> handleSlowly(request, done)));
     }
     return response.reply;
   }
 
+  /**
+   * Whether a message is from the latest holder of its sender's name, and this replica may heed it.
+   */
+  private boolean counts(String sender, long lineage, List<Boot> boots, Packet packet) {
+    if (!roster.accept(sender, lineage, boots)) {
+      return false;
+    }
+    admission.noteTerm(packet.term());
+    return admission.mayFollow();
+  }
+
   /** A follower forwards a barrier to its leader unless that is held back here. */
   private boolean maySend(Message request) {
-    return switch (request) {
-      case AppendEntriesRequest _, InstallSnapshotRequest _ ->
-          admission.mayStand() && vitals.responsive();
-      case RequestVoteRequest vote -> admission.mayStand() && maySupport(vote);
-      case TimeoutNowRequest _ -> true;
-      default -> false;
-    };
+    return admission.mayFollow()
+        && switch (request) {
+          case AppendEntriesRequest _, InstallSnapshotRequest _ ->
+              admission.mayStand() && vitals.responsive();
+          case RequestVoteRequest vote -> admission.mayStand() && maySupport(vote);
+          case TimeoutNowRequest _ -> true;
+          default -> false;
+        };
   }
 
   private boolean mayReceive(Message request) {
     return switch (request) {
       case AppendEntriesRequest append ->
-          admission.mayFollow()
-              && (append.getData().size() <= SMALL_APPEND_BYTES || !around.disk().exhausted());
-      case InstallSnapshotRequest _ -> admission.mayFollow();
+          append.getData().size() <= SMALL_APPEND_BYTES || !context.disk().exhausted();
+      case InstallSnapshotRequest _ -> true;
       case RequestVoteRequest vote -> maySupport(vote);
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();
       default -> false;
@@ -148,11 +177,11 @@ final class Gate {
 
   private @Nullable Message handleSlowly(Message request, RpcRequestClosure done) {
     return switch (request) {
-      case RequestVoteRequest vote when vote.getPreVote() -> node.handlePreVoteRequest(vote);
+      case RequestVoteRequest vote when vote.getPreVote() -> preVote(vote);
       case RequestVoteRequest vote -> {
         Message answer = node.handleRequestVoteRequest(vote);
         if (answer instanceof RequestVoteResponse response && response.getGranted()) {
-          around.loop().execute(() -> pacer.tookPartInVote(vote.getTerm()));
+          context.loop().execute(() -> pacer.tookPartInVote(vote.getTerm()));
         }
         yield answer;
       }
@@ -162,15 +191,28 @@ final class Gate {
   }
 
   /**
+   * JRaft ignores a candidate that its own log does not name, which an empty or old log may never
+   * do unless that candidate wins. Such a log is below the floor, and the candidate's is not.
+   */
+  private Message preVote(RequestVoteRequest vote) {
+    return admission.mayStand() || node.getLeaderId() != null || vote.getTerm() < vitals.term()
+        ? node.handlePreVoteRequest(vote)
+        : RequestVoteResponse.newBuilder().setTerm(vitals.term()).setGranted(true).build();
+  }
+
+  /**
    * Answers to appends are handled here, one at a time, which JRaft's count of ReadIndex answers
    * relies on. A vote's answer may start an election, which waits for the disk.
    */
-  private void deliver(Message request, @Nullable RaftMessage answer, InvokeCallback callback) {
+  private void deliver(
+      String sender, Message request, @Nullable RaftMessage answer, InvokeCallback callback) {
     if (!(answer instanceof Reply reply)) {
       callback.complete(
           null, new RemotingException(answer == null ? "no answer" : answer.toString()));
+    } else if (!counts(sender, roster.lineage(), reply.boots(), reply.response())) {
+      callback.complete(null, new RemotingException("the answer no longer counts"));
     } else if (request instanceof RequestVoteRequest) {
-      around.workers().execute(() -> callback.complete(reply.response().message(), null));
+      context.workers().execute(() -> callback.complete(reply.response().message(), null));
     } else {
       callback.complete(reply.response().message(), null);
     }
@@ -188,19 +230,28 @@ final class Gate {
           sendResponse(answer);
         }
       } catch (RuntimeException e) {
-        around.loop().run(() -> finish(new Declined(e.toString())));
+        context.loop().run(() -> finish(new Declined(e.toString())));
         vitals.fail(e);
       }
     }
 
     @Override
     public void sendResponse(Object answer) {
-      around.loop().run(() -> finish(new Reply(new Packet((Message) answer))));
+      context
+          .loop()
+          .run(() -> roster.stored().thenAccept(stored -> send((Message) answer, stored)));
+    }
+
+    private void send(Message answer, boolean rosterStored) {
+      finish(
+          rosterStored && vitals.voteIsDurable() && admission.mayFollow()
+              ? new Reply(roster.boots(), new Packet(answer))
+              : new Declined("the replica cannot stand by its answer"));
     }
 
     void finish(RaftMessage answer) {
       open.remove(this);
-      reply.complete(vitals.voteIsDurable() ? answer : new Declined("the term was not stored"));
+      reply.complete(answer);
     }
 
     @Override

@@ -16,7 +16,7 @@ record Group<C, R>(
     StateMachine<C, R> machine,
     Loop loop,
     Witnesses witnesses,
-    Surroundings around) {
+    NodeContext context) {
 
   /** All that peers can replace: the vote, the log, the snapshots and the machine's files. */
   Path data() {

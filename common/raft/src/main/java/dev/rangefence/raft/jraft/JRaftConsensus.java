@@ -12,7 +12,7 @@ import dev.rangefence.raft.Names;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
-import dev.rangefence.raft.admission.LedgerFile;
+import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import dev.rangefence.raft.snapshot.Throttle;
@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -38,17 +39,17 @@ public final class JRaftConsensus implements Consensus {
   private static final String DESTROYED = ".destroyed-";
 
   private final Path folder;
-  private final Surroundings around;
+  private final NodeContext context;
   private final Timer diskCheck;
   private final Map<String, Supervisor<?, ?>> open = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> destroying = new HashMap<>();
   private final Set<String> stored;
 
-  private JRaftConsensus(Path folder, Set<String> stored, Surroundings around) {
+  private JRaftConsensus(Path folder, Set<String> stored, NodeContext context) {
     this.folder = folder;
     this.stored = stored;
-    this.around = around;
-    this.diskCheck = around.loop().every(DISK_CHECK_PAUSE, around.disk()::measure);
+    this.context = context;
+    this.diskCheck = context.loop().every(DISK_CHECK_PAUSE, context.disk()::measure);
   }
 
   /**
@@ -65,6 +66,17 @@ public final class JRaftConsensus implements Consensus {
     return start(self, folder, network, server, loop, settings, disk);
   }
 
+  /** The name of the node whose replicas are in {@code folder}, if it has any. */
+  public static Optional<String> ownerOf(Path folder) throws IOException {
+    for (Path group : Folders.list(Folders.create(folder))) {
+      Optional<String> owner = new RosterFile(group).owner();
+      if (owner.isPresent()) {
+        return owner;
+      }
+    }
+    return Optional.empty();
+  }
+
   static Consensus start(
       Member self,
       Path folder,
@@ -74,9 +86,9 @@ public final class JRaftConsensus implements Consensus {
       RaftSettings settings,
       DiskSpace disk)
       throws IOException {
-    Set<String> stored = survey(Folders.create(folder), self.name());
-    Surroundings around =
-        new Surroundings(
+    Set<String> stored = survey(Folders.create(folder), self);
+    NodeContext context =
+        new NodeContext(
             self,
             settings,
             loop,
@@ -86,14 +98,14 @@ public final class JRaftConsensus implements Consensus {
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Throttle(settings.snapshotBytesPerSecond()),
             disk);
-    JRaftConsensus consensus = new JRaftConsensus(folder, stored, around);
-    new Switchboard(consensus.open, around).serveOn(server);
+    JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
+    new Switchboard(consensus.open, context).serveOn(server);
     return consensus;
   }
 
   @Override
   public Member self() {
-    return around.self();
+    return context.self();
   }
 
   @Override
@@ -109,7 +121,7 @@ public final class JRaftConsensus implements Consensus {
       Loop loop,
       Witnesses witnesses) {
     Names.check("group", name);
-    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, witnesses, around);
+    Group<C, R> group = new Group<>(name, folder.resolve(name), machine, loop, witnesses, context);
     Supervisor<C, R> supervisor = new Supervisor<>(group);
     if (open.putIfAbsent(name, supervisor) != null) {
       throw new IllegalStateException("group " + name + " is open already");
@@ -126,7 +138,7 @@ public final class JRaftConsensus implements Consensus {
     Supervisor<?, ?> supervisor = open.remove(name);
     CompletableFuture<Void> gone =
         (supervisor == null ? folderFree(name) : supervisor.close())
-            .thenRunAsync(() -> delete(name), around.workers());
+            .thenRunAsync(() -> delete(name), context.workers());
     destroying.put(name, gone);
     return gone;
   }
@@ -141,8 +153,8 @@ public final class JRaftConsensus implements Consensus {
     }
     ends.forEach(end -> end.exceptionally(failure -> null).join());
     diskCheck.cancel();
-    around.peers().close();
-    around.snapshotPeers().close();
+    context.peers().close();
+    context.snapshotPeers().close();
   }
 
   private CompletableFuture<Void> folderFree(String name) {
@@ -164,14 +176,14 @@ public final class JRaftConsensus implements Consensus {
     }
   }
 
-  private static Set<String> survey(Path folder, String node) throws IOException {
+  private static Set<String> survey(Path folder, Member self) throws IOException {
     Set<String> groups = new TreeSet<>();
     for (Path path : Folders.list(folder)) {
       String name = path.getFileName().toString();
       if (name.startsWith(DESTROYED)) {
         Folders.delete(path);
       } else if (Files.isDirectory(path) && Names.isValid(name)) {
-        new LedgerFile(path, node).read();
+        new RosterFile(path).readAs(self);
         groups.add(name);
       }
     }

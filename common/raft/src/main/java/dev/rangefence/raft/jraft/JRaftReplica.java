@@ -24,13 +24,13 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public boolean leading() {
     Run<C, R> run = supervisor.run();
-    return run != null && run.leadership.leading();
+    return run != null && run.leaderTerm.leading();
   }
 
   @Override
   public Optional<Member> leader() {
     return leading()
-        ? Optional.of(group.around().self())
+        ? Optional.of(group.context().self())
         : run().flatMap(run -> run.driver.followed()).flatMap(supervisor::find);
   }
 
@@ -43,14 +43,14 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
     Optional<Outcome.Reason> refusal = run.refusal();
     return refusal.isPresent()
         ? LeaderTerm.later(group.loop(), new Outcome.Refused<>(refusal.get()))
-        : run.leadership.submit(command);
+        : run.leaderTerm.submit(command);
   }
 
   @Override
   public CompletableFuture<Boolean> barrier() {
     Run<C, R> run = supervisor.run();
-    return run != null && run.leadership.leading() && run.vitals.responsive()
-        ? run.leadership.barrier()
+    return run != null && run.leaderTerm.leading() && run.vitals.responsive()
+        ? run.leaderTerm.barrier()
         : LeaderTerm.later(group.loop(), false);
   }
 
@@ -65,6 +65,13 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public void notePromise(long term) {
+    run()
+        .filter(run -> run.leaderTerm.leading())
+        .ifPresent(run -> group.context().loop().execute(() -> run.admission.noteTerm(term)));
+  }
+
+  @Override
   public Membership membership() {
     return run().map(run -> run.changes.membership()).orElse(new Membership(List.of(), List.of()));
   }
@@ -76,7 +83,9 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Boolean> remove(String name) {
-    return change(changes -> changes.remove(name));
+    return name.equals(group.context().self().name())
+        ? handOver().thenApplyAsync(_ -> false, group.loop())
+        : change(changes -> changes.remove(name));
   }
 
   @Override
@@ -98,10 +107,10 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
 
   private CompletableFuture<Boolean> change(Function<Changes, CompletableFuture<Boolean>> change) {
     Run<C, R> run = supervisor.run();
-    if (run == null || !run.leadership.leading()) {
+    if (run == null || !run.leaderTerm.leading()) {
       return LeaderTerm.later(group.loop(), false);
     }
-    return CompletableFuture.supplyAsync(() -> change.apply(run.changes), group.around().loop())
+    return CompletableFuture.supplyAsync(() -> change.apply(run.changes), group.context().loop())
         .thenCompose(Function.identity())
         .handleAsync((done, failure) -> failure == null && done, group.loop());
   }

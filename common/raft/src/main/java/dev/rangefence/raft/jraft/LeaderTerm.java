@@ -1,8 +1,8 @@
 package dev.rangefence.raft.jraft;
 
 import com.alipay.sofa.jraft.Closure;
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.rangefence.core.internal.Invariant;
@@ -77,7 +77,7 @@ final class LeaderTerm<C, R> {
     }
   }
 
-  private final Node node;
+  private final NodeImpl node;
   private final StateMachine<C, R> machine;
   private final Loop loop;
   private final Barriers barriers;
@@ -87,7 +87,7 @@ final class LeaderTerm<C, R> {
   private boolean ended;
   private volatile long leadingTerm;
 
-  LeaderTerm(Node node, StateMachine<C, R> machine, Loop loop) {
+  LeaderTerm(NodeImpl node, StateMachine<C, R> machine, Loop loop) {
     this.node = node;
     this.machine = machine;
     this.loop = loop;
@@ -171,11 +171,20 @@ final class LeaderTerm<C, R> {
   }
 
   private void lead(long change, long term) {
-    if (change == changes) {
+    if (change == changes && isVoter()) {
       doubtAllPending();
       leadingTerm = term;
       machine.onLead();
     }
+  }
+
+  /**
+   * A replica can be elected halfway through its own removal. JRaft's ReadIndex would count it
+   * towards a majority that it is no part of, and asks nobody if one voter is left. It steps down
+   * by itself.
+   */
+  private boolean isVoter() {
+    return node.getCurrentConf().contains(node.getServerId());
   }
 
   private void mark(long term, Consumer<Optional<LogPosition>> applied) {

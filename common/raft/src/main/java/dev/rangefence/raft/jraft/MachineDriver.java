@@ -54,7 +54,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
 
   private final StateMachine<C, R> machine;
   private final Loop loop;
-  private final LeaderTerm<C, R> leadership;
+  private final LeaderTerm<C, R> leaderTerm;
   private final Shelf shelf;
   private final Executor workers;
   private final Consumer<Throwable> faults;
@@ -71,14 +71,14 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   MachineDriver(
       StateMachine<C, R> machine,
       Loop loop,
-      LeaderTerm<C, R> leadership,
+      LeaderTerm<C, R> leaderTerm,
       Shelf shelf,
       Executor workers,
       Stopwatch applying,
       Consumer<Throwable> faults) {
     this.machine = machine;
     this.loop = loop;
-    this.leadership = leadership;
+    this.leaderTerm = leaderTerm;
     this.shelf = shelf;
     this.workers = workers;
     this.applying = applying;
@@ -209,10 +209,12 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   @Override
   public boolean onSnapshotLoad(SnapshotReader jraft) {
     Manifest snapshot = ((SnapshotAdapter.Reader) jraft).manifest;
+    // A machine that is ahead of its leader's snapshot may have entries that the group gave up.
+    boolean fromLeader = followed != null;
     return post(
             () -> {
               position = snapshot.position();
-              if (appliedIndex < snapshot.commandIndex()) {
+              if (fromLeader || appliedIndex < snapshot.commandIndex()) {
                 machine.restore(shelf.filesOf(snapshot));
                 appliedIndex = Math.max(snapshot.commandIndex(), machine.appliedIndex());
               }
@@ -222,12 +224,12 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
 
   @Override
   public void onLeaderStart(long term) {
-    post(() -> leadership.onElected(term));
+    post(() -> leaderTerm.onElected(term));
   }
 
   @Override
   public void onLeaderStop(Status why) {
-    post(leadership::onDeposed);
+    post(leaderTerm::onDeposed);
   }
 
   @Override
@@ -266,7 +268,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
         worked.complete(done);
         if (!done && !broken) {
           broken = true;
-          leadership.end();
+          leaderTerm.end();
         }
       }
     });

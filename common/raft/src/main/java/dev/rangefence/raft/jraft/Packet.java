@@ -41,6 +41,21 @@ record Packet(Message message) {
   private static final List<Class<?>> CLASSES =
       KINDS.stream().<Class<?>>map(Message::getClass).toList();
 
+  /** The sender's term, or 0 if the message has none. */
+  long term() {
+    return switch (message) {
+      case AppendEntriesRequest it -> it.getTerm();
+      case AppendEntriesResponse it -> it.getTerm();
+      case RequestVoteRequest it -> it.getTerm();
+      case RequestVoteResponse it -> it.getTerm();
+      case InstallSnapshotRequest it -> it.getTerm();
+      case InstallSnapshotResponse it -> it.getTerm();
+      case TimeoutNowRequest it -> it.getTerm();
+      case TimeoutNowResponse it -> it.getTerm();
+      default -> 0;
+    };
+  }
+
   private void write(ByteBuf out) {
     int size = message.getSerializedSize();
     out.writeByte(CLASSES.indexOf(message.getClass()));

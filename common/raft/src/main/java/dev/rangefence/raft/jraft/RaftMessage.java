@@ -4,8 +4,10 @@ import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.Inquiry;
-import dev.rangefence.raft.admission.Testimony;
+import dev.rangefence.raft.admission.Report;
+import java.util.List;
 
 /** What replicas say to each other. All groups share one connection each way between two nodes. */
 sealed interface RaftMessage {
@@ -13,28 +15,28 @@ sealed interface RaftMessage {
   int APPEND_BYTES = 1 << 20;
 
   Protocol<RaftMessage> PROTOCOL =
-      Protocol.of("raft", 1, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
+      Protocol.of("raft", 2, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
           .openTo(Protocol.Audience.NEWCOMERS)
           .withMaxFrameBytes(Limits.MAX_FRAME_BYTES + 2 * APPEND_BYTES);
 
-  /** It names its receiver, because an address may have passed to another node. */
   sealed interface Request extends RaftMessage {
     String group();
-
-    String to();
   }
 
+  /** It names its receiver, because an address may have passed to another node. */
   @Tag(1)
-  record Call(String group, String to, long lineage, Packet request) implements Request {}
+  record Call(String group, String from, String to, long lineage, List<Boot> boots, Packet request)
+      implements Request {}
 
   @Tag(2)
-  record Reply(Packet response) implements RaftMessage {}
+  record Reply(List<Boot> boots, Packet response) implements RaftMessage {}
 
+  /** Whoever is at the address answers, and says who it is. */
   @Tag(3)
-  record Inquire(String group, String to, Inquiry inquiry) implements Request {}
+  record Inquire(String group, Inquiry inquiry) implements Request {}
 
   @Tag(4)
-  record Testify(Testimony testimony) implements RaftMessage {}
+  record Reported(Report report) implements RaftMessage {}
 
   /** The request was not acted on. */
   @Tag(5)

@@ -7,9 +7,8 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Gossip;
-import dev.rangefence.raft.admission.Records;
-import dev.rangefence.raft.admission.View;
-import dev.rangefence.raft.admission.Witness;
+import dev.rangefence.raft.admission.ReplicaState;
+import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Scrubber;
@@ -35,23 +34,22 @@ final class Run<C, R> {
 
   final Shelf shelf;
   final Vitals vitals;
-  final LeaderTerm<C, R> leadership;
+  final LeaderTerm<C, R> leaderTerm;
   final MachineDriver<C, R> driver;
   final ElectionPacer pacer;
   final Gate gate;
-  final Witness witness;
+  final Admission admission;
   final Changes changes;
 
   private final Group<C, R> group;
-  private final Surroundings around;
+  private final NodeContext context;
   private final VoteFile votes;
   private final SegmentLog log;
   private final SnapshotAdapter snapshotStorage;
   private final NodeImpl node;
-  private final Errands errands;
+  private final TaskExecutor tasks;
   private final NodeOptions options;
-  private final Introspection replica;
-  private final Admission admission;
+  private final NodeView replica;
   private final Gossip gossip;
   private final SnapshotPolicy snapshots;
   private final Scrubber scrubber;
@@ -62,46 +60,49 @@ final class Run<C, R> {
   private volatile boolean majorityHasRoom = true;
 
   /** Opens and checks the files. After this returns, {@link #stop} must be called. */
-  Run(Group<C, R> group, Records records, Consumer<Throwable> faults) throws IOException {
+  Run(Group<C, R> group, Roster roster, Consumer<Throwable> faults) throws IOException {
     this.group = group;
-    this.around = group.around();
+    this.context = group.context();
     Path data = Folders.create(group.data());
-    votes = new VoteFile(data.resolve("vote"), faults);
-    vitals = new Vitals(votes, around, faults);
+    votes = new VoteFile(data.resolve("vote"), this::mayVoteFor, faults);
+    vitals = new Vitals(votes, context, faults);
     shelf = new Shelf(data.resolve("snapshots"));
     long snapshotIndex = shelf.latest().map(Manifest::index).orElse(0L);
     log =
         new SegmentLog(
-            data.resolve("log"), around.settings().segmentBytes(), snapshotIndex, around.workers());
+            data.resolve("log"),
+            context.settings().segmentBytes(),
+            snapshotIndex,
+            context.workers());
 
-    snapshotStorage = new SnapshotAdapter(group.name(), shelf, records, around, faults);
+    snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
 
-    node = Library.newNode(around.self().name());
-    errands = new Errands(node, around.loop());
-    leadership = new LeaderTerm<>(node, group.machine(), group.loop());
+    node = Library.newNode(context.self().name());
+    tasks = new TaskExecutor(node, context.loop());
+    leaderTerm = new LeaderTerm<>(node, group.machine(), group.loop());
     driver =
         new MachineDriver<>(
             group.machine(),
             group.loop(),
-            leadership,
+            leaderTerm,
             shelf,
-            around.workers(),
+            context.workers(),
             vitals.applying,
             faults);
-    replica = new Introspection(group, node, log, shelf, vitals, leadership, records);
+    pacer = new ElectionPacer(node, context.loop().clock(), context.settings().electionTimeout());
+    replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
-    witness = new Witness(records, replica);
-    gossip = new Gossip(around.loop(), records, replica, around.peersOf(group.name()));
-    pacer =
-        new ElectionPacer(
-            node, around.loop().clock(), around.settings().electionTimeout(), this::mustNotWin);
-    gate = new Gate(group.name(), node, records, admission, vitals, pacer, around);
-    changes = new Changes(node, around.loop(), records, gossip, driver::followed);
-    snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, around);
+    gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
+    ForkCheck forks =
+        new ForkCheck(
+            log, shelf, () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()));
+    gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, context);
+    changes = new Changes(node, context.loop(), roster, gossip, driver::followed);
+    snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, context);
     scrubber =
         new Scrubber(
-            shelf, around.settings().scrubPause(), around.loop(), around.workers(), faults);
-    options = Library.options(gate, records.founders(), around.settings());
+            shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);
+    options = Library.options(gate, roster.founders(), context.settings());
     options.setFsm(driver);
   }
 
@@ -119,15 +120,15 @@ final class Run<C, R> {
     admission.start();
     gossip.start();
     scrubber.start();
-    ticker = around.loop().every(TICK, this::tick);
+    ticker = context.loop().every(TICK, this::tick);
     tick();
   }
 
   /** Blocks until nothing of this run touches the disk or the machine any more. */
   void stop() throws InterruptedException {
-    CompletableFuture.runAsync(this::leave, around.loop()).join();
-    CompletableFuture.runAsync(leadership::end, group.loop()).join();
-    errands.moveTo(around.workers());
+    CompletableFuture.runAsync(this::leave, context.loop()).join();
+    CompletableFuture.runAsync(leaderTerm::end, group.loop()).join();
+    tasks.moveTo(context.workers());
     node.shutdown();
     node.join();
     try {
@@ -142,23 +143,23 @@ final class Run<C, R> {
 
   /** Why a command would be refused now. */
   Optional<Reason> refusal() {
-    if (!leadership.leading()) {
+    if (!leaderTerm.leading()) {
       return Optional.of(Reason.NOT_LEADER);
-    } else if (around.disk().low() || !majorityHasRoom) {
+    } else if (context.disk().low() || !majorityHasRoom) {
       return Optional.of(Reason.DISK_FULL);
     }
     return vitals.responsive() ? Optional.empty() : Optional.of(Reason.BUSY);
   }
 
   @Nullable String trouble() {
-    if (around.disk().low()) {
+    if (context.disk().low()) {
       return "the disk is full";
     }
     return vitals.responsive() ? obstacle : "the disk has stalled";
   }
 
   private void tick() {
-    vitals.catchUp.check(leadership.leading(), replica.appliedIndex());
+    vitals.catchUp.check(leaderTerm.leading(), replica.appliedIndex());
     obstacle =
         admission.mayStand() && !vitals.catchUp.done() ? "catching up" : admission.obstacle();
     report();
@@ -167,13 +168,13 @@ final class Run<C, R> {
     if (admission.mayFollow()) {
       pacer.tick();
     }
-    if (leadership.leading()) {
+    if (leaderTerm.leading()) {
       watchDisks();
     }
   }
 
-  private boolean mustNotWin() {
-    return !admission.mayStand() && Changes.votersOf(node).equals(List.of(around.self().name()));
+  private boolean mayVoteFor(String candidate) {
+    return admission.mayStand() || !candidate.equals(context.self().name());
   }
 
   /** Logs each change of state that an operator would want to trace. */
@@ -181,7 +182,7 @@ final class Run<C, R> {
     String state = trouble();
     if (state == null) {
       state =
-          leadership.leading()
+          leaderTerm.leading()
               ? "leading"
               : driver.followed().map(name -> "following " + name).orElse("without a leader");
     }
@@ -195,9 +196,12 @@ final class Run<C, R> {
   private void watchDisks() {
     List<String> voters = Changes.votersOf(node);
     long full =
-        voters.stream().flatMap(name -> gossip.viewOf(name).stream()).filter(View::full).count();
+        voters.stream()
+            .flatMap(name -> gossip.stateOf(name).stream())
+            .filter(ReplicaState::full)
+            .count();
     majorityHasRoom = 2 * (voters.size() - full) > voters.size();
-    if (around.disk().low()
+    if (context.disk().low()
         && 2 * voters.stream().filter(changes::canLead).count() > voters.size()) {
       voters.stream().filter(changes::canLead).findFirst().ifPresent(changes::transfer);
     }

@@ -10,7 +10,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import dev.rangefence.raft.admission.Records;
+import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Download;
 import dev.rangefence.raft.snapshot.Manifest;
@@ -35,17 +35,17 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   private final String group;
   private final Shelf shelf;
-  private final Records records;
-  private final Surroundings around;
+  private final Roster roster;
+  private final NodeContext context;
   private final Consumer<Throwable> faults;
 
   SnapshotAdapter(
-      String group, Shelf shelf, Records records, Surroundings around, Consumer<Throwable> faults) {
+      String group, Shelf shelf, Roster roster, NodeContext context, Consumer<Throwable> faults) {
     this.faults = faults;
     this.group = group;
     this.shelf = shelf;
-    this.records = records;
-    this.around = around;
+    this.roster = roster;
+    this.context = context;
   }
 
   @Override
@@ -61,7 +61,8 @@ final class SnapshotAdapter implements SnapshotStorage {
   @Override
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
     String[] leaderAndIndex = uri.split("/", 2);
-    return records
+    return roster
+        .addresses()
         .find(leaderAndIndex[0])
         .map(leader -> {
           Download download =
@@ -69,9 +70,9 @@ final class SnapshotAdapter implements SnapshotStorage {
                   group,
                   Long.parseLong(leaderAndIndex[1]),
                   shelf,
-                  request -> around.snapshotPeers().call(leader.address(), request, CHUNK_TIMEOUT),
-                  around.throttle(),
-                  around.disk());
+                  request -> context.snapshotPeers().call(leader.address(), request, CHUNK_TIMEOUT),
+                  context.throttle(),
+                  context.disk());
           Copier copier = new Copier(download);
           copier.start();
           return copier;
@@ -122,7 +123,7 @@ final class SnapshotAdapter implements SnapshotStorage {
 
     @Override
     public String generateURIForCopy() {
-      return around.self().name() + "/" + manifest.index();
+      return context.self().name() + "/" + manifest.index();
     }
 
     @Override
@@ -215,7 +216,7 @@ final class SnapshotAdapter implements SnapshotStorage {
 
     @Override
     public void start() {
-      around
+      context
           .workers()
           .execute(() -> {
             try {

@@ -39,7 +39,7 @@ final class SnapshotPolicy {
   private final Node node;
   private final Shelf shelf;
   private final MachineDriver<?, ?> driver;
-  private final Surroundings around;
+  private final NodeContext context;
   private long logBytesAtSnapshot;
   private long logBytesAtCut;
   private long weighedNanos;
@@ -48,13 +48,13 @@ final class SnapshotPolicy {
   private boolean busy;
 
   SnapshotPolicy(
-      String group, Node node, Shelf shelf, MachineDriver<?, ?> driver, Surroundings around) {
+      String group, Node node, Shelf shelf, MachineDriver<?, ?> driver, NodeContext context) {
     this.group = group;
     this.node = node;
     this.shelf = shelf;
     this.driver = driver;
-    this.around = around;
-    this.weighedNanos = around.loop().clock().nanos();
+    this.context = context;
+    this.weighedNanos = context.loop().clock().nanos();
   }
 
   void tick() {
@@ -64,20 +64,20 @@ final class SnapshotPolicy {
     }
     long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
     long replayBytes =
-        Math.max(around.settings().replayBytes(), stateBytes / STATE_BYTES_PER_REPLAYED_BYTE);
+        Math.max(context.settings().replayBytes(), stateBytes / STATE_BYTES_PER_REPLAYED_BYTE);
     if (total - logBytesAtCut >= cutAfterBytes(stateBytes)) {
       take(true);
     } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
       take(false);
-    } else if (around.loop().clock().nanos() - weighedNanos > WEIGHING_PAUSE_NANOS) {
+    } else if (context.loop().clock().nanos() - weighedNanos > WEIGHING_PAUSE_NANOS) {
       takeIfItFrees(replayBytes);
     }
   }
 
   private double cutAfterBytes(long stateBytes) {
-    long usual = around.settings().snapshotLogBytes();
+    long usual = context.settings().snapshotLogBytes();
     long forSmall = SHORTEST_LOG_BYTES + LOG_BYTES_PER_SMALL_STATE_BYTE * stateBytes;
-    if (around.disk().low()) {
+    if (context.disk().low()) {
       return Math.min(usual / 8, forSmall);
     }
     return stretch
@@ -91,14 +91,14 @@ final class SnapshotPolicy {
    */
   private void takeIfItFrees(long bytes) {
     busy = true;
-    around
+    context
         .workers()
         .execute(() -> {
           long unshared = shelf.unsharedBytes();
-          around
+          context
               .loop()
               .execute(() -> {
-                weighedNanos = around.loop().clock().nanos();
+                weighedNanos = context.loop().clock().nanos();
                 busy = false;
                 if (unshared > bytes && unshared == unsharedBytes) {
                   take(false);
@@ -112,7 +112,7 @@ final class SnapshotPolicy {
     long total = driver.logBytes();
     busy = true;
     driver.cutLogAtNextSnapshot(cut);
-    node.snapshot(status -> around.loop().execute(() -> finished(status, total)));
+    node.snapshot(status -> context.loop().execute(() -> finished(status, total)));
   }
 
   private void finished(Status status, long total) {
@@ -122,13 +122,13 @@ final class SnapshotPolicy {
     if (status.isOk() || status.getRaftError() == STORED_WITHOUT_A_CUT) {
       logBytesAtSnapshot = total;
       // Replicas drift apart, so that a majority is seldom busy with one at the same time.
-      stretch = around.loop().random().nextDouble(0.75, 1.25);
+      stretch = context.loop().random().nextDouble(0.75, 1.25);
       busy = false;
       return;
     }
     if (status.getRaftError() == RaftError.EAGAIN) {
       LOG.log(Level.WARNING, "group {0}: a snapshot failed: {1}", group, status.getErrorMsg());
     }
-    around.loop().schedule(PAUSE_AFTER_FAILURE, () -> busy = false);
+    context.loop().schedule(PAUSE_AFTER_FAILURE, () -> busy = false);
   }
 }

@@ -2,10 +2,10 @@ package dev.rangefence.raft.jraft;
 
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
-import dev.rangefence.raft.admission.Hearing;
-import dev.rangefence.raft.admission.Ledger;
-import dev.rangefence.raft.admission.LedgerFile;
-import dev.rangefence.raft.admission.Records;
+import dev.rangefence.raft.admission.DiskState;
+import dev.rangefence.raft.admission.Inquirer;
+import dev.rangefence.raft.admission.Roster;
+import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.NoRoomException;
 import java.io.IOException;
@@ -36,17 +36,15 @@ final class Supervisor<C, R> {
   private static final Duration HEALTHY_RUN = Duration.ofMinutes(1);
   private static final Duration REPORT_PAUSE = Duration.ofSeconds(5);
   private static final int FAULTS_THAT_MEAN_DAMAGE = 3;
-  private static final int HEARINGS_PER_TRY = 8;
-
-  final Solitude solitude;
+  private static final int INQUIRIES_PER_TRY = 8;
 
   private final Group<C, R> group;
-  private final Surroundings around;
-  private final LedgerFile ledgerFile;
+  private final NodeContext context;
+  private final RosterFile rosterFile;
   private final CountDownLatch closing = new CountDownLatch(1);
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile CompletableFuture<Optional<Throwable>> runEnd = new CompletableFuture<>();
-  private volatile @Nullable Records records;
+  private volatile @Nullable Roster roster;
   private volatile @Nullable Run<C, R> run;
   private volatile String whyDown = "starting";
   private volatile boolean damageReported;
@@ -54,9 +52,8 @@ final class Supervisor<C, R> {
 
   Supervisor(Group<C, R> group) {
     this.group = group;
-    this.solitude = new Solitude(group);
-    this.around = group.around();
-    this.ledgerFile = new LedgerFile(group.folder(), around.self().name());
+    this.context = group.context();
+    this.rosterFile = new RosterFile(group.folder());
   }
 
   /** Starts once {@code folderFree} completes. */
@@ -71,8 +68,8 @@ final class Supervisor<C, R> {
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } finally {
-            // Waits for a last write of the ledger, which must not land in a successor's folder.
-            synchronized (ledgerFile) {
+            // Waits for a last write of the roster, which must not land in a successor's folder.
+            synchronized (rosterFile) {
               closed.complete(null);
             }
           }
@@ -101,19 +98,19 @@ final class Supervisor<C, R> {
   }
 
   Optional<Member> find(String name) {
-    return Optional.ofNullable(records).flatMap(known -> known.find(name));
+    return Optional.ofNullable(roster).flatMap(known -> known.addresses().find(name));
   }
 
   void locate(List<Member> peers) {
-    Records known = records;
+    Roster known = roster;
     if (known != null) {
-      around.loop().execute(() -> peers.forEach(known::meet));
+      context.loop().execute(() -> peers.forEach(known.addresses()::suggest));
     }
   }
 
   /** A node stops when one of its loops throws, which beats running on without this replica. */
   private void stopNode(Throwable bug) {
-    around
+    context
         .loop()
         .execute(() -> {
           throw new AssertionError("the replica of group " + group.name() + " died", bug);
@@ -130,9 +127,9 @@ final class Supervisor<C, R> {
         return;
       }
       report(fault.get());
-      around.disk().measure();
+      context.disk().measure();
       boolean inTheWay = fault.get() instanceof NoRoomException;
-      if (around.disk().low() && !inTheWay) {
+      if (context.disk().low() && !inTheWay) {
         faults = 0; // A full disk explains any fault, and says nothing against the files.
         continue;
       }
@@ -162,12 +159,11 @@ final class Supervisor<C, R> {
     Run<C, R> current = null;
     try {
       Folders.delete(group.folder().resolve("discarded"));
-      Records known = loadRecords(members);
-      solitude.check(known);
+      Roster known = loadRoster(members);
       current = new Run<>(group, known, fault -> end.complete(Optional.of(fault)));
       current.start();
       Run<C, R> started = current;
-      CompletableFuture.runAsync(started::join, around.loop()).join();
+      CompletableFuture.runAsync(started::join, context.loop()).join();
       run = started;
     } catch (IOException | RuntimeException e) {
       end.complete(Optional.of(e));
@@ -180,40 +176,44 @@ final class Supervisor<C, R> {
     return fault;
   }
 
-  private Records loadRecords(List<Member> members) throws IOException {
-    if (records == null) {
+  private Roster loadRoster(List<Member> members) throws IOException {
+    if (roster == null) {
       Folders.create(group.folder());
-      records =
-          new Records(
-              around.self(), ledgerFile.read(), members, around.loop().clock(), this::store);
+      roster =
+          new Roster(
+              context.self(),
+              rosterFile.readAs(context.self()),
+              members,
+              context.loop().clock(),
+              this::store);
     }
-    return records;
+    return roster;
   }
 
-  private CompletableFuture<Boolean> store(Ledger ledger) {
+  private CompletableFuture<Boolean> store(Roster.Image image) {
     Supplier<Boolean> write =
         () -> {
-          synchronized (ledgerFile) {
+          synchronized (rosterFile) {
             try {
               if (closing.getCount() > 0) {
-                ledgerFile.write(ledger);
+                rosterFile.write(image);
                 return true;
               }
             } catch (IOException e) {
-              LOG.log(Level.DEBUG, "group " + group.name() + ": the ledger was not stored", e);
+              LOG.log(Level.DEBUG, "group " + group.name() + ": the roster was not stored", e);
             }
             return false;
           }
         };
-    return CompletableFuture.supplyAsync(write, around.workers())
-        .thenApplyAsync(Function.identity(), around.loop());
+    return CompletableFuture.supplyAsync(write, context.workers())
+        .thenApplyAsync(Function.identity(), context.loop());
   }
 
   private boolean discardData() throws InterruptedException {
-    Records known = records;
-    for (int i = 0; known != null && i < HEARINGS_PER_TRY && !pause(); i++) {
-      if (onPeerLoop(() -> Hearing.groupGoesOnAlone(known, around.peersOf(group.name())))
-          && onPeerLoop(known::markBehind)) {
+    Roster known = roster;
+    for (int i = 0; known != null && i < INQUIRIES_PER_TRY && !pause(); i++) {
+      if (onPeerLoop(new Inquirer(known, context.peersOf(group.name()))::groupGoesOnAlone)
+          && onPeerLoop(() -> known.mark(DiskState.BEHIND))) {
         try {
           Folders.rename(group.data(), group.folder().resolve("discarded"));
           LOG.log(Level.WARNING, "group {0}: discarded this copy, {1}", group.name(), whyDown);
@@ -228,7 +228,7 @@ final class Supervisor<C, R> {
   }
 
   private boolean onPeerLoop(Supplier<CompletableFuture<Boolean>> step) {
-    return CompletableFuture.supplyAsync(step, around.loop())
+    return CompletableFuture.supplyAsync(step, context.loop())
         .thenCompose(Function.identity())
         .join();
   }

@@ -9,7 +9,7 @@ import dev.rangefence.core.link.Service;
 import dev.rangefence.raft.jraft.RaftMessage.Call;
 import dev.rangefence.raft.jraft.RaftMessage.Declined;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
-import dev.rangefence.raft.jraft.RaftMessage.Testify;
+import dev.rangefence.raft.jraft.RaftMessage.Reported;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import dev.rangefence.raft.snapshot.Upload;
 import java.util.List;
@@ -22,16 +22,16 @@ final class Switchboard {
   private static final Declined NOBODY = new Declined("no such replica is running here");
 
   private final Map<String, Supervisor<?, ?>> groups;
-  private final Surroundings around;
+  private final NodeContext context;
 
-  Switchboard(Map<String, Supervisor<?, ?>> groups, Surroundings around) {
+  Switchboard(Map<String, Supervisor<?, ?>> groups, NodeContext context) {
     this.groups = groups;
-    this.around = around;
+    this.context = context;
   }
 
   void serveOn(Server server) {
-    server.serve(RaftMessage.PROTOCOL, List.of(around.loop()), this::accept);
-    server.answer(SnapshotMessage.PROTOCOL, around.loop(), (peer, message) -> upload(message));
+    server.serve(RaftMessage.PROTOCOL, List.of(context.loop()), this::accept);
+    server.answer(SnapshotMessage.PROTOCOL, context.loop(), (peer, message) -> upload(message));
   }
 
   private Receiver<RaftMessage> accept(Link<RaftMessage> link) {
@@ -53,22 +53,17 @@ final class Switchboard {
   }
 
   private CompletableFuture<RaftMessage> answer(Peer peer, RaftMessage message) {
-    if (!(message instanceof RaftMessage.Request request)
-        || !request.to().equals(around.self().name())) {
+    if (!(message instanceof RaftMessage.Request request)) {
       return CompletableFuture.completedFuture(NOBODY);
-    }
-    Supervisor<?, ?> supervisor = groups.get(request.group());
-    if (supervisor != null && supervisor.run() == null && request instanceof Inquire inquire) {
-      supervisor.solitude.overhear(inquire.inquiry());
     }
     return runOf(request.group())
         .map(run ->
             switch (request) {
               case Call call -> run.gate.receive(peer.name(), call);
               case Inquire inquire ->
-                  run.witness
+                  run.admission
                       .answer(inquire.inquiry())
-                      .thenApply(answer -> answer.<RaftMessage>map(Testify::new).orElse(NOBODY));
+                      .thenApply(answer -> answer.<RaftMessage>map(Reported::new).orElse(NOBODY));
             })
         .orElseGet(() -> CompletableFuture.completedFuture(NOBODY));
   }
@@ -79,8 +74,8 @@ final class Switchboard {
       if (run.isPresent()) {
         return CompletableFuture.supplyAsync(
             () ->
-                Upload.answer(run.get().shelf, around.throttle(), request, run.get().vitals::fail),
-            around.workers());
+                Upload.answer(run.get().shelf, context.throttle(), request, run.get().vitals::fail),
+            context.workers());
       }
     }
     return CompletableFuture.completedFuture(new SnapshotMessage.Unavailable(NOBODY.reason()));

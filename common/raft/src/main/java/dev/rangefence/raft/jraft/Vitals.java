@@ -14,10 +14,10 @@ final class Vitals {
   private final Duration stallLimit;
   private final Consumer<Throwable> faults;
 
-  Vitals(VoteFile votes, Surroundings around, Consumer<Throwable> faults) {
+  Vitals(VoteFile votes, NodeContext context, Consumer<Throwable> faults) {
     this.votes = votes;
-    this.stallLimit = around.settings().stallLimit();
-    this.catchUp = new FirstCatchUp(around.loop().clock());
+    this.stallLimit = context.settings().stallLimit();
+    this.catchUp = new FirstCatchUp(context.loop().clock());
     this.faults = faults;
   }
 

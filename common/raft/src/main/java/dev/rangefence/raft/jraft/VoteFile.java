@@ -8,20 +8,26 @@ import dev.rangefence.raft.disk.CheckedFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The term and the vote. JRaft's own file for them has no checksum. */
+/**
+ * The term and the vote. JRaft's own file for them has no checksum. This is also the only place to
+ * stop a sole voter that is not admitted (G9), which JRaft elects without sending any message.
+ */
 final class VoteFile implements RaftMetaStorage {
   private record Vote(long term, @Nullable String candidate) {}
 
   private static final Codec<Vote> CODEC = Codec.of(Vote.class);
 
   private final CheckedFile<Vote> file;
+  private final Predicate<String> mayVoteFor;
   private final Consumer<Throwable> faults;
   private volatile Vote vote;
   private volatile boolean failed;
 
-  VoteFile(Path path, Consumer<Throwable> faults) throws IOException {
+  VoteFile(Path path, Predicate<String> mayVoteFor, Consumer<Throwable> faults) throws IOException {
+    this.mayVoteFor = mayVoteFor;
     this.file = new CheckedFile<>(path, CODEC);
     this.faults = faults;
     this.vote = file.read().orElse(new Vote(0, null));
@@ -34,11 +40,12 @@ final class VoteFile implements RaftMetaStorage {
 
   @Override
   public boolean setTermAndVotedFor(long term, PeerId candidate) {
-    Vote next = new Vote(term, candidate.isEmpty() ? null : candidate.getIp());
+    boolean granted = !candidate.isEmpty() && mayVoteFor.test(candidate.getIp());
+    Vote next = new Vote(term, granted ? candidate.getIp() : null);
     try {
       file.write(next);
       vote = next;
-      return true;
+      return granted || candidate.isEmpty();
     } catch (IOException e) {
       failed = true;
       faults.accept(e);

@@ -91,9 +91,12 @@ public final class SegmentLog implements Closeable {
   /** The last entry, or the start if there is none. */
   public LogPosition last() {
     synchronized (directory) {
-      Place place = directory.find(lastIndex());
-      return place == null ? LogPosition.START : new LogPosition(place.term(), lastIndex());
+      return positionAt(lastIndex()).orElse(LogPosition.START);
     }
+  }
+
+  public Optional<LogPosition> positionAt(long index) {
+    return Optional.ofNullable(directory.find(index)).map(it -> new LogPosition(it.term(), index));
   }
 
   public Optional<LogRecord> read(long index) throws IOException {

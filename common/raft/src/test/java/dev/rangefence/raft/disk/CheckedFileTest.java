@@ -27,7 +27,7 @@ class CheckedFileTest {
 
   @Test
   void aDraftThatACrashLeftChangesNothing() throws IOException {
-    file.fill(file.newDraft(), "unfinished");
+    Files.writeString(path.resolveSibling("file.new"), "unfinished, and longer than the next");
     assertThat(file.read()).contains("value");
     file.write("next");
     assertThat(file.read()).contains("next");

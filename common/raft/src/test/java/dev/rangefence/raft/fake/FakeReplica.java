@@ -113,6 +113,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public void notePromise(long term) {
+    // No replica here asks for one.
+  }
+
+  @Override
   public Membership membership() {
     return group.membership();
   }

@@ -54,7 +54,11 @@ class LoneFounderTest {
       group.write(3, 10);
 
       mishap.strike(founder, disk);
+      founder.frozen = true;
       founder.startOnTheSamePort();
+      group.await("it to wait", () -> !founder.trouble().equals("starting"));
+      group.write(3, 10);
+      founder.frozen = false;
       group.await("it to catch up", () -> founder.diary.lines.containsAll(group.acknowledged));
       assertThat(founder.diary.leads).hasValue(0);
 

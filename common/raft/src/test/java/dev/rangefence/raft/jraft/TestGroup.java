@@ -28,6 +28,7 @@ final class TestGroup implements AutoCloseable {
   final Supplier<Diary> machines;
   final List<TestNode> nodes = new CopyOnWriteArrayList<>();
   final Set<String> cutOff = ConcurrentHashMap.newKeySet();
+  final TestWitness witness = new TestWitness();
   final List<String> acknowledged = new CopyOnWriteArrayList<>();
 
   /** Picks, by caller and message, requests and replies to lose. */
@@ -43,6 +44,19 @@ final class TestGroup implements AutoCloseable {
 
   TestGroup(Path root, int founders, RaftSettings settings, Supplier<Diary> machines)
       throws IOException {
+    this(root, founders, settings, machines, List.of());
+  }
+
+  /** {@code earlier} is what the folders under {@code root} have had acknowledged. */
+  TestGroup(
+      Path root,
+      int founders,
+      RaftSettings settings,
+      Supplier<Diary> machines,
+      List<String> earlier)
+      throws IOException {
+    acknowledged.addAll(earlier);
+    attempts = earlier.size();
     this.root = root;
     this.founders = founders;
     this.settings = settings;
@@ -56,7 +70,12 @@ final class TestGroup implements AutoCloseable {
 
   TestNode newNode() throws IOException {
     String name = "node-" + (nodes.size() + 1);
-    TestNode node = new TestNode(this, name, root.resolve(name));
+    return newNode(name, root.resolve(name));
+  }
+
+  /** Another process may have {@code name} already. */
+  TestNode newNode(String name, Path folder) throws IOException {
+    TestNode node = new TestNode(this, name, folder);
     node.listen();
     nodes.add(node);
     return node;
@@ -67,8 +86,8 @@ final class TestGroup implements AutoCloseable {
   }
 
   boolean loses(TestNode caller, Address to, Object message) {
-    return cutOff.contains(caller.name)
-        || nodes.stream().anyMatch(it -> it.member.address().equals(to) && cutOff.contains(it.name))
+    return isCutOff(caller)
+        || nodes.stream().anyMatch(it -> it.member.address().equals(to) && isCutOff(it))
         || losing.test(caller, message);
   }
 
@@ -90,7 +109,9 @@ final class TestGroup implements AutoCloseable {
         () -> {
           while (acknowledged.size() < goal) {
             String text = "line " + ++attempts;
-            if (!(leader().submit(text, paddingBytes).join() instanceof Outcome.Applied)) {
+            TestNode leader = leader();
+            if (!(leader.submit(text, paddingBytes).join() instanceof Outcome.Applied)
+                || !witness.accepts(leader.replica)) {
               return false;
             }
             acknowledged.add(text);
@@ -143,8 +164,12 @@ final class TestGroup implements AutoCloseable {
     nodes.forEach(TestNode::kill);
   }
 
+  private boolean isCutOff(TestNode node) {
+    return node.frozen || cutOff.contains(node.name);
+  }
+
   private List<TestNode> reachable() {
-    return nodes.stream().filter(it -> it.running() && !cutOff.contains(it.name)).toList();
+    return nodes.stream().filter(it -> it.running() && !isCutOff(it)).toList();
   }
 
   private Optional<TestNode> findLeader() {

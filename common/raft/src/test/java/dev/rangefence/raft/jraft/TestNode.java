@@ -35,6 +35,9 @@ final class TestNode {
   volatile Member member;
   volatile long freeBytes = Long.MAX_VALUE;
 
+  /** Cuts off this process, and not another of its name. */
+  volatile boolean frozen;
+
   private final TestGroup group;
   private Loops loops;
   private NettyServer server;
@@ -71,7 +74,7 @@ final class TestNode {
 
   void open(List<Member> members) {
     diary = group.machines.get();
-    replica = consensus.open(GROUP, members, diary, loops.list().get(1));
+    replica = consensus.open(GROUP, members, diary, loops.list().get(1), group.witness);
   }
 
   /** Starts again with the same command line as at first, but for the peers' new ports. */
@@ -93,16 +96,14 @@ final class TestNode {
   /** Stops without a word to its peers. */
   void kill() {
     if (running()) {
-      boolean wasCut = !group.cutOff.add(name);
+      frozen = true;
       server.close();
       if (consensus != null) {
         consensus.close();
       }
       loops.close();
       loops = null;
-      if (!wasCut) {
-        group.cutOff.remove(name);
-      }
+      frozen = false;
     }
   }
 

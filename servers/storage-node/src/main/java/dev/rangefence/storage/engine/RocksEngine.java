@@ -1,7 +1,6 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.admission.View;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;

@@ -201,6 +201,11 @@ public final class Group {
     return Optional.ofNullable(replica().status().trouble()).map(why -> nameOf(id) + ": " + why);
   }
 
+  /** Passes on where the controllers last heard from this group's other nodes. */
+  public void locate(List<Member> peers) {
+    replica().locate(peers);
+  }
+
   /** Closes the replica and deletes its data. */
   public CompletableFuture<Void> destroy() {
     transfers.close();

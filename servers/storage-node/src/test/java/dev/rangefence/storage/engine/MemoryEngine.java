@@ -1,7 +1,6 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.raft.admission.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

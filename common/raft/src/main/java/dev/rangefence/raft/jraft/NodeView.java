@@ -1,14 +1,14 @@
 package dev.rangefence.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.LocalReplica;
-import dev.rangefence.raft.admission.Records;
-import dev.rangefence.raft.admission.View;
+import dev.rangefence.raft.admission.ReplicaState;
+import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
@@ -18,72 +18,76 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** A JRaft node as its {@link Admission} sees it. */
-final class Introspection implements LocalReplica {
+final class NodeView implements LocalReplica {
   final Admission admission;
 
   private final NodeImpl node;
   private final SegmentLog log;
   private final Shelf shelf;
   private final Vitals vitals;
-  private final LeaderTerm<?, ?> leadership;
+  private final LeaderTerm<?, ?> leaderTerm;
+  private final ElectionPacer pacer;
   private final Loop machineLoop;
-  private final Surroundings around;
+  private final NodeContext context;
 
-  Introspection(
+  NodeView(
       Group<?, ?> group,
       NodeImpl node,
       SegmentLog log,
       Shelf shelf,
       Vitals vitals,
-      LeaderTerm<?, ?> leadership,
-      Records records) {
+      LeaderTerm<?, ?> leaderTerm,
+      ElectionPacer pacer,
+      Roster roster) {
     this.node = node;
     this.log = log;
     this.shelf = shelf;
     this.vitals = vitals;
-    this.leadership = leadership;
+    this.pacer = pacer;
+    this.leaderTerm = leaderTerm;
     this.machineLoop = group.loop();
-    this.around = group.around();
-    this.admission = new Admission(around.loop(), records, this, around.peersOf(group.name()));
+    this.context = group.context();
+    this.admission =
+        new Admission(
+            context.loop(),
+            roster,
+            this,
+            context.peersOf(group.name()),
+            question ->
+                CompletableFuture.supplyAsync(() -> group.witnesses().ask(question), machineLoop)
+                    .thenCompose(Function.identity()));
   }
 
   @Override
-  public View view() {
-    State state = node.getNodeState();
-    long committed = appliedIndex();
+  public ReplicaState state() {
     LogPosition last = log.last();
     LogPosition snapshot = shelf.latest().map(Manifest::position).orElse(LogPosition.START);
-    if (snapshot.index() >= last.index()) {
-      last = snapshot;
-    }
-    long term = vitals.term();
-    return new View(
-        term,
-        last,
-        // A log that ends in an older term may yet be cut back, on disk, below what is committed.
-        last.term() == term ? Math.min(committed, last.index()) : 0,
+    PeerId leader = node.getLeaderId();
+    return new ReplicaState(
+        vitals.term(),
+        snapshot.index() >= last.index() ? snapshot : last,
         Changes.votersOf(node),
-        state == State.STATE_LEADER || state == State.STATE_TRANSFERRING,
+        leader == null ? null : leader.getIp(),
         admission.mayFollow(),
         admission.mayStand()
             && vitals.catchUp.done()
             && vitals.responsive()
-            && !around.disk().low(),
-        around.disk().low());
+            && !context.disk().low(),
+        context.disk().low());
   }
 
   @Override
   public CompletableFuture<Optional<LogPosition>> prove() {
-    return CompletableFuture.supplyAsync(leadership::prove, machineLoop)
+    return CompletableFuture.supplyAsync(leaderTerm::prove, machineLoop)
         .thenCompose(Function.identity())
         .completeOnTimeout(
-            Optional.empty(), Surroundings.DISK_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
-        .thenApplyAsync(Function.identity(), around.loop());
+            Optional.empty(), NodeContext.DISK_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
+        .thenApplyAsync(Function.identity(), context.loop());
   }
 
-  /** JRaft has no call for this, but a request for its own vote has exactly that effect. */
+  /** JRaft has no call for this, but a request for a vote that it must refuse has that effect. */
   @Override
-  public CompletableFuture<Boolean> forfeitVotesThrough(long term) {
+  public CompletableFuture<Boolean> raiseTerm(long term) {
     String self = node.getServerId().toString();
     RequestVoteRequest request =
         RequestVoteRequest.newBuilder()
@@ -92,14 +96,17 @@ final class Introspection implements LocalReplica {
             .setPeerId(self)
             .setPreVote(false)
             .setTerm(term)
-            .setLastLogTerm(Long.MAX_VALUE)
-            .setLastLogIndex(Long.MAX_VALUE)
+            .setLastLogTerm(-1)
+            .setLastLogIndex(-1)
             .build();
+    if (term > vitals.term()) {
+      pacer.leaderDeposed();
+    }
     return CompletableFuture.runAsync(
-            () -> node.handleRequestVoteRequest(request), around.workers())
+            () -> node.handleRequestVoteRequest(request), context.workers())
         .handleAsync(
             (done, failure) -> failure == null && vitals.voteIsDurable() && vitals.term() >= term,
-            around.loop());
+            context.loop());
   }
 
   /** How far JRaft has handed entries on, its own included. */

@@ -12,22 +12,22 @@ import java.util.concurrent.TimeUnit;
  * On the peer loop that costs one wake-up for all followers, where its pool costs one more for
  * each. JRaft insists on this type, whose own threads are never started.
  */
-final class Errands extends ThreadPoolExecutor {
+final class TaskExecutor extends ThreadPoolExecutor {
   private volatile Executor runner;
 
-  Errands(Node node, Executor runner) {
+  TaskExecutor(Node node, Executor runner) {
     super(0, 1, 0, TimeUnit.SECONDS, new SynchronousQueue<>());
     this.runner = runner;
     ThreadPoolsFactory.registerThreadPool(node.getGroupId(), this);
   }
 
-  /** A node that shuts down has errands that block, so they must leave the loop first. */
+  /** A node that shuts down has tasks that block, so they must leave the loop first. */
   void moveTo(Executor other) {
     runner = other;
   }
 
   @Override
-  public void execute(Runnable errand) {
-    runner.execute(errand);
+  public void execute(Runnable task) {
+    runner.execute(task);
   }
 }

@@ -3,10 +3,12 @@ package dev.rangefence.raft.jraft;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.admission.Inquiry;
 import dev.rangefence.raft.admission.Peers;
+import dev.rangefence.raft.admission.Report;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
-import dev.rangefence.raft.jraft.RaftMessage.Testify;
+import dev.rangefence.raft.jraft.RaftMessage.Reported;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import dev.rangefence.raft.snapshot.Throttle;
 import java.time.Duration;
@@ -19,7 +21,7 @@ import java.util.concurrent.Executor;
  * @param loop the <i>peer loop</i>, which carries their traffic and makes their decisions
  * @param workers for whatever waits on a disk
  */
-record Surroundings(
+record NodeContext(
     Member self,
     RaftSettings settings,
     Loop loop,
@@ -35,15 +37,13 @@ record Surroundings(
   private static final Duration INQUIRY_TIMEOUT = Duration.ofSeconds(1);
 
   Peers peersOf(String group) {
-    return (peer, inquiry) ->
+    return (address, inquiry) ->
         peers
             .call(
-                peer.address(),
-                new Inquire(group, peer.name(), inquiry),
-                inquiry.wantsProof() ? DISK_PATIENCE : INQUIRY_TIMEOUT)
-            .handle((reply, failure) ->
-                reply instanceof Testify answer
-                    ? Optional.of(answer.testimony())
-                    : Optional.empty());
+                address,
+                new Inquire(group, inquiry),
+                inquiry.purpose() instanceof Inquiry.Look ? INQUIRY_TIMEOUT : DISK_PATIENCE)
+            .handle((reply, _) ->
+                reply instanceof Reported(Report report) ? Optional.of(report) : Optional.empty());
   }
 }

@@ -2,22 +2,22 @@ package dev.rangefence.raft.admission;
 
 import dev.rangefence.raft.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's Raft state at one moment.
  *
  * @param last the end of its durable log
- * @param settledIndex an index that its durable log will always reach, or 0
+ * @param leader whom it takes for the leader, perhaps itself
  * @param admitted whether it takes entries from a leader
  * @param fit whether it could take over as leader
  * @param full whether its disk is
  */
-public record View(
+public record ReplicaState(
     long term,
     LogPosition last,
-    long settledIndex,
     List<String> voters,
-    boolean leads,
+    @Nullable String leader,
     boolean admitted,
     boolean fit,
     boolean full) {}

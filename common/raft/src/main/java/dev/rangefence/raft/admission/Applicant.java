@@ -1,0 +1,279 @@
+package dev.rangefence.raft.admission;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.Witnesses.Answer;
+import dev.rangefence.raft.Witnesses.Occasion;
+import dev.rangefence.raft.Witnesses.Question;
+import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.admission.Inquiry.Look;
+import dev.rangefence.raft.admission.Inquiry.Prove;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * Tries to get a replica admitted, until it is. There are two ways in.
+ *
+ * <p><b>Through a leader.</b> The leader stores the new boot, and then commits a new entry while
+ * this replica is silent. That entry is the floor. Every later leader has it, and got the boot with
+ * it. A candidate who holds a predecessor's vote lacks it, and cannot win.
+ *
+ * <p><b>Without one,</b> the replica <i>claims</i> its boot number as a term, as in the first phase
+ * of Paxos. The witnesses promise to refuse earlier terms, in which a predecessor and the absent
+ * voters may go on, and say how far the log was acknowledged. Then a majority stores the boot,
+ * enters the term and reports its logs. The floor is the furthest of all these. Boot numbers leap
+ * so far that no forgotten vote can be in the claimed term or a later one.
+ *
+ * <p>The times here only decide what is tried next.
+ */
+final class Applicant {
+  private static final Duration PAUSE = Duration.ofMillis(50);
+  private static final Duration LONG_PAUSE = Duration.ofMillis(500);
+
+  /** How long a leader or a claimant gets, before this replica makes a claim of its own. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private final Loop loop;
+  private final Roster roster;
+  private final LocalReplica replica;
+  private final Responder responder;
+  private final Inquirer inquirer;
+  private final WitnessCalls witnesses;
+  private final ObjLongConsumer<LogPosition> admitted;
+
+  private boolean booted;
+  private long claimedTerm;
+  private long watchedTerm;
+  private long watchedSinceNanos;
+  private String obstacle = Obstacles.STARTING;
+  private boolean stopped;
+
+  /** {@code admitted} is given the floor, and the term in which it was found. */
+  Applicant(
+      Loop loop,
+      Roster roster,
+      LocalReplica replica,
+      Responder responder,
+      Peers peers,
+      Witnesses witnesses,
+      ObjLongConsumer<LogPosition> admitted) {
+    this.loop = loop;
+    this.roster = roster;
+    this.replica = replica;
+    this.responder = responder;
+    this.inquirer = new Inquirer(roster, peers);
+    this.witnesses = new WitnessCalls(loop, witnesses);
+    this.admitted = admitted;
+  }
+
+  void apply() {
+    if (stopped) {
+      return;
+    }
+    then(
+        inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
+        reports -> choose(rollOf(reports)));
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  String obstacle() {
+    return obstacle;
+  }
+
+  private void choose(RollCall roll) {
+    if (roll.highestTerm() != watchedTerm) {
+      watchedTerm = roll.highestTerm();
+      watchedSinceNanos = loop.clock().nanos();
+    }
+    Optional<Address> rival = roll.rival();
+    Optional<Report> leader = roll.leader();
+    Optional<String> followed = roll.followed();
+    if (rival.isPresent()) {
+      retry(Obstacles.rival(rival.get()), PAUSE);
+    } else if (roll.hasOutrun(leader) && roll.occasion().isPresent()) {
+      enterWithoutLeader(roll);
+    } else if (leader.isPresent()) {
+      enterThrough(leader.get(), roll);
+    } else if (followed.isPresent()) {
+      retry(Obstacles.leader(followed.get()), PAUSE);
+    } else if (roll.peerIsClaiming() && isPatient()) {
+      retry(obstacle, PAUSE);
+    } else {
+      enterWithoutLeader(roll);
+    }
+  }
+
+  /** A boot that is shown in vain makes the disk that it displaces look outdated, so it waits. */
+  private void enterThrough(Report leader, RollCall roll) {
+    if (!roll.canCommitWithoutThisReplica(leader)) {
+      bypass(leader, roll);
+    } else if (!booted || roster.isSuperseded()) {
+      boot(roll.highestTerm(), () -> enterThrough(leader, roll));
+    } else {
+      then(
+          inquirer.ask(leader.from().address(), new Prove(), false),
+          answer ->
+              answer
+                  .filter(report -> report.lineage() == roster.lineage())
+                  .map(Report::proof)
+                  .ifPresentOrElse(
+                      proof -> finish(proof, proof.term()), () -> bypass(leader, roll)));
+    }
+  }
+
+  private void bypass(Report leader, RollCall roll) {
+    if (isPatient() || roll.occasion().isEmpty()) {
+      retry(Obstacles.leader(leader.name()), PAUSE);
+    } else {
+      enterWithoutLeader(roll);
+    }
+  }
+
+  /** The first question asks for no promise, so a claim that is bound to fail disturbs nobody. */
+  private void enterWithoutLeader(RollCall roll) {
+    Occasion occasion = roll.occasion().orElse(null);
+    if (occasion == null) {
+      retry(Obstacles.tooFewVoters(roll), PAUSE);
+    } else if (roster.lineage() == 0 && !roll.firstVoter().equals(roster.self().name())) {
+      retry(Obstacles.founder(roll.firstVoter()), PAUSE);
+    } else if (claimedTerm == roll.highestTerm() && claimedTerm != 0 && !roster.isSuperseded()) {
+      seekPromise(roll, occasion);
+    } else {
+      consult(new Question(occasion, 0), roll, answer -> prepareClaim(roll, occasion, answer));
+    }
+  }
+
+  private void prepareClaim(RollCall roll, Occasion occasion, Answer answer) {
+    if (roster.lineage() == 0) {
+      roster.found(loop.random().nextLong(1, Long.MAX_VALUE));
+    }
+    boot(
+        Math.max(roll.highestTerm(), answer.promisedTerm()),
+        () -> {
+          claimedTerm = roster.ownNumber();
+          stored(replica.raiseTerm(claimedTerm), () -> seekPromise(roll, occasion));
+        });
+  }
+
+  private void seekPromise(RollCall roll, Occasion occasion) {
+    consult(
+        new Question(occasion, claimedTerm),
+        roll,
+        answer -> {
+          long term = claimedTerm;
+          claimedTerm = 0;
+          if (answer.promisedTerm() > term) {
+            retry(obstacle, PAUSE);
+          } else {
+            claim(roll, occasion, new Claim(term, answer.acknowledged()));
+          }
+        });
+  }
+
+  private void claim(RollCall before, Occasion asked, Claim claim) {
+    then(
+        inquirer.askAll(before.peerAddresses(), claim, _ -> false),
+        reports -> {
+          RollCall roll =
+              rollOf(reports.stream().filter(it -> it.state().term() == claim.term()).toList());
+          // The witnesses may have answered on less evidence than these reports call for.
+          boolean enough =
+              roll.occasion()
+                  .filter(now -> now == asked || asked == Occasion.UNVOUCHED)
+                  .isPresent();
+          if (enough && roll.highestTerm() == claim.term()) {
+            finish(roll.longestLog().max(claim.acknowledged()), claim.term());
+          } else {
+            retry(obstacle, PAUSE);
+          }
+        });
+  }
+
+  /**
+   * Goes on only if the witnesses answer, and some log in {@code roll} has all that they know of.
+   */
+  private void consult(Question question, RollCall roll, Consumer<Answer> confirmed) {
+    then(
+        witnesses.ask(question),
+        answer -> {
+          if (answer.isEmpty()) {
+            retry(witnesses.obstacle(), PAUSE);
+          } else if (roll.longestLog().reaches(answer.get().acknowledged())) {
+            confirmed.accept(answer.get());
+          } else {
+            retry(Obstacles.behindWitnesses(roll, answer.get().acknowledged()), LONG_PAUSE);
+          }
+        });
+  }
+
+  private void boot(long aboveTerm, Runnable next) {
+    claimedTerm = 0;
+    long number = Boot.leapFrom(Math.max(aboveTerm, roster.highestNumber()), loop.random());
+    stored(
+        roster.boot(number),
+        () -> {
+          booted = true;
+          next.run();
+        });
+  }
+
+  private void finish(LogPosition floor, long term) {
+    stored(
+        replica.raiseTerm(term).thenCombine(roster.stored(), Boolean::logicalAnd),
+        () -> {
+          if (roster.isSuperseded()) {
+            retry(obstacle, PAUSE);
+          } else {
+            claimedTerm = 0;
+            obstacle = Obstacles.STARTING;
+            admitted.accept(floor, term);
+          }
+        });
+  }
+
+  private boolean isPatient() {
+    return loop.clock().nanos() - watchedSinceNanos < PATIENCE_NANOS;
+  }
+
+  private RollCall rollOf(List<Report> reports) {
+    return new RollCall(responder.report(null), reports);
+  }
+
+  private void retry(String why, Duration pause) {
+    obstacle = why;
+    loop.schedule(pause, this::apply);
+  }
+
+  private void stored(CompletableFuture<Boolean> write, Runnable next) {
+    then(
+        write,
+        written -> {
+          if (written) {
+            next.run();
+          } else {
+            retry(Obstacles.NOT_STORED, LONG_PAUSE);
+          }
+        });
+  }
+
+  /**
+   * The next step is a task of the loop, so that a bug in it stops the node and is not swallowed.
+   */
+  private <T> void then(CompletableFuture<T> step, Consumer<T> next) {
+    step.thenAccept(result ->
+        loop.execute(() -> {
+          if (!stopped) {
+            next.accept(result);
+          }
+        }));
+  }
+}

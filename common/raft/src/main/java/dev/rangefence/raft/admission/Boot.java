@@ -1,0 +1,34 @@
+package dev.rangefence.raft.admission;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * One start of one node, which is what a voter really is. A later start of that name has a higher
+ * number, by a random step, so two starts from copies of one folder differ too.
+ */
+public record Boot(String name, long number) {
+  private static final long LEAP = 1 << 30;
+
+  /** Elections raise a term by less than this while a replica is not looking. */
+  private static final long SMALLEST_LEAP = 1000;
+
+  static long leapFrom(long highest, RandomGenerator random) {
+    return Math.addExact(highest, random.nextLong(LEAP, 2 * LEAP));
+  }
+
+  /** Two leaps from one term land within each other's reach twice in a million times. */
+  static boolean isLeap(long fromTerm, long toTerm) {
+    return toTerm - fromTerm > SMALLEST_LEAP;
+  }
+
+  /** The number under {@code name}, or 0. */
+  static long numberOf(String name, List<Boot> boots) {
+    for (Boot boot : boots) {
+      if (boot.name.equals(name)) {
+        return boot.number;
+      }
+    }
+    return 0;
+  }
+}

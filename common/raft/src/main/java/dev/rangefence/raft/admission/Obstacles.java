@@ -1,0 +1,63 @@
+package dev.rangefence.raft.admission;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.raft.LogPosition;
+import java.util.List;
+
+/** What a replica that is not admitted is waiting for, and what an operator can do about it. */
+final class Obstacles {
+  static final String STARTING = "starting";
+  static final String CATCHING_UP = "catching up";
+  static final String NOT_STORED = "waiting to store this start: check the disk";
+  static final String WITNESSES =
+      "waiting for the rest of the cluster to confirm that no newer data exists: "
+          + "start its other nodes";
+
+  private Obstacles() {}
+
+  static String rival(Address address) {
+    return "waiting while the process at %s has this node's name: stop one of the two"
+        .formatted(address);
+  }
+
+  static String leader(String name) {
+    return "waiting for the leader, %s, to admit this replica: check that it can be reached"
+        .formatted(name);
+  }
+
+  static String founder(String name) {
+    return "waiting for %s to found the group: see its health check".formatted(name);
+  }
+
+  static String witnessFailure(Throwable failure) {
+    return "waiting for confirmation that no newer data exists: "
+        + Causes.unwrap(failure).getMessage();
+  }
+
+  static String behindWitnesses(RollCall roll, LogPosition acknowledged) {
+    String remedy =
+        roll.silentVoters().isEmpty()
+            ? "bring back a newer disk"
+            : "start " + String.join(" or ", roll.silentVoters());
+    return ("waiting for newer data: entry %d of term %d was acknowledged, and no disk that answers"
+            + " has it: %s, or see \"Lost disks\" in deployment.md")
+        .formatted(acknowledged.index(), acknowledged.term(), remedy);
+  }
+
+  static String tooFewVoters(RollCall roll) {
+    if (roll.hasStrangers()) {
+      return "a peer's disk is from another cluster, or this one is: empty the one that is";
+    } else if (!roll.isVoter()) {
+      return "waiting for a leader to admit this replica: start the group's voters, or add it";
+    }
+    List<String> behind = roll.votersWhoseDisksAre(DiskState.BEHIND);
+    String losses =
+        behind.isEmpty() ? "" : " (empty or outdated disks: " + String.join(", ", behind) + ")";
+    return roll.silentVoters().isEmpty()
+        ? "waiting for a current disk%s: bring one back, or see \"Lost disks\" in deployment.md"
+            .formatted(losses)
+        : "waiting for %s%s: start them, or repair the network"
+            .formatted(String.join(", ", roll.silentVoters()), losses);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.rangefence.raft.admission;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.admission.Inquiry.Claim;
+import dev.rangefence.raft.admission.Inquiry.Prove;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Answers peers' inquiries, whether or not this replica is admitted. */
+final class Responder {
+  private final Roster roster;
+  private final LocalReplica replica;
+  private final ObjLongConsumer<LogPosition> claims;
+
+  /** {@code claims} hears of each claim before the replica enters its term. */
+  Responder(Roster roster, LocalReplica replica, ObjLongConsumer<LogPosition> claims) {
+    this.claims = claims;
+    this.roster = roster;
+    this.replica = replica;
+  }
+
+  CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
+    boolean current =
+        roster.meet(inquiry.from(), inquiry.lineage(), inquiry.boots(), inquiry.admitted());
+    CompletableFuture<Boolean> stored = roster.stored();
+    if (current && inquiry.purpose() instanceof Claim(long term, LogPosition acknowledged)) {
+      claims.accept(acknowledged, term);
+      stored = stored.thenCombine(replica.raiseTerm(term), Boolean::logicalAnd);
+    }
+    return stored.thenCompose(written -> {
+      if (!written) {
+        return completedFuture(Optional.empty());
+      }
+      return inquiry.purpose() instanceof Prove && !roster.isForeign(inquiry.lineage())
+          ? replica.prove().thenApply(proof -> Optional.of(report(proof.orElse(null))))
+          : completedFuture(Optional.of(report(null)));
+    });
+  }
+
+  Report report(@Nullable LogPosition proof) {
+    return new Report(
+        roster.self(),
+        roster.lineage(),
+        roster.boots(),
+        roster.disk(),
+        replica.state(),
+        roster.addresses().contacts(),
+        proof);
+  }
+}

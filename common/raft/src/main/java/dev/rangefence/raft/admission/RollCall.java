@@ -1,0 +1,172 @@
+package dev.rangefence.raft.admission;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Witnesses.Occasion;
+import dev.rangefence.raft.admission.AddressBook.Contact;
+import dev.rangefence.raft.admission.AddressBook.Presence;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What one round of reports shows. This is all of admission's counting.
+ *
+ * <p>The voters are those of the longest log. That log has every entry from before its
+ * configuration, and any later entry needed a majority of these voters.
+ */
+final class RollCall {
+  private final Report own;
+  private final List<Report> all;
+  private final Map<String, Report> byName = new TreeMap<>();
+  private final List<String> voters;
+  private final boolean strangers;
+
+  RollCall(Report own, List<Report> answers) {
+    this.own = own;
+    Predicate<Report> kin = it -> it.lineage() == 0 || it.lineage() == own.lineage();
+    strangers = !answers.stream().allMatch(kin);
+    all = Stream.concat(Stream.of(own), answers.stream().filter(kin)).toList();
+    all.forEach(it -> byName.merge(it.name(), it, (a, b) -> bootOf(a) >= bootOf(b) ? a : b));
+    byName.put(own.name(), own);
+    voters =
+        states()
+            .filter(state -> !state.voters().isEmpty())
+            .max(Comparator.comparing(ReplicaState::last))
+            .map(ReplicaState::voters)
+            .orElse(List.of());
+  }
+
+  /** Whether a replica of another lineage answered. */
+  boolean hasStrangers() {
+    return strangers;
+  }
+
+  /** Where a process other than this one is admitted under this name, if anyone hears one. */
+  Optional<Address> rival() {
+    Stream<Member> direct = all.stream().filter(it -> it.state().admitted()).map(Report::from);
+    return Stream.concat(direct, all.stream().flatMap(RollCall::admittedContacts))
+        .filter(member -> member.name().equals(own.name()))
+        .map(Member::address)
+        .findFirst();
+  }
+
+  /** The peer that says that it leads, in the highest term. */
+  Optional<Report> leader() {
+    return byName.values().stream()
+        .filter(it -> it.name().equals(it.state().leader()) && it.state().admitted())
+        .max(Comparator.comparingLong(it -> it.state().term()));
+  }
+
+  /** Whether this replica's term has leapt past that of {@code leader}, which it would depose. */
+  boolean hasOutrun(Optional<Report> leader) {
+    return leader.filter(it -> Boot.isLeap(it.state().term(), own.state().term())).isPresent();
+  }
+
+  /** Whether {@code leader} and the admitted voters that it hears are a majority. */
+  boolean canCommitWithoutThisReplica(Report leader) {
+    List<String> itsVoters = leader.state().voters();
+    long heard =
+        Stream.concat(Stream.of(leader.from()), admittedContacts(leader))
+            .map(Member::name)
+            .filter(name -> itsVoters.contains(name) && !name.equals(own.name()))
+            .count();
+    return 2 * heard > itsVoters.size();
+  }
+
+  /** Whether a peer is on its way in without a leader, and has the highest term. */
+  boolean peerIsClaiming() {
+    return byName.values().stream()
+        .filter(it -> !it.name().equals(own.name()) && !it.state().admitted() && bootOf(it) != 0)
+        .anyMatch(it -> bootOf(it) == it.state().term() && bootOf(it) == highestTerm());
+  }
+
+  /** Whom some peer follows. */
+  Optional<String> followed() {
+    return states().flatMap(state -> Stream.ofNullable(state.leader())).findFirst();
+  }
+
+  LogPosition longestLog() {
+    return states().map(ReplicaState::last).reduce(LogPosition.START, LogPosition::max);
+  }
+
+  long highestTerm() {
+    return states().mapToLong(ReplicaState::term).max().orElseThrow();
+  }
+
+  List<Address> peerAddresses() {
+    return all.stream().skip(1).map(it -> it.from().address()).distinct().toList();
+  }
+
+  boolean isVoter() {
+    return voters.contains(own.name());
+  }
+
+  /** The voter that draws the lineage of a new group. */
+  String firstVoter() {
+    return Collections.min(voters);
+  }
+
+  List<String> silentVoters() {
+    return voters.stream().filter(name -> !byName.containsKey(name)).toList();
+  }
+
+  /** Whether no answer that is still to come could matter. A sole voter may yet hear of others. */
+  boolean isComplete() {
+    return voters.size() > 1 && silentVoters().isEmpty();
+  }
+
+  List<String> votersWhoseDisksAre(DiskState state) {
+    return voters.stream()
+        .filter(name -> byName.containsKey(name) && diskOf(byName.get(name)) == state)
+        .toList();
+  }
+
+  /**
+   * Why the witnesses are asked, if these reports are enough to do without a leader. A majority
+   * must answer, so that no earlier leader can go on. And the intact disks among them must meet
+   * every majority, so that the longest log has all that was committed, short of a hidden rollback.
+   * Before there are intact disks, it takes every voter.
+   */
+  Optional<Occasion> occasion() {
+    int majority = voters.size() / 2 + 1;
+    int answered = voters.size() - silentVoters().size();
+    int intact = votersWhoseDisksAre(DiskState.INTACT).size();
+    boolean unanimous =
+        answered == voters.size() && votersWhoseDisksAre(DiskState.BEHIND).isEmpty();
+    if (!isVoter() || answered < majority || !(unanimous || intact + majority > voters.size())) {
+      return Optional.empty();
+    } else if (unanimous && longestLog().equals(LogPosition.START)) {
+      return Optional.of(Occasion.FOUNDING);
+    }
+    return Optional.of(
+        intact == voters.size() && intact > 1 ? Occasion.EVERY_VOTER_ANSWERED : Occasion.UNVOUCHED);
+  }
+
+  /** A peer may not know yet that a later boot has been seen under its name. */
+  private DiskState diskOf(Report peer) {
+    return all.stream().anyMatch(it -> Boot.numberOf(peer.name(), it.boots()) > bootOf(peer))
+        ? DiskState.BEHIND
+        : peer.disk();
+  }
+
+  private Stream<ReplicaState> states() {
+    return byName.values().stream().map(Report::state);
+  }
+
+  private static Stream<Member> admittedContacts(Report report) {
+    return report.contacts().stream()
+        .filter(contact -> contact.presence() == Presence.ADMITTED)
+        .map(Contact::member);
+  }
+
+  private static long bootOf(Report report) {
+    return Boot.numberOf(report.name(), report.boots());
+  }
+}

@@ -1,0 +1,53 @@
+package dev.rangefence.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.log.SegmentLog;
+import dev.rangefence.raft.snapshot.Manifest;
+import dev.rangefence.raft.snapshot.Shelf;
+import java.util.Optional;
+import java.util.function.LongSupplier;
+
+/**
+ * Notices a leader whose log contradicts entries that this replica knows to be committed. After a
+ * rollback, a group may go on without entries that an absent voter has applied, if no witness was
+ * told of them (G9). Raft cannot take an applied entry back, so that voter needs a new copy.
+ */
+final class ForkCheck {
+  private final SegmentLog log;
+  private final Shelf shelf;
+  private final LongSupplier committedIndex;
+  private long leaderTerm;
+  private long settledIndex;
+
+  ForkCheck(SegmentLog log, Shelf shelf, LongSupplier committedIndex) {
+    this.log = log;
+    this.shelf = shelf;
+    this.committedIndex = committedIndex;
+  }
+
+  /** {@code append} must not be from an earlier term than the replica's. */
+  boolean contradicts(AppendEntriesRequest append) {
+    // What this leader commits itself may still be on its way to the disk, over other entries.
+    if (append.getTerm() > leaderTerm) {
+      leaderTerm = append.getTerm();
+      settledIndex = committedIndex.getAsLong();
+    }
+    long previous = append.getPrevLogIndex();
+    for (int i = 0; i <= append.getEntriesCount() && previous + i <= settledIndex; i++) {
+      long term = i == 0 ? append.getPrevLogTerm() : append.getEntries(i - 1).getTerm();
+      if (ownEntry(previous + i).filter(own -> own.term() != term).isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Optional<LogPosition> ownEntry(long index) {
+    return shelf
+        .latest()
+        .map(Manifest::position)
+        .filter(end -> end.index() == index)
+        .or(() -> log.positionAt(index));
+  }
+}
