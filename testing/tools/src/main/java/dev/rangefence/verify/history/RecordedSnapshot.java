@@ -1,5 +1,7 @@
 package dev.rangefence.verify.history;
 
+import dev.rangefence.client.ListCursor;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
@@ -21,6 +23,15 @@ public final class RecordedSnapshot {
         .thenApply(found -> {
           read.saw(keys, found);
           return found;
+        });
+  }
+
+  /** Lists a page. The candidates are all keys under the prefix that anybody may write. */
+  public CompletableFuture<Listing> list(ListCursor cursor, List<Key> candidates) {
+    return view.listAsync(cursor)
+        .thenApply(page -> {
+          read.listed(cursor, page, candidates);
+          return page;
         });
   }
 }

@@ -7,10 +7,10 @@ import dev.rangefence.client.Listing;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.verify.history.RecordedBatch;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,21 +56,26 @@ final class Catalog {
       case 1 ->
           load.read(
               actor, Stream.concat(schema.all().stream(), anySchema().all().stream()).toList());
-      default -> pages(actor, schema, firstPage(schema), new ArrayList<>());
+      default -> list(actor, schema);
     }
   }
 
-  /** A read in steps, in which what {@code start} holds decides which schema is read. */
+  /** A read in steps, in which what {@code start} holds decides which schema is listed and read. */
   void follow(Actor actor, Key start) {
+    int limit = 1 + random.nextInt(TABLES);
     load.readInSteps(
         actor,
         List.of(start),
         view ->
             view.read(List.of(start))
-                .thenApply(found ->
-                    schemas.get(Math.floorMod(found.getFirst().version().value(), SCHEMAS)))
-                .thenCompose(schema ->
-                    view.read(List.of(schema.key)).thenCompose(_ -> view.read(schema.tables))));
+                .thenCompose(found -> {
+                  Schema schema =
+                      schemas.get(Math.floorMod(found.getFirst().version().value(), SCHEMAS));
+                  return pages(
+                          ListCursor.of(schema.prefix).limit(limit),
+                          cursor -> view.list(cursor, schema.tables))
+                      .thenCompose(_ -> view.read(schema.all()));
+                }));
   }
 
   /** One batch, whose keys are read back at once if it commits. */
@@ -85,9 +90,7 @@ final class Catalog {
           case 0 -> ready(batch.put(schema.key, VALUE_BYTES).put(table, VALUE_BYTES).delete(other));
           case 1 -> ready(batch.check(table, Condition.ifPresent()).delete(table).delete(other));
           case 2 -> ready(batch.checkEmpty(schema.prefix, schema.tables).delete(schema.key));
-          case 3 ->
-              pages(actor, schema, firstPage(schema), new ArrayList<>())
-                  .thenApply(pages -> dropEveryTable(batch, schema, pages));
+          case 3 -> list(actor, schema).thenApply(pages -> dropEveryTable(batch, schema, pages));
           case 4, 5 -> asItIs(actor, batch, schema.key).thenApply(it -> create(it, table));
           default -> asItIs(actor, batch, other).thenApply(it -> create(it.delete(other), table));
         };
@@ -121,20 +124,22 @@ final class Catalog {
     return batch.checkUnchanged(pages, schema.tables).put(schema.key, VALUE_BYTES);
   }
 
-  /** Each page is an instant of its own. */
-  private CompletableFuture<List<Listing>> pages(
-      Actor actor, Schema schema, ListCursor cursor, List<Listing> soFar) {
-    return load.watchRead(schema.tables, () -> actor.list(cursor, schema.tables))
-        .thenCompose(page -> {
-          soFar.add(page);
-          return page.next()
-              .map(next -> pages(actor, schema, next, soFar))
-              .orElseGet(() -> CompletableFuture.completedFuture(soFar));
-        });
+  /** Lists a schema's tables. Each page is an instant of its own. */
+  private CompletableFuture<List<Listing>> list(Actor actor, Schema schema) {
+    return pages(
+        ListCursor.of(schema.prefix).limit(1 + random.nextInt(TABLES)),
+        cursor -> load.watchRead(schema.tables, () -> actor.list(cursor, schema.tables)));
   }
 
-  private ListCursor firstPage(Schema schema) {
-    return ListCursor.of(schema.prefix).limit(1 + random.nextInt(TABLES));
+  private static CompletableFuture<List<Listing>> pages(
+      ListCursor cursor, Function<ListCursor, CompletableFuture<Listing>> fetch) {
+    return fetch
+        .apply(cursor)
+        .thenCompose(page ->
+            page.next()
+                .map(next -> pages(next, fetch))
+                .orElseGet(() -> CompletableFuture.completedFuture(List.of()))
+                .thenApply(rest -> Stream.concat(Stream.of(page), rest.stream()).toList()));
   }
 
   private Schema anySchema() {

@@ -22,17 +22,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a scenario plays with: a running cluster, its load, and the record. For one thread. */
 public final class Run implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private final LocalCluster cluster;
+  private final @Nullable OwnDatabase database;
   private final Settings settings;
   private final Consumer<String> progress;
   private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 0);
@@ -45,8 +48,14 @@ public final class Run implements AutoCloseable {
   private int keysMade;
   private String claimPrefix = "";
 
-  Run(LocalCluster cluster, Settings settings, Traffic traffic, Consumer<String> progress) {
+  Run(
+      LocalCluster cluster,
+      @Nullable OwnDatabase database,
+      Settings settings,
+      Traffic traffic,
+      Consumer<String> progress) {
     this.cluster = cluster;
+    this.database = database;
     this.settings = settings;
     this.progress = progress;
     random = new Random(settings.seed());
@@ -84,6 +93,11 @@ public final class Run implements AutoCloseable {
   /** Only for a cluster that {@link #hasStorageNodes}. */
   public StorageAdmin storage() {
     return storage;
+  }
+
+  /** Only for a scenario that {@link Scenario#hasOwnDatabase}. */
+  public OwnDatabase database() {
+    return Objects.requireNonNull(database);
   }
 
   public boolean hasStorageNodes() {

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Plays a scenario on a cluster of its own, and judges the record. */
 public final class Runner {
@@ -36,6 +37,23 @@ public final class Runner {
   /** Also saves the timeline and the nodes' logs, and after a failure the history. */
   public static Report run(Scenario scenario, Settings settings, Consumer<String> progress)
       throws IOException {
+    if (!scenario.hasOwnDatabase()) {
+      return run(scenario, settings, null, progress);
+    } else if (settings.storeUrl() != null) {
+      throw new IllegalArgumentException(
+          scenario.name() + " starts its own PostgreSQL: leave out --store");
+    }
+    try (OwnDatabase database = new OwnDatabase()) {
+      return run(scenario, settings.withStore(database.url()), database, progress);
+    }
+  }
+
+  private static Report run(
+      Scenario scenario,
+      Settings settings,
+      @Nullable OwnDatabase database,
+      Consumer<String> progress)
+      throws IOException {
     Files.createDirectories(settings.folder());
     ClusterSpec usual = ClusterSpec.defaults().withFaults().withCount(Role.GATEWAY, 0);
     if (settings.storeUrl() != null) {
@@ -43,7 +61,7 @@ public final class Runner {
     }
     progress.accept("starting a cluster for " + scenario.name() + ", " + settings);
     try (LocalCluster cluster = LocalCluster.temporary(scenario.cluster(usual, settings));
-        Run run = new Run(cluster, settings, scenario.traffic(settings), progress);
+        Run run = new Run(cluster, database, settings, scenario.traffic(settings), progress);
         FootprintWatch watch = new FootprintWatch(cluster, run.recorder())) {
       attempt(run, "the scenario is played to its end", () -> play(scenario, run));
       attempt(run, "the cluster recovers, and storage is read back", () -> finish(run));

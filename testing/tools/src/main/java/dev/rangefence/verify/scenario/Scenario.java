@@ -26,6 +26,11 @@ public interface Scenario {
     return Traffic.USUAL;
   }
 
+  /** Whether it runs on a PostgreSQL server that it starts itself, and may break. */
+  default boolean hasOwnDatabase() {
+    return false;
+  }
+
   /** Whether an application in this process joins as a linked cache server and shares the load. */
   default boolean hasLinkedServer() {
     return true;

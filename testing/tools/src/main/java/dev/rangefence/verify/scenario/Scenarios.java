@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.verify.scenario.operators.Failover;
 import dev.rangefence.verify.scenario.operators.Operators;
 import java.util.Iterator;
 import java.util.List;
@@ -17,6 +18,7 @@ public final class Scenarios implements Iterable<String> {
           new Chaos(),
           new Traps(),
           new Operators(),
+          new Failover(),
           new ThousandServers(),
           new Overload(),
           new Rebalance(),

@@ -22,6 +22,10 @@ public record Settings(
     List<String> episodes,
     Path folder) {
 
+  Settings withStore(String jdbcUrl) {
+    return new Settings(seed, isShort, duration, jdbcUrl, episodes, folder);
+  }
+
   /** The duration that was asked for, or else that of the full or the short form. */
   public Duration duration(Duration full, Duration brief) {
     return duration != null ? duration : isShort ? brief : full;
