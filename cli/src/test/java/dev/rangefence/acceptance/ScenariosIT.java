@@ -55,18 +55,25 @@ class ScenariosIT {
     List<DynamicTest> tests = new ArrayList<>();
     Set<String> longestFirst = new LinkedHashSet<>(LONGEST);
     new Scenarios().forEach(longestFirst::add);
-    longestFirst.removeAll(List.of("operators", "failover")); // The system does not pass them yet.
+    longestFirst.remove("operators"); // The system does not pass it yet.
     for (String name : longestFirst) {
-      tests.add(started(name, () -> verify(name, name)));
+      boolean needsPostgres = Scenarios.named(name).orElseThrow().hasOwnDatabase();
+      tests.add(
+          needsPostgres
+              ? ifPostgresIsInstalled(name, () -> verify(name, name))
+              : started(name, () -> verify(name, name)));
     }
     for (String name : ON_POSTGRES) {
       String title = name + "-on-postgres";
-      tests.add(
-          LocalPostgres.available()
-              ? started(title, () -> verifyOnPostgres(title, name))
-              : dynamicTest(title, () -> assumeTrue(false, "PostgreSQL is not installed")));
+      tests.add(ifPostgresIsInstalled(title, () -> verifyOnPostgres(title, name)));
     }
     return tests;
+  }
+
+  private static DynamicTest ifPostgresIsInstalled(String title, Runnable scenario) {
+    return LocalPostgres.available()
+        ? started(title, scenario)
+        : dynamicTest(title, () -> assumeTrue(false, "PostgreSQL is not installed"));
   }
 
   private static DynamicTest started(String title, Runnable scenario) {

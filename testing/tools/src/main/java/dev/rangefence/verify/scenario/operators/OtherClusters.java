@@ -27,10 +27,13 @@ import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Processes meet a cluster that has the name and the addresses of theirs, and is another. */
 final class OtherClusters {
@@ -111,8 +114,9 @@ final class OtherClusters {
     List<Key> copied = run.newKeys("copied").limit(COPIED_KEYS).toList();
     try (Grants grants = new Grants(run)) {
       grants.moveAndRewrite();
-      List<Version> old =
-          copied.stream().map(key -> write(run, run.load().actors().getFirst(), key)).toList();
+      Map<Key, Version> old = new HashMap<>();
+      Actor veteran = run.load().actors().getFirst();
+      run.await("keys are written", () -> writeUntil(veteran, copied, old, old::containsKey));
       readThroughEveryClient(run, copied);
       run.destroyData(
           "wipe all but " + survivor, () -> rest.parallelStream().forEach(LocalNode::wipe));
@@ -123,9 +127,14 @@ final class OtherClusters {
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
           RangefenceClient client = access.clientBuilder().build()) {
         Actor newcomer = new Actor("newcomer", client, run.recorder());
-        for (int i = 0; i < copied.size(); i++) {
-          writeUpTo(run, newcomer, copied.get(i), old.get(i));
-        }
+        Map<Key, Version> made = new HashMap<>();
+        Predicate<Key> done =
+            key -> made.containsKey(key) && !leadsUpTo(made.get(key), old.get(key));
+        boolean written = Waiting.until(PATIENCE, () -> writeUntil(newcomer, copied, made, done));
+        run.expect(
+            "a new client can write to the new cluster",
+            written,
+            made.size() + " of " + COPIED_KEYS + " keys");
       }
       readThroughEveryClient(run, copied);
       boolean served = Waiting.until(PATIENCE, grants::tryToRewrite);
@@ -142,23 +151,24 @@ final class OtherClusters {
     }
   }
 
-  /** Gives a key the very version that the old clients have a copy of, if that can be done. */
-  private static void writeUpTo(Run run, Actor writer, Key key, Version wanted) {
-    Version made = write(run, writer, key);
-    while (made.token().equals(wanted.token()) && wanted.isAbove(made)) {
-      made = write(run, writer, key);
-    }
+  /** Whether further writes would give a key the very version that old clients have a copy of. */
+  private static boolean leadsUpTo(@Nullable Version made, @Nullable Version old) {
+    return made != null && old != null && made.token().equals(old.token()) && old.isAbove(made);
   }
 
-  private static Version write(Run run, Actor writer, Key key) {
-    List<Version> made = new ArrayList<>();
-    run.await(
-        key + " is written",
-        () ->
-            writer.put(key, COPIED_BYTES, Condition.always()).join()
-                    instanceof WriteOutcome.Committed(Version version)
-                && made.add(version));
-    return made.getFirst();
+  /** Writes each key that is not done once, and says whether all are now. */
+  private static boolean writeUntil(
+      Actor writer, List<Key> keys, Map<Key, Version> made, Predicate<Key> done) {
+    Map<Key, CompletableFuture<WriteOutcome>> writes = new HashMap<>();
+    keys.stream()
+        .filter(done.negate())
+        .forEach(key -> writes.put(key, writer.put(key, COPIED_BYTES, Condition.always())));
+    writes.forEach((key, write) -> {
+      if (write.join() instanceof WriteOutcome.Committed(Version version)) {
+        made.put(key, version);
+      }
+    });
+    return keys.stream().allMatch(done);
   }
 
   private static void readThroughEveryClient(Run run, List<Key> keys) {
