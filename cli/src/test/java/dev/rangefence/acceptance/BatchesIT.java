@@ -2,6 +2,7 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -20,8 +21,12 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.LinkedBuilder;
 import dev.rangefence.linked.LinkedCache;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.protocol.CacheStats.Count;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +38,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Batches and listings on real processes, through a client and through a linked server. */
 @Timeout(180)
@@ -55,13 +61,21 @@ final class BatchesIT {
     runAll(SMALL.withCount(Role.STORAGE, 1));
   }
 
+  @Test
+  void onPostgres(@TempDir Path folder) throws Exception {
+    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
+    try (PortClaim port = PortClaim.any(1);
+        LocalPostgres postgres =
+            LocalPostgres.start(folder.resolve("pg"), port.port(0), List.of())) {
+      runAll(SMALL.withStore(postgres.url()));
+    }
+  }
+
   private void runAll(ClusterSpec spec) throws Exception {
     try (LocalCluster started = LocalCluster.temporary(spec);
         PortClaim ports = PortClaim.any(2);
         RangefenceClient remote = started.newClient();
-        LinkedCache linked =
-            LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
-                .join(started.addresses(Role.CACHE).getFirst().toString())) {
+        LinkedCache linked = join(started, ports.port(0))) {
       cluster = started;
       client = remote;
       app = linked;
@@ -75,6 +89,15 @@ final class BatchesIT {
       aSnapshotOfManyPagesSeesEachRenamedKeyOnce();
       listingGoesOnWhileTheOwnerIsDead();
     }
+  }
+
+  private static LinkedCache join(LocalCluster cluster, int port) {
+    LinkedBuilder builder = LinkedCache.builder("app", "127.0.0.1:" + port);
+    String url = cluster.spec().storeUrl();
+    if (url != null) {
+      builder.store(PostgresStorage.connect(url, null, cluster.name()));
+    }
+    return builder.join(cluster.addresses(Role.CACHE).getFirst().toString());
   }
 
   private void aRenameAppliesWholeOrNotAtAll() throws Exception {
@@ -108,6 +131,7 @@ final class BatchesIT {
     Batch clear = new Batch();
     keys.forEach(key -> fill.check(key, Condition.ifAbsent()).put(key, value));
     keys.forEach(clear::delete);
+    keys("{shop}/large/", 1024, 2048).forEach(key -> clear.check(key, Condition.ifAbsent()));
 
     Version version = client.commit(fill);
 
@@ -200,8 +224,12 @@ final class BatchesIT {
     cluster.node("cache-1").kill();
 
     assertThat(client.list(Prefix.of("{shop}/last/")).keys()).containsExactly(last);
+    List<Listing> snapshot =
+        client.snapshot(
+            view -> pages(view::list, ListCursor.of(Prefix.of("{shop}/name/")).limit(8)));
+    assertThat(keysOf(snapshot)).isEqualTo(keys("{shop}/name/", 300, 330));
     assertThat(cluster.admin().locate(SHOP.position()).join().owner())
-        .as("the answer did not wait for a takeover")
+        .as("the answers did not wait for a takeover")
         .isEqualTo("cache-1");
     cluster.up();
   }

@@ -81,7 +81,7 @@ record CacheWire(Address address) implements Wire {
             new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
             new Request.Write(1, Transaction.of(key, null)),
             new Request.Write(1, batch),
-            new Request.ListKeys(1, false, new PageRequest(prefix, key, 10)),
+            new Request.ListKeys(1, false, true, new PageRequest(prefix, key, 10)),
             new Request.Ping(),
             new Request.Recalled(1),
             new Request.Scan(new Interval(Long.MIN_VALUE, Long.MAX_VALUE), key),

@@ -12,10 +12,16 @@ import dev.rangefence.core.Version;
  * @param keys how many there are
  * @param hash the sum of their hashes
  */
-public record Fingerprint(long keys, long hash) {
+public record Fingerprint(int keys, long hash) {
   public static final Fingerprint EMPTY = new Fingerprint(0, 0);
 
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  public Fingerprint {
+    if (keys < 0) {
+      throw new IllegalArgumentException("not a number of keys: " + keys);
+    }
+  }
 
   /** The fingerprint of this set with one more key. */
   public Fingerprint plus(Key key, Version version) {

@@ -34,9 +34,11 @@ public sealed interface Request extends CacheMessage {
    *
    * @param mapEpoch as in a {@link Read}
    * @param backup as in a {@link Read}
+   * @param wantsAge whether the page is one part of a snapshot. If not, its age may be given as 0.
    */
   @Tag(20)
-  record ListKeys(long mapEpoch, boolean backup, PageRequest page) implements Request {}
+  record ListKeys(long mapEpoch, boolean backup, boolean wantsAge, PageRequest page)
+      implements Request {}
 
   /** Gets {@link Reply.Pong} at once. It probes a silent server, and keeps read leases alive. */
   @Tag(3)

@@ -56,9 +56,9 @@ public record Transaction(
     for (Change change : changes) {
       largestValue = Math.max(largestValue, change.bytes() - change.key().length());
     }
-    long largestListing = 0;
+    long listedKeys = 0;
     for (PrefixCheck check : prefixChecks) {
-      largestListing = Math.max(largestListing, check.expected().keys());
+      listedKeys += check.expected().keys();
     }
     long bytes = bytes(keyChecks, prefixChecks, changes);
     if (largestValue > Limits.MAX_VALUE_BYTES) {
@@ -70,10 +70,9 @@ public record Transaction(
     } else if (prefixChecks.size() > Limits.MAX_BATCH_PREFIXES) {
       return past(
           "the batch checks " + prefixChecks.size() + " prefixes", Limits.MAX_BATCH_PREFIXES);
-    } else if (largestListing > Limits.MAX_CHECKED_LISTING_KEYS) {
+    } else if (listedKeys > Limits.MAX_CHECKED_LISTING_KEYS) {
       return past(
-          "the batch checks a listing of " + largestListing + " keys",
-          Limits.MAX_CHECKED_LISTING_KEYS);
+          "the batch checks listings of " + listedKeys + " keys", Limits.MAX_CHECKED_LISTING_KEYS);
     } else if (bytes > Limits.MAX_BATCH_BYTES) {
       return past("the batch has " + bytes + " bytes of keys and values", Limits.MAX_BATCH_BYTES);
     }

@@ -61,7 +61,7 @@ public final class Batch {
 
   /**
    * Requires that a prefix holds exactly the keys and versions that a listing showed, on all its
-   * pages. The listing may have up to 65,536 keys.
+   * pages. The listings of one batch may have 65,536 keys together.
    *
    * @param lastPage the page that has no {@link Listing#next}
    * @throws IllegalArgumentException unless the listing went from the prefix's start to its end

@@ -12,6 +12,7 @@ final class PageCall extends Call {
   private final PageRequest page;
   private final Connection connection;
   private final boolean backup;
+  private final boolean wantsAge;
   private final long mapEpoch;
 
   /** False once another attempt has taken over. It may still answer, but retries nothing. */
@@ -23,12 +24,13 @@ final class PageCall extends Call {
     this.page = page;
     this.connection = connection;
     this.backup = backup;
+    this.wantsAge = want.query().set().size() > 1;
     this.mapEpoch = reads.router().epoch();
   }
 
   @Override
   Request send() {
-    return new Request.ListKeys(mapEpoch, backup, page);
+    return new Request.ListKeys(mapEpoch, backup, wantsAge, page);
   }
 
   @Override

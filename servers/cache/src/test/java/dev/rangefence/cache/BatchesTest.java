@@ -58,6 +58,17 @@ final class BatchesTest extends Story {
   }
 
   @Test
+  void checkingAndDeletingManyColdKeysReadsNoValue() {
+    Draft draft = new Draft();
+    List<String> keys = IntStream.range(100, 200).mapToObj(i -> TABLES + i).toList();
+    keys.forEach(key -> seed(key, "large"));
+    keys.forEach(key -> draft.check(key, IF_PRESENT).delete(key));
+
+    assertThat(((Reply.Committed) await(send(draft))).removed()).map(Key::toUtf8).isEqualTo(keys);
+    assertThat(a.stores().valuesRead).isZero();
+  }
+
+  @Test
   void noKeyOfABatchIsAHitWhileItsOutcomeIsOpen() {
     committed(send(both("old")));
     Runnable letCommitReturn = a.stores().writes.shut();

@@ -204,7 +204,7 @@ final class ListingsTest extends Story {
   @Test
   void aBackupsReadersShareOnlyAFetchThatWasSentAfterTheyCame() {
     RawClient atBackup = clientOf(b);
-    Request request = new Request.ListKeys(epoch(), true, FIRST_PAGE);
+    Request request = new Request.ListKeys(epoch(), true, false, FIRST_PAGE);
     Runnable letListReturn = b.stores().lists.shut();
     CompletableFuture<CacheMessage> early = atBackup.call(request);
     settle();
@@ -218,6 +218,26 @@ final class ListingsTest extends Story {
     assertThat(names(early)).isEmpty();
     assertThat(late).allSatisfy(page -> assertThat(names(page)).containsExactly("new"));
     assertThat(fetches(b)).isEqualTo(2);
+  }
+
+  @Test
+  void aBackupGivesAPageAnAgeOnlyIfNoKeyCameAndWent() {
+    RawClient atBackup = clientOf(b);
+    Request request = new Request.ListKeys(epoch(), true, true, FIRST_PAGE);
+    long half = Duration.ofMillis(500).toNanos();
+    committed(client.put(PREFIX + "a", "v"));
+    await(atBackup.call(request));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(listed(atBackup.call(request)).ageNanos()).isGreaterThan(half);
+
+    committed(client.put(PREFIX + "came", "v"));
+    committed(client.put(PREFIX + "came", null));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(listed(atBackup.call(request)).ageNanos()).isLessThan(half);
+
+    committed(client.put(PREFIX + "a", "again"));
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(listed(atBackup.call(request)).ageNanos()).isLessThan(half);
   }
 
   @Test
@@ -262,7 +282,7 @@ final class ListingsTest extends Story {
   }
 
   private static CompletableFuture<CacheMessage> list(RawClient through, PageRequest page) {
-    return through.call(new Request.ListKeys(through.mapEpoch, false, page));
+    return through.call(new Request.ListKeys(through.mapEpoch, false, true, page));
   }
 
   private Reply.Listed listed(CompletableFuture<CacheMessage> reply) {

@@ -12,7 +12,7 @@ public final class Limits {
 
   public static final int MAX_BATCH_PREFIXES = 16;
 
-  /** The keys under a prefix that a batch requires to be unchanged. */
+  /** The keys under all the prefixes that a batch requires to be unchanged. */
   public static final int MAX_CHECKED_LISTING_KEYS = 65_536;
 
   public static final int MAX_KEYS_PER_PAGE = 1000;

@@ -6,6 +6,7 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Transaction;
@@ -14,14 +15,17 @@ import dev.rangefence.protocol.Transaction.PrefixCheck;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the conditions of one write (C7, B3), and finds which of its deletes will remove a value.
- * It reads as any reader does, from memory or through a fill. The write's claim keeps what it reads
- * from changing, so answers that come at different times are all true together.
+ * What is not in memory it asks of storage. The write's claim keeps what it reads from changing, so
+ * answers that come at different times are all true together.
  */
 final class Checks {
   /** Hears one verdict at most. It must make the check of C1 before it acts on that. */
@@ -38,6 +42,10 @@ final class Checks {
   private final Listener listener;
   private final List<Key> reportedDeletes;
   private final List<Key> removed = new ArrayList<>(0);
+
+  /** What to do with the version of each key that has no entry. */
+  private final Map<Key, Consumer<Version>> missed = new LinkedHashMap<>();
+
   private int open;
   private boolean over;
 
@@ -69,7 +77,7 @@ final class Checks {
     return open == 0;
   }
 
-  /** The deleted keys that have a value, in their order, if the write asked for them. */
+  /** The deleted keys that have a value, sorted, if the write asked for them. */
   List<Key> removed() {
     return removed.stream().sorted().toList();
   }
@@ -85,6 +93,11 @@ final class Checks {
     for (PrefixCheck check : transaction.prefixChecks()) {
       new PrefixWalk(check).readAfter(null);
     }
+    if (!over && missed.size() == 1) {
+      missed.forEach(this::fill);
+    } else if (!over && !missed.isEmpty()) {
+      readVersions(List.copyOf(missed.keySet()));
+    }
     passOne();
   }
 
@@ -98,10 +111,15 @@ final class Checks {
       return;
     }
     Entry entry = shard.find(key);
-    if (entry != null) {
+    if (entry == null) {
+      missed.merge(key, onFound, Consumer::andThen);
+    } else {
       onFound.accept(entry.version());
-      return;
     }
+  }
+
+  /** One key is read as by any reader, so that a check that keeps failing is then a hit. */
+  private void fill(Key key, Consumer<Version> onFound) {
     shard.read(
         key,
         new Reader() {
@@ -114,6 +132,26 @@ final class Checks {
           public void declined(Decline why) {
             end(() -> listener.undecided(why));
           }
+        });
+  }
+
+  /** Many keys' values could be more than the server can read in a write's time, or hold. */
+  private void readVersions(List<Key> keys) {
+    shard.counters().add(Count.STORAGE_READS, keys.size());
+    Futures.whenDone(
+        shard.store().versions(keys),
+        shard.loop(),
+        (versions, failure) -> {
+          if (versions == null) {
+            Decline why = shard.storageFailed(keys.getFirst().position(), failure);
+            end(() -> listener.undecided(why));
+            return;
+          }
+          if (versions.contains(Version.ABSENT)) {
+            shard.lister().missedInVain();
+          }
+          Iterator<Version> each = versions.iterator();
+          missed.values().forEach(onFound -> onFound.accept(each.next()));
         });
   }
 

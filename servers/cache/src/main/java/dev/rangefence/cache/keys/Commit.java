@@ -5,6 +5,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -40,9 +41,6 @@ final class Commit {
   /** After this, readers ask storage as well, and take whichever answer comes first (C5). */
   static final Duration STALLED = Duration.ofMillis(25);
 
-  private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(250).toNanos();
-
   /** A write and the version that it was given. */
   record Member(ClaimedWrite write, Version version) {}
 
@@ -61,9 +59,9 @@ final class Commit {
   /** One for each of the write's changes, in their order. */
   private final List<KeyState> states = new ArrayList<>();
 
+  private final Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(250));
   private Timer stallTimer = Timer.NONE;
   private boolean doubted;
-  private long pauseNanos = FIRST_PAUSE_NANOS;
 
   Commit(Shard shard, Tenure tenure, List<Member> members) {
     Member last = members.getLast();
@@ -151,8 +149,7 @@ final class Commit {
   }
 
   private void resendLater() {
-    shard.loop().schedule(shard.loop().random().nextLong(pauseNanos / 2, pauseNanos), this::resend);
-    pauseNanos = Math.min(MAX_PAUSE_NANOS, pauseNanos * 2);
+    shard.loop().schedule(backoff.nextNanos(shard.loop().random()), this::resend);
   }
 
   private void resend() {

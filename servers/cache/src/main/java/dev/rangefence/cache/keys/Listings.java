@@ -8,7 +8,6 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
-import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Write;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one shard's listings, by the rules of a key's reads (B4). On the shard's loop.
@@ -59,8 +59,10 @@ final class Listings {
     }
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
-    if (tenure == null || found == null || !shard.mayAnswer(tenure, request.prefix().position())) {
-      fetches.fetch(request, reader);
+    if (tenure == null || !shard.mayAnswer(tenure, request.prefix().position())) {
+      fetches.bypass(request, reader);
+    } else if (found == null) {
+      fetches.fill(request, reader);
     } else if (hasMarkedKey(tenure, request, found)) {
       awaitLull(tenure, new Asked(request, reader));
     } else {
@@ -69,18 +71,16 @@ final class Listings {
     }
   }
 
-  /** Answers with what {@code fetch} has brought: from memory if it can, as that knows an age. */
-  void answerAfterFetch(PageRequest request, PageReader reader, KeyPage fetched) {
+  /** The page as it is in memory, if that may be served now. */
+  KnownKeys.@Nullable Found servable(PageRequest request) {
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
-    if (tenure != null
-        && found != null
-        && !hasMarkedKey(tenure, request, found)
-        && shard.mayAnswer(tenure, request.prefix().position())) {
-      reader.found(found.page(), found.sinceNanos());
-    } else {
-      reader.found(fetched, shard.loop().clock().nanos());
-    }
+    return tenure != null
+            && found != null
+            && !hasMarkedKey(tenure, request, found)
+            && shard.mayAnswer(tenure, request.prefix().position())
+        ? found
+        : null;
   }
 
   private boolean hasMarkedKey(Tenure tenure, PageRequest request, KnownKeys.Found found) {
@@ -196,7 +196,7 @@ final class Listings {
 
     private void stalled() {
       lulls.remove(name);
-      waiting.forEach(asked -> fetches.fetch(asked.request(), asked.reader()));
+      waiting.forEach(asked -> fetches.bypass(asked.request(), asked.reader()));
       claim.release();
     }
   }

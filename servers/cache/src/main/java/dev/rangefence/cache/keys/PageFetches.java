@@ -4,12 +4,16 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.StampedPage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +45,31 @@ final class PageFetches {
     this.known = known;
   }
 
-  void fetch(PageRequest request, PageReader reader) {
+  /** Reads a page that this server is serving and does not know. */
+  void fill(PageRequest request, PageReader reader) {
+    fetch(request, reader, false);
+  }
+
+  /**
+   * Reads a page that this server may not answer from memory, so that storage must tell its age.
+   */
+  void bypass(PageRequest request, PageReader reader) {
+    fetch(request, reader, reader.wantsAge());
+  }
+
+  private void fetch(PageRequest request, PageReader reader, boolean needsStamp) {
     Fetch fetch = out.get(request);
-    if (fetch != null) {
-      (fetch.sent ? fetch.lateReaders : fetch.readers).add(reader);
-    } else if (out.size() < MAX_FETCHES) {
+    if (fetch == null && out.size() >= MAX_FETCHES) {
+      reader.declined(Decline.OVERLOADED);
+      return;
+    }
+    if (fetch == null) {
       fetch = new Fetch(request);
-      fetch.readers.add(reader);
       out.put(request, fetch);
       shard.loop().execute(fetch::send); // Later, so that readers who start over share it.
-    } else {
-      reader.declined(Decline.OVERLOADED);
     }
+    (fetch.sent ? fetch.lateReaders : fetch.readers).add(reader);
+    fetch.needsStamp |= needsStamp;
   }
 
   void noteCommit(Tenure tenure, Key key, Version version) {
@@ -78,6 +95,7 @@ final class PageFetches {
     private final List<PageReader> readers = new ArrayList<>(1);
     private final List<PageReader> lateReaders = new ArrayList<>(0);
     private final Map<Key, Version> committed = new LinkedHashMap<>();
+    private boolean needsStamp;
     private boolean sent;
 
     /** The tenure whose known keys the answer may join, if any. */
@@ -90,41 +108,70 @@ final class PageFetches {
     void send() {
       sent = true;
       if (shard.isClosed()) {
-        end(null, Decline.UNAVAILABLE);
+        decline(Decline.UNAVAILABLE);
         return;
       }
-      filling = shard.unbrokenTenureAt(request.prefix().position());
-      int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
       shard.counters().add(Count.STORAGE_LISTINGS);
-      Futures.whenDone(
-          shard.store().list(request.prefix().asKey(), request.after(), limit),
-          shard.loop(),
-          (page, failure) -> end(page, page == null ? declineAfter(failure) : Decline.UNAVAILABLE));
-    }
-
-    private Decline declineAfter(@Nullable Throwable failure) {
-      Decline why = Decline.after(failure);
-      if (!why.isOverload()) {
-        shard.ownership().storageFailed(request.prefix().position());
-      }
-      return why;
-    }
-
-    private void end(@Nullable KeyPage page, Decline ifNone) {
-      out.remove(request);
-      if (page == null) {
-        readers.forEach(reader -> reader.declined(ifNone));
+      Key prefix = request.prefix().asKey();
+      if (needsStamp) {
+        await(shard.store().listStamped(prefix, request.after(), request.limit()), this::stamped);
       } else {
-        learn(page);
-        KeyPage asked = page.entries().size() > request.limit() ? cut(page) : page;
-        readers.forEach(reader -> listings.answerAfterFetch(request, reader, asked));
+        filling = shard.unbrokenTenureAt(prefix.position());
+        int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
+        await(shard.store().list(prefix, request.after(), limit), this::listed);
       }
+    }
+
+    private <T> void await(CompletableFuture<T> answer, Consumer<T> onAnswer) {
+      Futures.whenDone(
+          answer,
+          shard.loop(),
+          (result, failure) -> {
+            if (result == null) {
+              decline(shard.storageFailed(request.prefix().position(), failure));
+            } else {
+              onAnswer.accept(result);
+            }
+          });
+    }
+
+    private void stamped(StampedPage answer) {
+      Fingerprint contents = Fingerprint.EMPTY;
+      for (KeyPage.Entry row : answer.page().entries()) {
+        contents = contents.plus(row.key(), row.version());
+      }
+      long hash = answer.page().more() ? ~contents.hash() : contents.hash();
+      Key after = request.after();
+      int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
+      long sinceNanos = shard.sightings().sinceNanos(request, bytes, answer.absences(), hash);
+      end(reader -> reader.found(answer.page(), sinceNanos));
+    }
+
+    /** Answers from memory if it now can, as that knows the page's age. */
+    private void listed(KeyPage page) {
+      learn(page);
+      KnownKeys.Found found = listings.servable(request);
+      if (found == null) {
+        KeyPage asked =
+            page.entries().size() > request.limit()
+                ? KeyPage.of(page.entries(), request.limit())
+                : page;
+        long nowNanos = shard.loop().clock().nanos();
+        end(reader -> reader.found(asked, nowNanos));
+      } else {
+        end(reader -> reader.found(found.page(), found.sinceNanos()));
+      }
+    }
+
+    private void decline(Decline why) {
+      end(reader -> reader.declined(why));
+    }
+
+    private void end(Consumer<PageReader> answer) {
+      out.remove(request);
+      readers.forEach(answer);
       lateReaders.forEach(reader -> listings.list(request, reader));
       listings.keepWithinLimit();
-    }
-
-    private KeyPage cut(KeyPage page) {
-      return KeyPage.of(page.entries(), request.limit());
     }
 
     private void learn(KeyPage page) {

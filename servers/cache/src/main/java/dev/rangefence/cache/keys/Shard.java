@@ -140,6 +140,15 @@ final class Shard {
     return shared.isElsewhere(key, routedEpoch);
   }
 
+  /** Reports a failed read unless storage was only busy, and returns what its readers are told. */
+  Decline storageFailed(long position, @Nullable Throwable failure) {
+    Decline why = Decline.after(failure);
+    if (!why.isOverload()) {
+      ownership().storageFailed(position);
+    }
+    return why;
+  }
+
   void checkInvariants() {
     claims.checkInvariants();
     listings.checkInvariants();

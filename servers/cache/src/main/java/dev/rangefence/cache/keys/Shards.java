@@ -98,6 +98,11 @@ public final class Shards {
     PageReader counted =
         new PageReader() {
           @Override
+          public boolean wantsAge() {
+            return reader.wantsAge();
+          }
+
+          @Override
           public void found(KeyPage page, long sinceNanos) {
             waitingReads.decrementAndGet();
             reader.found(page, sinceNanos);

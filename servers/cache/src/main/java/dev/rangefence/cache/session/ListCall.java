@@ -45,6 +45,11 @@ final class ListCall implements PageReader {
   }
 
   @Override
+  public boolean wantsAge() {
+    return request.wantsAge();
+  }
+
+  @Override
   public void found(KeyPage page, long sinceNanos) {
     loop.execute(() -> send(page, sinceNanos));
   }
