@@ -7,6 +7,7 @@ import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -117,13 +118,12 @@ public final class WitnessReporter implements AutoCloseable {
 
   /** In a large cluster each witness reports a random few, and together they cover every group. */
   private List<GroupMark> someNews() {
-    List<GroupMark> all = news().toList();
-    int excess = all.size() - MAX_UNASKED_MARKS;
-    int first = excess <= 0 ? 0 : loop.random().nextInt(all.size());
-    return Stream.concat(all.stream(), all.stream())
-        .skip(first)
-        .limit(Math.min(all.size(), MAX_UNASKED_MARKS))
-        .toList();
+    List<GroupMark> all = new ArrayList<>(news().toList());
+    if (all.size() <= MAX_UNASKED_MARKS) {
+      return all;
+    }
+    Collections.shuffle(all, loop.random());
+    return all.subList(0, MAX_UNASKED_MARKS);
   }
 
   private Stream<GroupMark> news() {
