@@ -79,3 +79,36 @@ again. Placement now leaves such a group alone. That change and the 5 s rule cam
 - A tablet of 210 MB moved in about 7 s with one page under way, and in about 5 s with three, onto a node that was copying two
   snapshots too. The runs are not alike, so that is weak evidence. A group still takes part in one move at a time.
 - We raised the chunks under way in a copy from four to eight, and saw no clear change. The tunnel may be the limit.
+
+## The last run
+
+2,000,000 keys of 20 KB, which is 40 GB and 10 GB a node, in one run of 26 minutes. It had twelve
+storage machines with two AMD EPYC cores, 8 GB of memory and 25 GB of disk each, with TLS over a
+software tunnel. Two more machines ran the load of `bench storage` against them, from a wrapper that
+is not in the repository. On one large machine, `--keys 2000000 --recovery` is the nearest equivalent.
+
+The load was 8,000 writes/s on random keys, a tenth of them deletes, which leaves 9 GB a node alive.
+All 2,000,000 keys read back right at the end.
+
+| Figure | Result | Slowest write meanwhile |
+|---|---|---|
+| Filling | 105 s, or 19,000 writes/s | |
+| A node's disk, while the data is overwritten 3.3 times | 16.3–19.7 GB, with no trend; up to 21 GB while it or a peer catches up | |
+| Write p50 / p99, the median of 10 s rounds with no fault | 7.2 / 23 ms; the worst round's p99 was 227 ms | 0.5 s |
+| A snapshot of a replica of 5 GB | 0.02–0.4 s; up to 2.1 s while filling | |
+| Restart after a kill, until ready | 4.5 s | 0.5 s |
+| All twelve killed at once, with their page caches dropped | 3.4–8.9 s | 6.9 s |
+| Refilling a node from an empty disk, 15 GB | 142 s | 3.6 s |
+| Catching up after 75 s away, with room for one more replica only | 167 s | 1.2 s |
+| A dead node drained at 2,000 writes/s: a replica of 3.4 GB made again | 30–50 s | 0.5 s |
+| The same, until its third group had been emptied and ended | 132 s | |
+| An empty node added at 2,000 writes/s, until it has its share | 165 s | 0.2 s |
+
+Copies ran at 70 to 110 MB/s into a node. At these rates a node that is away for more than about half
+a minute needs a whole new copy. A change of leader starts a copy afresh.
+
+## Under churn
+
+With no data and 8,000 range moves a minute (`rangefence churn`) on a local cluster, these stay level
+from the first minute on, over 36,000 moves: a controller's folder at 12–16 MB, a storage node's at
+47–57 MB, and that node's open files at 177–186.

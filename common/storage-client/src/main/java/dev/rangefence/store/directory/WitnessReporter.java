@@ -76,7 +76,8 @@ public final class WitnessReporter implements AutoCloseable {
         .whenComplete((reply, _) -> {
           if (closed) {
             return;
-          } else if (reply instanceof Promises promises) {
+          }
+          if (reply instanceof Promises promises) {
             marks.forEach(mark -> reported.put(mark.group(), mark));
             keep(promises);
           } else {
