@@ -104,6 +104,10 @@ final class LeaderSearch {
     return answersInARow.getOrDefault(member, 0) >= STEADY_ANSWERS;
   }
 
+  private long promisedTerm() {
+    return witness.markOf(group).promisedTerm();
+  }
+
   private boolean isSilent() {
     return unansweredSinceNanos != null && clock.nanos() - unansweredSinceNanos >= SILENCE_NANOS;
   }
@@ -111,7 +115,7 @@ final class LeaderSearch {
   private void ask(LeaderPath path) {
     if (asking.add(path)) {
       caller
-          .call(path.member(), path.wrap(new ToGroup(group, new WhoLeads())), TIMEOUT)
+          .call(path.member(), path.wrap(new ToGroup(group, new WhoLeads(promisedTerm()))), TIMEOUT)
           .whenComplete((reply, _) -> {
             asking.remove(path);
             if (!path.relayed()) {
@@ -130,7 +134,7 @@ final class LeaderSearch {
       reported = standing.members();
     }
     // The witness would refuse every answer from a term below its promise.
-    if (!standing.leading() || standing.term() < witness.markOf(group).promisedTerm()) {
+    if (!standing.leading() || standing.term() < promisedTerm()) {
       doubt(path);
       listener.onNotLeading(path);
     } else if (isBetter(path, standing.term())) {

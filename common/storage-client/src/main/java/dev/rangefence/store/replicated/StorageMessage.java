@@ -45,9 +45,12 @@ public sealed interface StorageMessage {
   /** What one group is asked. Only its leader acts on it. */
   sealed interface Request {}
 
-  /** Answered by any replica, with its {@link Standing}. */
+  /**
+   * Answered by any replica, with its {@link Standing}. A leader below {@code promisedTerm} steps
+   * down, since the asker would refuse its every answer (G11).
+   */
   @Tag(0)
-  record WhoLeads() implements Request {}
+  record WhoLeads(long promisedTerm) implements Request {}
 
   @Tag(1)
   record Read(Key key) implements Request {}

@@ -114,7 +114,8 @@ public final class Group {
   }
 
   public CompletableFuture<StorageMessage> answer(Request request) {
-    if (request instanceof WhoLeads) {
+    if (request instanceof WhoLeads(long promisedTerm)) {
+      heed(promisedTerm);
       return completedFuture(standing(replica().leading()));
     }
     return onLoop(() -> serve(request).thenApply(this::withPosition));
@@ -256,6 +257,7 @@ public final class Group {
           loop.every(
               TICK,
               () -> {
+                heed(outside.witness().markOf(id).promisedTerm());
                 committer.flush();
                 upkeep.tick();
                 publish();
@@ -265,6 +267,12 @@ public final class Group {
               term, new QuorumReads(term, () -> standing(false)), committer, upkeep, ticker);
     }
     publish();
+  }
+
+  private void heed(long promisedTerm) {
+    if (replica().leading() && replica().status().term() < promisedTerm) {
+      replica().notePromise(promisedTerm);
+    }
   }
 
   private void publish() {
