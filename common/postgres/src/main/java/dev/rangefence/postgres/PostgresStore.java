@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
@@ -69,11 +68,6 @@ final class PostgresStore implements RestorableStore {
   public CompletableFuture<Together> readTogether(List<Key> keys) {
     Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
     return lookUp(lanes -> lanes.readsTogether, keys);
-  }
-
-  @Override
-  public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());
   }
 
   @Override

@@ -42,13 +42,11 @@ public interface Store extends AutoCloseable {
    * Like {@link #read} for each key, in the order given, but leaves the values behind (L9). In a
    * call of up to 1,024 keys, those at one position are read as of one instant.
    */
-  CompletableFuture<List<Version>> versions(List<Key> keys);
+  CompletableFuture<List<Stamp>> stamps(List<Key> keys);
 
-  /** Like {@link #versions}, but also tells one absence of a key from another. */
-  default CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
-    return versions(keys)
-        .thenApply(
-            all -> all.stream().map(version -> new Stamp(!version.isAbsent(), version)).toList());
+  /** The versions of the keys' {@link #stamps}. */
+  default CompletableFuture<List<Version>> versions(List<Key> keys) {
+    return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());
   }
 
   /**
@@ -59,10 +57,7 @@ public interface Store extends AutoCloseable {
   CompletableFuture<KeyPage> list(Key prefix, @Nullable Key after, int limit);
 
   /** Like {@link #list}, at the further cost of looking at the position's tombstones. */
-  default CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
-    return list(prefix, after, limit)
-        .thenApply(page -> new StampedPage(page, Stamp.UNKNOWN_ABSENCE));
-  }
+  CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit);
 
   /**
    * Makes one attempt at {@code write}, whose token must already be installed at its position (G4).

@@ -3,7 +3,6 @@ package dev.rangefence.store;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +23,6 @@ public class ForwardingStore implements Store {
   @Override
   public CompletableFuture<Together> readTogether(List<Key> keys) {
     return real.readTogether(keys);
-  }
-
-  @Override
-  public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    return real.versions(keys);
   }
 
   @Override

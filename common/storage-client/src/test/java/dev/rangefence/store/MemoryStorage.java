@@ -201,11 +201,6 @@ public final class MemoryStorage implements Store.Opener {
     }
 
     @Override
-    public CompletableFuture<List<Version>> versions(List<Key> keys) {
-      return query(() -> keys.stream().map(key -> peek(key).version()).toList());
-    }
-
-    @Override
     public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
       return query(() -> keys.stream().map(MemoryStorage.this::stamp).toList());
     }

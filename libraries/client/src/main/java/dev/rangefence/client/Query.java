@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If keys have changed again, their owners are asked to pause writes from here on (S5).
  * </ol>
  *
- * The caller sees no answer before the last round has ended.
+ * Only a {@link ProvisionalReader} sees an answer before the last round has ended.
  */
 final class Query<T> extends Operation<T> {
   private static final int FIRST_ROUND_WITH_PAUSES = 3;
@@ -61,12 +61,12 @@ final class Query<T> extends Operation<T> {
   void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
     @Nullable Copy[] leased = reads.copies().findLeased(newKeys, nowNanos, nowMillis);
     int first = set.size() - newKeys.length;
-    for (int i = 0; i < newKeys.length; i++) {
+    for (int i = 0; i < newKeys.length && !done(); i++) {
       Copy copy = i < leased.length ? leased[i] : null;
       if (copy == null) {
         open(first + i);
       } else {
-        set.record(first + i, copy, nowNanos);
+        record(first + i, copy, nowNanos);
       }
     }
     reads.counters().queries.increment();
@@ -76,7 +76,7 @@ final class Query<T> extends Operation<T> {
         open(slot);
       }
     }
-    if (openCount == 0 && set.isSnapshot()) {
+    if (openCount == 0 && !done() && set.isSnapshot()) {
       deliver();
     }
   }
@@ -129,9 +129,23 @@ final class Query<T> extends Operation<T> {
    * the caller must call {@link #outliveFrame}.
    */
   void answer(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
-    int grownBytes = value.length() - set.value(slot).length();
-    set.record(slot, version, value, fromNanos, untilNanos, group);
-    answered(slot, grownBytes);
+    int heldBytes = set.value(slot).length();
+    record(slot, version, value, fromNanos, untilNanos, group);
+    answered(slot, (long) set.value(slot).length() - heldBytes);
+  }
+
+  /** Takes a copy that was found leased after {@code nowNanos}. */
+  private void record(int slot, Copy leased, long nowNanos) {
+    record(slot, leased.version(), leased.value(), leased.sinceNanos, nowNanos, Spans.ALONE);
+  }
+
+  private void record(
+      int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+    try {
+      set.record(slot, version, value, fromNanos, untilNanos, group);
+    } catch (RuntimeException | Error thrown) {
+      failWith(thrown); // A reader's failure must not break the link that others share.
+    }
   }
 
   /** Takes a page that is {@link #needed}. */
@@ -149,7 +163,7 @@ final class Query<T> extends Operation<T> {
 
   /** Copies a value that is still in its frame, unless the query has ended meanwhile. */
   void outliveFrame(int slot) {
-    if (!done() && set.isAnswered(slot)) {
+    if (!done() && set.holdsValues() && set.isAnswered(slot)) {
       set.keep(slot);
     }
   }
@@ -179,25 +193,24 @@ final class Query<T> extends Operation<T> {
 
   /** Says whether that was enough to end the query. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
-    for (int slot = 0; slot < open.length; slot++) {
+    for (int slot = 0; slot < open.length && !done(); slot++) {
       boolean isKey = set.pageRequest(slot) == null;
       Copy copy = isKey && set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
       if (copy != null && copy.isLeased(nowNanos, nowMillis)) {
-        set.record(slot, copy, nowNanos);
+        record(slot, copy, nowNanos);
       }
     }
-    return set.isContradicted() || set.isSnapshot();
+    return done() || set.isContradicted() || set.isSnapshot();
   }
 
   private void deliver() {
-    T made;
-    try {
-      made = result.apply(set);
-    } catch (RuntimeException | Error thrown) {
-      // As with any callback of a future. It must not break the link that others share.
-      failWith(thrown);
+    if (done()) {
       return;
     }
-    finish(made);
+    try {
+      finish(result.apply(set));
+    } catch (RuntimeException | Error thrown) {
+      failWith(thrown);
+    }
   }
 }

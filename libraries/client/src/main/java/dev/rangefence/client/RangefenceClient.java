@@ -79,8 +79,9 @@ public interface RangefenceClient extends AutoCloseable {
 
   /**
    * As {@link #getAllAsync(List)}, but lends each value to {@code reader}, which spares the client
-   * some copying. It suits callers that parse or forward values and keep none of the bytes. The
-   * reader sees no answer unless the whole snapshot could be read.
+   * some copying. It suits callers that parse or forward values and keep none of the bytes. Unless
+   * it is a {@link ProvisionalReader}, the reader sees no answer before the whole snapshot is
+   * proven.
    *
    * @return the number of keys found. It fails with a {@link ReadException}, or with what the
    *     reader threw.

@@ -40,6 +40,9 @@ final class ReadSet {
   /** The slots whose answers a caller has seen, if any. */
   private @Nullable BitSet shown;
 
+  /** If there is one, it gets each answer at once, and the set holds no value. */
+  private @Nullable ProvisionalReader provisional;
+
   private boolean contradicted;
   private long clockCheckNanos;
   private long clockCheckMillis;
@@ -52,6 +55,15 @@ final class ReadSet {
     this.spans = new Spans(keys.length, startNanos);
     this.clockCheckNanos = startNanos;
     this.clockCheckMillis = startMillis;
+  }
+
+  /** Call it before the first answer. What {@code reader} throws is thrown from {@code record}. */
+  void lendAtOnceTo(ProvisionalReader reader) {
+    provisional = reader;
+  }
+
+  boolean holdsValues() {
+    return provisional == null;
   }
 
   void add(Key[] more) {
@@ -126,8 +138,15 @@ final class ReadSet {
     }
     if (!same) {
       contradicted |= shown != null && shown.get(slot);
+      boolean replaces = isAnswered(slot);
       versions[slot] = version;
-      values[slot] = value;
+      values[slot] = provisional == null ? value : Bytes.EMPTY;
+      if (provisional != null) {
+        if (replaces) {
+          provisional.withdrawn(slot);
+        }
+        show(provisional, slot, value);
+      }
     }
   }
 
@@ -148,11 +167,6 @@ final class ReadSet {
   Listing listing(int slot, ListCursor cursor) {
     PageSlot page = Objects.requireNonNull(pages.get(slot));
     return new Listing(cursor, page.items, page.more);
-  }
-
-  /** Takes a copy that was found leased after {@code nowNanos}. */
-  void record(int slot, Copy leased, long nowNanos) {
-    record(slot, leased.version(), leased.value(), leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   /** Copies the slot's value out of its frame, if it is still there. */
@@ -180,18 +194,24 @@ final class ReadSet {
     return Arrays.asList(all);
   }
 
-  /** Shows each value where it lies, and returns how many keys have one. */
+  /** Shows each value that it holds where it lies, and returns how many keys have one. */
   int lendTo(ValueReader reader) {
     int found = 0;
     for (int slot = 0; slot < keys.length; slot++) {
-      if (versions[slot] == 0) {
-        reader.missing(slot);
-      } else {
-        found++;
-        reader.found(slot, new Version(versions[slot]), view(value(slot)));
+      found += versions[slot] == 0 ? 0 : 1;
+      if (holdsValues()) {
+        show(reader, slot, value(slot));
       }
     }
     return found;
+  }
+
+  private void show(ValueReader reader, int slot, Payload value) {
+    if (versions[slot] == 0) {
+      reader.missing(slot);
+    } else {
+      reader.found(slot, new Version(versions[slot]), view(value));
+    }
   }
 
   private static ByteBuffer view(Payload value) {

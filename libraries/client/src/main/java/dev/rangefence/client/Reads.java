@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -260,23 +261,22 @@ final class Reads {
       }
       boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
       long version = unchanged ? asks.heldVersion(index) : answers.version(row);
-      if (unchanged) {
-        Invariant.check(version != 0, "a server confirms only a version that was offered");
-        if (want.held == null && !want.needed()) {
-          return;
-        }
-        value = want.held == null ? want.query.set().value(want.slot) : want.held.value();
-      }
+      Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
+      // Null if this confirms the query's own answer, which then needs no value.
+      Payload whole = !unchanged ? value : want.held == null ? null : want.held.value();
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.
       LeaseTerm granted = answers.leased(row) ? connection.leaseTerm() : null;
-      Copy copy = copies.learn(asks.key(index), version, value, repliedNanos, source, granted);
+      Copy copy =
+          whole == null
+              ? null
+              : copies.learn(asks.key(index), version, whole, repliedNanos, source, granted);
       if (want.needed()) {
         count(want, unchanged);
         long fromNanos = repliedNanos - answers.ageNanos(row);
         if (copy != null && version != 0 && copy.sinceNanos - fromNanos < 0) {
           fromNanos = copy.sinceNanos;
         }
-        Payload best = copy == null ? value : copy.value();
+        Payload best = copy != null ? copy.value() : Objects.requireNonNullElse(whole, value);
         want.query.answer(want.slot, version, best, fromNanos, sentNanos, group);
       }
     }

@@ -57,16 +57,20 @@ final class RoutingClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
-    return read(keys, ReadSet::allVersioned, timeout);
+    return read(keys, null, ReadSet::allVersioned, timeout);
   }
 
   @Override
   public CompletableFuture<Integer> readInPlace(List<Key> keys, ValueReader reader) {
-    return read(keys, set -> set.lendTo(reader), readTimeout());
+    ProvisionalReader atOnce = reader instanceof ProvisionalReader willing ? willing : null;
+    return read(keys, atOnce, set -> set.lendTo(reader), readTimeout());
   }
 
   private <T> CompletableFuture<T> read(
-      List<Key> keyList, Function<ReadSet, T> result, Duration timeout) {
+      List<Key> keyList,
+      @Nullable ProvisionalReader atOnce,
+      Function<ReadSet, T> result,
+      Duration timeout) {
     Key[] keys = keyList.toArray(new Key[0]);
     for (Key key : keys) {
       Objects.requireNonNull(key, "a key is null");
@@ -78,6 +82,9 @@ final class RoutingClient implements RangefenceClient {
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
     ReadSet set = new ReadSet(keys, nowNanos, nowMillis);
+    if (atOnce != null) {
+      set.lendAtOnceTo(atOnce);
+    }
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
     return read(query, keys, nowNanos, nowMillis);
   }

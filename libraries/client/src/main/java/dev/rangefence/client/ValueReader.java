@@ -6,7 +6,8 @@ import java.nio.ByteBuffer;
 /**
  * Takes the answers of {@link RangefenceClient#readInPlace}, once all are known to be of one
  * instant. It is called once for each key, in their order, on the caller's thread or the client's
- * loop. It must not block.
+ * loop. It must not block. Values that arrive early are copied meanwhile, which a {@link
+ * ProvisionalReader} avoids.
  */
 public interface ValueReader {
   /**

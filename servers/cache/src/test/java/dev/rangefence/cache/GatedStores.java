@@ -1,7 +1,6 @@
 package dev.rangefence.cache;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.ForwardingStore;
@@ -62,11 +61,6 @@ final class GatedStores implements Store.Opener {
       @Override
       public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
         return reads.pass(store.stamps(keys));
-      }
-
-      @Override
-      public CompletableFuture<List<Version>> versions(List<Key> keys) {
-        return reads.pass(store.versions(keys));
       }
 
       @Override

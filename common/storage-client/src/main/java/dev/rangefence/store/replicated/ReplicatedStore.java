@@ -8,7 +8,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Network;
@@ -117,11 +116,6 @@ public final class ReplicatedStore implements Store {
     return router
         .send(request.prefix().position(), request)
         .thenApply(reply -> expect(Listed.class, reply).page());
-  }
-
-  @Override
-  public CompletableFuture<List<Version>> versions(List<Key> keys) {
-    return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());
   }
 
   @Override

@@ -6,8 +6,8 @@ import dev.rangefence.bench.load.PreciseSleep;
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.ValueReader;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
@@ -39,7 +39,12 @@ final class RangefenceLoadClient implements LoadClient {
         });
   }
 
-  private record Checker(Query query) implements ValueReader {
+  private record Checker(Query query) implements ProvisionalReader {
+    @Override
+    public void withdrawn(int index) {
+      query.withdrawn();
+    }
+
     @Override
     public void found(int index, Version version, ByteBuffer value) {
       query.found(index, value, version.value());

@@ -62,6 +62,11 @@ public final class Query {
     count(ledger.missing(keys[index], floors[index]));
   }
 
+  /** An answer was taken back, and another follows. Both are checked. */
+  public void withdrawn() {
+    answers--;
+  }
+
   private void count(Verdict verdict) {
     answers++;
     if (verdict == Verdict.STALE) {
