@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Admission {
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final long NOTICE_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FLOOR_PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
@@ -106,7 +107,12 @@ public final class Admission {
     if (floor == null) {
       return applicant.obstacle();
     }
-    return atFloor ? null : Obstacles.CATCHING_UP;
+    if (atFloor) {
+      return null;
+    }
+    return loop.clock().nanos() - ledNanos > NOTICE_NANOS
+        ? Obstacles.NOT_LED
+        : Obstacles.CATCHING_UP;
   }
 
   private void admit(LogPosition newFloor, long term) {

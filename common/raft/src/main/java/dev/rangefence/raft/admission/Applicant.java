@@ -98,7 +98,9 @@ final class Applicant {
     Optional<Report> leader = roll.leader();
     Optional<String> followed = roll.followed();
     if (rival.isPresent()) {
-      retry(Obstacles.rival(rival.get()), PAUSE);
+      // At this very address it is the last run, which peers have yet to miss.
+      boolean here = rival.get().equals(roster.self().address());
+      retry(here ? Obstacles.STARTING : Obstacles.rival(rival.get()), PAUSE);
     } else if (roll.hasOutrun(leader) && roll.occasion().isPresent()) {
       enterWithoutLeader(roll);
     } else if (leader.isPresent()) {
@@ -174,7 +176,7 @@ final class Applicant {
           if (answer.promisedTerm() > term) {
             retry(obstacle, PAUSE);
           } else {
-            claim(roll, occasion, new Claim(term, answer.acknowledged()));
+            claim(roll, occasion, new Claim(term, roll.longestLog()));
           }
         });
   }
@@ -191,7 +193,7 @@ final class Applicant {
                   .filter(now -> now == asked || asked == Occasion.UNVOUCHED)
                   .isPresent();
           if (enough && roll.highestTerm() == claim.term()) {
-            finish(roll.longestLog().max(claim.acknowledged()), claim.term());
+            finish(roll.longestLog().max(claim.floor()), claim.term());
           } else {
             retry(obstacle, PAUSE);
           }

@@ -25,9 +25,9 @@ public record Inquiry(
   public record Prove() implements Purpose {}
 
   /**
-   * Enter {@code term}, and vote for no log that lacks {@code acknowledged}. The witnesses have
-   * named that position, and promised to refuse earlier terms.
+   * Enter {@code term}, and vote for no log short of {@code floor}. The witnesses know of nothing
+   * beyond that floor, and have promised to refuse earlier terms.
    */
   @Tag(3)
-  public record Claim(long term, LogPosition acknowledged) implements Purpose {}
+  public record Claim(long term, LogPosition floor) implements Purpose {}
 }

@@ -27,8 +27,8 @@ final class Responder {
     boolean current =
         roster.meet(inquiry.from(), inquiry.lineage(), inquiry.boots(), inquiry.admitted());
     CompletableFuture<Boolean> stored = roster.stored();
-    if (current && inquiry.purpose() instanceof Claim(long term, LogPosition acknowledged)) {
-      claims.accept(acknowledged, term);
+    if (current && inquiry.purpose() instanceof Claim(long term, LogPosition floor)) {
+      claims.accept(floor, term);
       stored = stored.thenCombine(replica.raiseTerm(term), Boolean::logicalAnd);
     }
     return stored.thenCompose(written -> {

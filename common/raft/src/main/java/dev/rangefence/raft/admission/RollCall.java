@@ -48,10 +48,14 @@ final class RollCall {
     return strangers;
   }
 
-  /** Where a process other than this one is admitted under this name, if anyone hears one. */
+  /**
+   * Where another process has a better right to this name, if anyone hears one: it is admitted, or
+   * it is starting with a later boot.
+   */
   Optional<Address> rival() {
+    Presence enough = isSuperseded(own) ? Presence.STARTING : Presence.ADMITTED;
     Stream<Member> direct = all.stream().filter(it -> it.state().admitted()).map(Report::from);
-    return Stream.concat(direct, all.stream().flatMap(RollCall::admittedContacts))
+    return Stream.concat(direct, all.stream().flatMap(it -> contactsOf(it, enough)))
         .filter(member -> member.name().equals(own.name()))
         .map(Member::address)
         .findFirst();
@@ -73,7 +77,7 @@ final class RollCall {
   boolean canCommitWithoutThisReplica(Report leader) {
     List<String> itsVoters = leader.state().voters();
     long heard =
-        Stream.concat(Stream.of(leader.from()), admittedContacts(leader))
+        Stream.concat(Stream.of(leader.from()), contactsOf(leader, Presence.ADMITTED))
             .map(Member::name)
             .filter(name -> itsVoters.contains(name) && !name.equals(own.name()))
             .count();
@@ -149,20 +153,22 @@ final class RollCall {
         intact == voters.size() && intact > 1 ? Occasion.EVERY_VOTER_ANSWERED : Occasion.UNVOUCHED);
   }
 
-  /** A peer may not know yet that a later boot has been seen under its name. */
   private DiskState diskOf(Report peer) {
-    return all.stream().anyMatch(it -> Boot.numberOf(peer.name(), it.boots()) > bootOf(peer))
-        ? DiskState.BEHIND
-        : peer.disk();
+    return isSuperseded(peer) ? DiskState.BEHIND : peer.disk();
+  }
+
+  /** The peer itself may not know yet. */
+  private boolean isSuperseded(Report peer) {
+    return all.stream().anyMatch(it -> Boot.numberOf(peer.name(), it.boots()) > bootOf(peer));
   }
 
   private Stream<ReplicaState> states() {
     return byName.values().stream().map(Report::state);
   }
 
-  private static Stream<Member> admittedContacts(Report report) {
+  private static Stream<Member> contactsOf(Report report, Presence least) {
     return report.contacts().stream()
-        .filter(contact -> contact.presence() == Presence.ADMITTED)
+        .filter(contact -> contact.presence().compareTo(least) >= 0)
         .map(Contact::member);
   }
 

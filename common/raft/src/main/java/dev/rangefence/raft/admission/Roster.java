@@ -222,11 +222,15 @@ public final class Roster {
   }
 
   private void learn(Boot boot) {
-    if (!boot.name().equals(self.name())) {
-      numbers.merge(boot.name(), boot.number(), Math::max);
-    } else if (boot.number() > ownNumber()) {
+    if (boot.number() <= numbers.getOrDefault(boot.name(), 0L)) {
+      return;
+    }
+    if (boot.name().equals(self.name())) {
       rival = Math.max(rival, boot.number());
       disk = DiskState.BEHIND;
+    } else {
+      numbers.put(boot.name(), boot.number());
+      addresses.find(boot.name()).map(Member::address).ifPresent(addresses::doubt);
     }
   }
 

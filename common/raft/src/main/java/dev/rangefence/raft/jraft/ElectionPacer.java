@@ -1,7 +1,9 @@
 package dev.rangefence.raft.jraft;
 
-import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.core.ElectionPriority;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.entity.PeerId;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,7 @@ final class ElectionPacer {
   private static final int WIDEST_SPREAD_MS = 6400;
   private static final int HASTY_TIMEOUT_MS = 20;
 
-  private final Node node;
+  private final NodeImpl node;
   private final Clock clock;
   private final Duration timeout;
   private @Nullable String leader;
@@ -31,7 +33,7 @@ final class ElectionPacer {
   private long lastVoteTerm;
   private boolean hasty;
 
-  ElectionPacer(Node node, Clock clock, Duration timeout) {
+  ElectionPacer(NodeImpl node, Clock clock, Duration timeout) {
     this.node = node;
     this.clock = clock;
     this.timeout = timeout;
@@ -62,6 +64,17 @@ final class ElectionPacer {
       spread(Math.min(2 * node.getRaftOptions().getMaxElectionDelayMs(), WIDEST_SPREAD_MS));
     }
     relax();
+  }
+
+  /**
+   * A replica that may not stand must not try. As a sole voter it would raise its term with each
+   * try, and so depose every leader that came to bring it up to date.
+   */
+  void allowElections(boolean allowed) {
+    PeerId self = node.getServerId();
+    if (allowed == self.isPriorityNotElected()) {
+      self.setPriority(allowed ? ElectionPriority.Disabled : ElectionPriority.NotElected);
+    }
   }
 
   void tick() {

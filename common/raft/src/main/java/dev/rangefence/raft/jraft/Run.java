@@ -165,6 +165,7 @@ final class Run<C, R> {
     report();
     changes.refresh();
     snapshots.tick();
+    pacer.allowElections(admission.mayStand());
     if (admission.mayFollow()) {
       pacer.tick();
     }

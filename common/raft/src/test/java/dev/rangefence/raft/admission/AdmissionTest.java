@@ -1,0 +1,369 @@
+package dev.rangefence.raft.admission;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Witnesses;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** G9 in simulated time, with Raft played by hand. */
+class AdmissionTest {
+  private final SimWorld world = new SimWorld(1);
+  private final Loop loop = world.process("all", Role.STORAGE).loop();
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Witnesses.Question> questions = new ArrayList<>();
+  private List<Member> founders;
+  private LogPosition acknowledged = LogPosition.START;
+  private boolean witnessesAnswer = true;
+  private long promisedTerm;
+
+  private record Disk(Roster.Image roster, long term, LogPosition last) {}
+
+  private final class Node implements LocalReplica {
+    final Member member;
+    Disk disk;
+    Roster roster;
+    Admission admission;
+    Gossip gossip;
+    String leader;
+    boolean reachable = true;
+
+    Node(String name, String host) {
+      member = new Member(name, SimWorld.addressOf(host));
+      wipe();
+      nodes.add(this);
+    }
+
+    void wipe() {
+      disk = new Disk(Roster.Image.blank(member), 0, LogPosition.START);
+    }
+
+    void start() {
+      kill();
+      Peers peers = (address, inquiry) -> ask(this, address, inquiry);
+      roster = new Roster(member, disk.roster(), founders, loop.clock(), this::store);
+      admission = new Admission(loop, roster, this, peers, AdmissionTest.this::askWitnesses);
+      gossip = new Gossip(loop, roster, this, peers);
+      loop.execute(admission::start);
+      loop.execute(gossip::start);
+    }
+
+    void kill() {
+      if (admission != null) {
+        admission.stop();
+        gossip.stop();
+      }
+      admission = null;
+      leader = null;
+    }
+
+    boolean follows() {
+      return admission != null && reachable && admission.mayFollow();
+    }
+
+    CompletableFuture<Boolean> store(Roster.Image image) {
+      disk = new Disk(image, disk.term(), disk.last());
+      return CompletableFuture.supplyAsync(() -> true, loop);
+    }
+
+    /** Leads whoever follows in the next term, and has an entry acknowledged. */
+    void lead() {
+      long term = followers().mapToLong(it -> it.disk.term()).max().orElseThrow() + 1;
+      followers()
+          .forEach(node -> {
+            node.leader = member.name();
+            node.disk = new Disk(node.disk.roster(), term, node.disk.last());
+          });
+      acknowledged = prove().join().orElseThrow();
+      settle();
+    }
+
+    @Override
+    public ReplicaState state() {
+      List<String> voters = founders.stream().map(Member::name).toList();
+      boolean admitted = admission != null && admission.mayFollow();
+      return new ReplicaState(disk.term(), disk.last(), voters, leader, admitted, true, false);
+    }
+
+    @Override
+    public CompletableFuture<Optional<LogPosition>> prove() {
+      if (!member.name().equals(leader) || 2 * followers().count() <= founders.size()) {
+        return completedFuture(Optional.empty());
+      }
+      LogPosition entry = new LogPosition(disk.term(), disk.last().index() + 1);
+      followers().forEach(node -> node.disk = new Disk(node.disk.roster(), entry.term(), entry));
+      return completedFuture(Optional.of(entry));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> raiseTerm(long term) {
+      if (term > disk.term()) {
+        disk = new Disk(disk.roster(), term, disk.last());
+        leader = null;
+      }
+      return completedFuture(true);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aGroupIsFoundedOnlyByAllItsFounders(int size) {
+    create(size);
+    nodes.subList(1, size).forEach(Node::start);
+    settle();
+    assertThat(followers()).isEmpty();
+
+    nodes.getFirst().start();
+    settle();
+    assertThat(nodes).allMatch(node -> node.admission.mayStand());
+    assertThat(nodes.stream().map(node -> node.roster.lineage()).distinct()).hasSize(1);
+    assertThat(questions.getFirst().occasion()).isEqualTo(Witnesses.Occasion.FOUNDING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void emptyDisksDoNotFoundAGroupThatTheWitnessesKnow(int size) {
+    found(size);
+    nodes.forEach(Node::kill);
+    nodes.forEach(Node::wipe);
+    nodes.forEach(Node::start);
+    settle();
+
+    assertThat(followers()).isEmpty();
+    assertThat(node(0).admission.obstacle()).contains("was acknowledged", "Lost disks");
+  }
+
+  @Test
+  void aLeaderAdmitsWithoutTheWitnessesAndWithoutANewTerm() {
+    found(3);
+    long term = node(0).disk.term();
+    LogPosition before = node(0).disk.last();
+    node(1).wipe();
+    node(1).start();
+    settle();
+
+    assertThat(questions).isEmpty();
+    assertThat(node(0).disk.term()).isEqualTo(term);
+    assertThat(node(1).admission.mayStand()).isFalse();
+    assertThat(node(1).admission.mayVoteFor(before)).isFalse();
+    assertThat(node(1).admission.mayVoteFor(node(0).disk.last())).isTrue();
+  }
+
+  @Test
+  void twoOfThreeCarryOnOnlyOnTheWitnessesWord() {
+    found(3);
+    nodes.forEach(Node::kill);
+    witnessesAnswer = false;
+    node(1).start();
+    node(2).start();
+    settle();
+    assertThat(followers()).isEmpty();
+    assertThat(node(1).admission.obstacle()).contains("no witness is up");
+
+    witnessesAnswer = true;
+    settle();
+    assertThat(followers()).hasSize(2).allMatch(node -> node.disk.term() >= promisedTerm);
+    assertThat(questions).allMatch(it -> it.occasion() == Witnesses.Occasion.UNVOUCHED);
+  }
+
+  @Test
+  void aRollbackThatNoPeerCanSeeWaitsAndDisturbsNobody() {
+    found(3);
+    Disk earlier = node(1).disk;
+    node(2).reachable = false;
+    node(0).lead();
+    node(0).kill();
+    node(2).leader = null;
+    node(2).reachable = true;
+    node(1).disk = earlier;
+    node(1).start();
+    settle();
+
+    assertThat(node(1).follows()).isFalse();
+    assertThat(node(1).admission.obstacle()).contains("was acknowledged", "start node-0");
+    assertThat(questions).allMatch(question -> question.term() == 0);
+
+    node(0).start();
+    settle();
+    assertThat(node(1).admission.mayVoteFor(node(2).disk.last())).isFalse();
+    assertThat(node(2).admission.mayStand()).isFalse();
+    assertThat(node(1).admission.mayVoteFor(acknowledged)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 1, true", "3, 1, true", "3, 2, false", "4, 2, true", "5, 2, true", "5, 3, false"})
+  void theIntactDisksMustMeetEveryMajority(int size, int wiped, boolean carriesOn) {
+    found(size);
+    nodes.forEach(Node::kill);
+    nodes.subList(0, wiped).forEach(Node::wipe);
+    nodes.forEach(Node::start);
+    world.runFor(Duration.ofSeconds(4));
+
+    assertThat(followers()).hasSize(carriesOn ? size : 0);
+  }
+
+  @Test
+  void aSupersededProcessLeavesAndYieldsToItsSuccessor() {
+    found(3);
+    node(1).reachable = false;
+    Node twin = new Node("node-1", "elsewhere");
+    twin.disk = node(1).disk;
+    twin.start();
+    settle();
+    assertThat(node(2).roster.accept("node-1", node(1).roster.lineage(), node(1).roster.boots()))
+        .isFalse();
+
+    node(1).reachable = true;
+    settle();
+    assertThat(node(1).follows()).isFalse();
+    assertThat(node(1).admission.obstacle()).contains("elsewhere", "stop one");
+    assertThat(twin.follows()).isTrue();
+  }
+
+  @Test
+  void ofTwoThatWaitTogetherTheLaterBootKeepsTheName() {
+    found(3);
+    node(1).kill();
+    Node successor = new Node("node-1", "elsewhere");
+    successor.start();
+    settle();
+    node(0).lead();
+    successor.kill();
+    settle();
+
+    node(0).kill();
+    node(2).leader = null;
+    witnessesAnswer = false;
+    node(1).start();
+    successor.start();
+    settle();
+    witnessesAnswer = true;
+    node(0).start();
+    settle();
+    assertThat(followers()).containsExactly(node(0), node(2), successor);
+  }
+
+  @Test
+  void aReplicaThatMissedAClaimDoesNotVoteInItsTerm() {
+    found(3);
+    node(0).kill();
+    node(1).start();
+    node(2).leader = null;
+    node(2).reachable = false;
+    node(0).start();
+    settle();
+
+    witnessesAnswer = false;
+    loop.execute(() -> node(2).admission.noteTerm(promisedTerm + 1));
+    settle();
+    assertThat(node(2).admission.mayVoteFor(acknowledged)).isFalse();
+    assertThat(node(2).admission.mayStand()).isFalse();
+  }
+
+  @Test
+  void aFloorThatDiedWithItsHolderIsGivenUp() {
+    found(3);
+    nodes.forEach(Node::kill);
+    LogPosition tail = new LogPosition(acknowledged.term(), acknowledged.index() + 1);
+    node(0).disk = new Disk(node(0).disk.roster(), tail.term(), tail);
+    nodes.forEach(Node::start);
+    settle();
+    node(0).kill();
+    assertThat(node(1).admission.mayStand()).isFalse();
+
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(followers()).hasSize(2).allMatch(node -> node.admission.mayStand());
+  }
+
+  @Test
+  void aDiskWithOnlyItsRosterLeftIsNotIntact() {
+    found(3);
+    nodes.forEach(Node::kill);
+    node(1).disk = new Disk(node(1).disk.roster(), 0, LogPosition.START);
+    node(1).start();
+    node(2).start();
+    settle();
+
+    assertThat(node(2).admission.obstacle()).contains("node-0", "outdated disks: node-1");
+  }
+
+  @Test
+  void aRosterForgetsFormerMembersButNoVoter() {
+    found(3);
+    List<Boot> visitors =
+        IntStream.range(0, 100)
+            .mapToObj(i -> new Boot("guest-" + i, Long.MAX_VALUE / 2 + i))
+            .toList();
+    node(0).roster.accept("guest-0", node(0).roster.lineage(), visitors);
+
+    assertThat(node(0).roster.boots())
+        .hasSize(16)
+        .map(Boot::name)
+        .contains("node-0", "node-1", "node-2", "guest-99");
+  }
+
+  private void create(int size) {
+    founders =
+        IntStream.range(0, size).mapToObj(i -> new Node("node-" + i, "host-" + i).member).toList();
+  }
+
+  private void found(int size) {
+    create(size);
+    nodes.forEach(Node::start);
+    settle();
+    node(0).lead();
+    questions.clear();
+  }
+
+  private Node node(int index) {
+    return nodes.get(index);
+  }
+
+  private Stream<Node> followers() {
+    return nodes.stream().filter(Node::follows);
+  }
+
+  private void settle() {
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  private CompletableFuture<Optional<Report>> ask(Node from, Address to, Inquiry inquiry) {
+    return CompletableFuture.supplyAsync(
+            () ->
+                nodes.stream()
+                    .filter(it -> it.member.address().equals(to) && it.admission != null)
+                    .filter(it -> it.reachable && from.reachable)
+                    .findFirst()
+                    .map(it -> it.admission.answer(inquiry))
+                    .orElse(completedFuture(Optional.empty())),
+            loop)
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Witnesses.Answer> askWitnesses(Witnesses.Question question) {
+    questions.add(question);
+    if (!witnessesAnswer) {
+      return CompletableFuture.failedFuture(new IOException("no witness is up"));
+    }
+    promisedTerm = Math.max(promisedTerm, question.term());
+    return completedFuture(new Witnesses.Answer(acknowledged, promisedTerm));
+  }
+}
