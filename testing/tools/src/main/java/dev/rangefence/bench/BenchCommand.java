@@ -6,12 +6,15 @@ import static java.util.Objects.requireNonNullElse;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.GeneratorProcess;
+import dev.rangefence.bench.deploy.RemotePeer;
 import dev.rangefence.bench.deploy.RunningCluster;
+import dev.rangefence.bench.driver.Endpoint;
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.linked.LinkedCommand;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.storage.StorageBenchCommand;
 import dev.rangefence.bench.workload.TrafficSpec;
+import dev.rangefence.bench.workload.Workload;
 import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
@@ -47,7 +50,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Parameters(
       arity = "0..1",
       paramLabel = "WORKLOAD",
-      description = "catalog, contended, permissions, hot-key, or a trace file.")
+      description = Workload.NAMES + ", or a trace file.")
   String workload = "";
 
   @Option(
@@ -73,6 +76,14 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Runs of each system. Default: 3 with peers, else 1.")
   @Nullable Integer runs;
+
+  @Option(
+      names = "--connect-to",
+      paramLabel = "SYSTEM",
+      converter = Contender.Converter.class,
+      description =
+          "What runs at --connect: rangefence (the default), valkey, valkey-tracking or memcached.")
+  Contender connectTo = Contender.RANGEFENCE;
 
   @Mixin Output output;
   @Mixin RunOptions runOptions;
@@ -118,11 +129,16 @@ public final class BenchCommand implements Callable<Integer> {
         var generator =
             new GeneratorProcess(
                 new Setup(
-                    system.endpoint(),
+                    system
+                        .endpoint()
+                        .evicting(
+                            contender != Contender.RANGEFENCE && systemOptions.cacheShare != null),
                     traffic,
                     trafficOptions.copies,
                     copyBytes,
-                    systemOptions.memoryBytes(data, 1)),
+                    systemOptions.caller(),
+                    systemOptions.serverCores,
+                    systemOptions.memoryBytes(data, systemOptions.serverCores)),
                 cores(),
                 systemOptions.jvmOptions(Role.CLIENT))) {
       var run = new Run(system, generator, runOptions, progress());
@@ -136,8 +152,9 @@ public final class BenchCommand implements Callable<Integer> {
   private Deployment deploy(Contender contender, Dataset data) throws IOException {
     if (!remote.isGiven()) {
       return systemOptions.start(contender, data);
+    } else if (contender != Contender.RANGEFENCE) {
+      return new RemotePeer(new Endpoint(contender.library, remote.addresses(), null));
     }
-
     return new RunningCluster(
         remote.open(),
         remote.credentials(),
@@ -157,6 +174,9 @@ public final class BenchCommand implements Callable<Integer> {
   }
 
   private Set<Contender> contenders() {
+    if (remote.isGiven()) {
+      return Set.of(connectTo);
+    }
     Set<Contender> all = EnumSet.of(Contender.RANGEFENCE, against.toArray(Contender[]::new));
     if (all.contains(Contender.VALKEY)) {
       all.add(Contender.VALKEY_TRACKING);
@@ -172,10 +192,14 @@ public final class BenchCommand implements Callable<Integer> {
     require(!contenders().isEmpty(), "--without leaves no system to measure");
     require(
         !remote.isGiven() || against.isEmpty(),
-        "peers run on this machine, so --against excludes --connect");
+        "--against starts peers on this machine: name one that runs elsewhere with --connect-to");
+    require(remote.isGiven() || connectTo == Contender.RANGEFENCE, "--connect-to needs --connect");
+    require(
+        systemOptions.cacheShare == null || !contenders().contains(Contender.VALKEY_LETTUCE),
+        "--cache-share is measured through Jedis, not Lettuce");
     for (Contender peer : contenders()) {
       require(
-          peer.installed.getAsBoolean(),
+          remote.isGiven() || peer.installed.getAsBoolean(),
           peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
     }
     runOptions.validate(remote.isGiven());

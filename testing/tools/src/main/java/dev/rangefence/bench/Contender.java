@@ -1,6 +1,7 @@
 package dev.rangefence.bench;
 
 import dev.rangefence.bench.deploy.Peers;
+import dev.rangefence.bench.driver.Library;
 import dev.rangefence.postgres.LocalPostgres;
 import java.util.Arrays;
 import java.util.Locale;
@@ -10,18 +11,21 @@ import picocli.CommandLine.TypeConversionException;
 
 /** A system under test. They run in this order, since Valkey's result sets the common load. */
 enum Contender {
-  VALKEY(Peers::hasValkey),
+  VALKEY(Library.JEDIS, Peers::hasValkey),
   /** Valkey with its client-side caching. */
-  VALKEY_TRACKING(Peers::hasValkey),
-  VALKEY_LETTUCE(Peers::hasValkey),
-  RANGEFENCE(() -> true),
-  MEMCACHED(Peers::hasMemcached),
-  POSTGRES(LocalPostgres::available);
+  VALKEY_TRACKING(Library.JEDIS_TRACKING, Peers::hasValkey),
+  VALKEY_LETTUCE(Library.LETTUCE, Peers::hasValkey),
+  RANGEFENCE(Library.RANGEFENCE, () -> true),
+  MEMCACHED(Library.MEMCACHED, Peers::hasMemcached),
+  POSTGRES(Library.JDBC, LocalPostgres::available);
+
+  final Library library;
 
   @SuppressWarnings("ImmutableEnumChecker") // A method reference, with no state.
   final BooleanSupplier installed;
 
-  Contender(BooleanSupplier installed) {
+  Contender(Library library, BooleanSupplier installed) {
+    this.library = library;
     this.installed = installed;
   }
 

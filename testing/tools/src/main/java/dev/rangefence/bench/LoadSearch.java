@@ -17,6 +17,8 @@ final class LoadSearch {
     Measurement run(Step step) throws IOException;
   }
 
+  static final String WARM_UP = "warm-up";
+
   private static final double FIRST_RATE = 100_000;
   private static final double LOWEST_RATE = 1;
   private static final double STEP = 1.06;
@@ -39,7 +41,7 @@ final class LoadSearch {
     double floodSeconds = Math.min(trialSeconds, 2);
     for (double left = time.toMillis() / 1000.0; left > -floodSeconds; left -= floodSeconds) {
       // Not boundless, since traffic with a fixed rate, such as a hot key's, would be crowded out.
-      Measurement flood = bench.run(new Step("warm-up", Mode.FLOOD, 3 * capacity, floodSeconds));
+      Measurement flood = bench.run(new Step(WARM_UP, Mode.FLOOD, 3 * capacity, floodSeconds));
       capacity = Math.max(LOWEST_RATE, flood.answeredPerSecond());
     }
     return capacity;

@@ -41,6 +41,7 @@ final class Run {
   private final double seconds;
   private final List<Measurement> curve = new ArrayList<>();
   private final Tally allSteps = new Tally();
+  private long setUpFailures;
 
   Run(Deployment system, GeneratorProcess generator, RunOptions options, PrintWriter progress) {
     this.system = system;
@@ -56,6 +57,7 @@ final class Run {
       Measurement load = generator.run(new Step("loading", Mode.LOAD, 0, LOAD_LIMIT_SECONDS));
       Latencies writes = load.tally().writes;
       progress.printf("    loaded %,d keys in %.0f s%n", writes.answered(), load.seconds());
+      setUpFailures += writes.failed();
       if (writes.failed() == 0) {
         return;
       }
@@ -81,7 +83,7 @@ final class Run {
   }
 
   private RunResult measureAt(double rate) throws IOException {
-    step(new Step("warm-up", Mode.FLOOD, rate, options.warmUp.toMillis() / 1000.0));
+    step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUp.toMillis() / 1000.0));
     return result(
         step(new Step("measuring", options.flood ? Mode.FLOOD : Mode.FULL, rate, seconds)),
         null,
@@ -98,6 +100,7 @@ final class Run {
         curve,
         allSteps.get(Count.STALE_READS),
         allSteps.get(Count.WRONG_READS),
+        setUpFailures,
         residentBytes,
         kill);
   }
@@ -128,6 +131,9 @@ final class Run {
     system.takeMoves(tally.moves);
     tally.addRise(before, system.totals());
     allSteps.add(tally);
+    if (step.label().equals(LoadSearch.WARM_UP)) {
+      setUpFailures += tally.errors() - tally.get(Count.WRONG_READS);
+    }
     progress.printf(
         "    %s: %s; %d stale, %d errors; cores: %.2f client, %.2f server%n",
         step.label(),

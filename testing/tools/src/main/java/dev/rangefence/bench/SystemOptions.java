@@ -6,7 +6,7 @@ import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.deploy.Peers;
-import dev.rangefence.bench.driver.Library;
+import dev.rangefence.bench.driver.GeneratorMain.Caller;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
@@ -25,6 +25,8 @@ final class SystemOptions {
 
   enum Interface {
     CLIENT,
+    BLOCKING,
+    VIRTUAL,
     GATEWAY,
     LINKED
   }
@@ -58,15 +60,16 @@ final class SystemOptions {
   @Option(
       names = "--cache-share",
       paramLabel = "SHARE",
-      description =
-          "The cache servers' memory as a share of the data. Default: room for all of it.")
+      description = "Each system's memory as a share of the data. Default: room for all of it.")
   @Nullable Double cacheShare;
 
   @Option(
       names = "--interface",
       paramLabel = "KIND",
       description =
-          "How the application reaches Rangefence: client (the default), gateway or linked.")
+          "How the application reaches Rangefence: client (the default: futures on its loop),"
+              + " blocking (getAll on a thread), virtual (the same on a virtual thread for each"
+              + " query), gateway or linked.")
   Interface reachedBy = Interface.CLIENT;
 
   @Option(names = "--tls", description = "Run Rangefence with TLS on every link.")
@@ -105,7 +108,8 @@ final class SystemOptions {
         "moves need two cache servers: raise --server-cores, or give --moves-per-minute 0");
     require(cacheShare == null || cacheShare > 0, "--cache-share must be above 0");
     require(
-        !tls || reachedBy == Interface.CLIENT, "--tls is measured through the Java client only");
+        !tls || !(linked() || reachedBy == Interface.GATEWAY),
+        "--tls is measured through the Java client only");
     settings.keySet().forEach(name -> role(name, '.'));
     jvmOptions.forEach(option -> role(option, '='));
   }
@@ -122,19 +126,29 @@ final class SystemOptions {
   }
 
   Deployment start(Contender contender, Dataset data) throws IOException {
+    long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
     return switch (contender) {
-      case RANGEFENCE ->
-          new OwnCluster(clusterSpec(data), cores(), linked() ? 0 : movesPerMinute, logFolder);
-      case VALKEY -> Peers.valkey(cores(), Library.JEDIS);
-      case VALKEY_TRACKING -> Peers.valkey(cores(), Library.JEDIS_TRACKING);
-      case VALKEY_LETTUCE -> Peers.valkey(cores(), Library.LETTUCE);
-      case MEMCACHED -> Peers.memcached(cores(), footprintBytes(data));
+      case RANGEFENCE -> new OwnCluster(clusterSpec(data), cores(), movesPerMinute, logFolder);
+      case VALKEY, VALKEY_TRACKING, VALKEY_LETTUCE ->
+          Peers.valkey(cores(), contender.library, valkeyBytes);
+      case MEMCACHED ->
+          Peers.memcached(
+              cores(),
+              cacheShare == null ? (512L << 20) + 2 * footprintBytes(data) : memoryBytes(data, 1));
       case POSTGRES -> Peers.postgres(cores(), footprintBytes(data), data.clients());
     };
   }
 
   private static long footprintBytes(Dataset data) {
     return data.bytes() + (long) ENTRY_OVERHEAD_BYTES * data.keys();
+  }
+
+  Caller caller() {
+    return switch (reachedBy) {
+      case BLOCKING -> Caller.BLOCKING;
+      case VIRTUAL -> Caller.VIRTUAL;
+      case CLIENT, GATEWAY, LINKED -> Caller.ON_LOOP;
+    };
   }
 
   boolean linked() {

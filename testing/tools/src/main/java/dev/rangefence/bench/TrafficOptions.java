@@ -112,9 +112,7 @@ final class TrafficOptions {
     Path file = Path.of(name).toAbsolutePath();
     require(
         Files.isRegularFile(file),
-        "'"
-            + name
-            + "' is neither a trace file nor one of catalog, contended, permissions and hot-key");
+        "'" + name + "' is neither a trace file nor one of " + Workload.NAMES);
     require(
         Stream.of(objects, meanBytes, zipfExponent, writeShare, writesPerSecond, clients)
             .allMatch(Objects::isNull),

@@ -4,6 +4,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.security.TlsFolder;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -30,11 +31,13 @@ public final class ConnectOptions {
     return credentials == null ? null : new TlsFolder(credentials);
   }
 
+  public List<Address> addresses() {
+    return Address.parseList(Objects.requireNonNull(nodes));
+  }
+
   /** Opens the cluster that {@code --connect} names. */
   public ClusterAccess open() {
     TlsFolder login = credentials();
-    return new ClusterAccess(
-        Address.parseList(Objects.requireNonNull(nodes)),
-        login == null ? Security.none() : login.forClient());
+    return new ClusterAccess(addresses(), login == null ? Security.none() : login.forClient());
   }
 }

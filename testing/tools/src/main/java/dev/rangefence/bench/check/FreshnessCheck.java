@@ -32,7 +32,7 @@ public final class FreshnessCheck {
   private final Traffic traffic;
   private final Share share;
   private final int writableKeys;
-  private final Values values = new Values();
+  private final Values values;
   private final AtomicInteger newestWrite = new AtomicInteger();
   private final Map<Integer, AtomicIntegerArray> endPages = new ConcurrentHashMap<>();
   private final AtomicLongArray floors;
@@ -42,6 +42,7 @@ public final class FreshnessCheck {
   public FreshnessCheck(Traffic traffic, Share share) {
     this.traffic = traffic;
     this.share = share;
+    values = new Values(traffic.hasJsonValues());
     writableKeys = traffic.writableKeys();
     floors = new AtomicLongArray(writableKeys);
     openDeletes = new AtomicIntegerArray(writableKeys);
@@ -81,6 +82,13 @@ public final class FreshnessCheck {
   /** Call before the read is sent, and pass the result back with its answer. */
   public long floor(int key) {
     return key < writableKeys ? floors.get(key) : 0;
+  }
+
+  /**
+   * The latest value that {@code floor} knows of, as a look-aside cache's database would give it.
+   */
+  public byte[] valueAt(int key, long floor) {
+    return values.make(key, (int) floor, traffic.loadedBytes(key));
   }
 
   public Verdict found(int key, long floor, ByteBuffer value, long version) {

@@ -1,13 +1,15 @@
 package dev.rangefence.bench.check;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.zip.CRC32C;
 
 /**
- * Incompressible values that say what they are: a CRC-32C of all that follows, the key's number,
- * the process that wrote the value, the write's number there, and random bytes.
+ * Values that say what they are: a CRC-32C of all that follows, the key's number, the process that
+ * wrote the value, the write's number there, and random bytes or JSON.
  */
 final class Values {
   private static final int KEY_AT = 4;
@@ -15,12 +17,50 @@ final class Values {
   private static final int WRITE_AT = 12;
   private static final int HEADER_BYTES = 16;
   private static final int NOISE_BYTES = 32 << 20;
+  private static final String[] TYPES = {
+    "string", "bigint", "timestamp", "decimal(18,2)", "boolean"
+  };
+  private static final String[] WORDS =
+      "order customer item price total region created updated status account event source"
+          .split(" ", -1);
 
   private final int writer = ThreadLocalRandom.current().nextInt();
   private final byte[] noise = new byte[NOISE_BYTES];
 
-  Values() {
-    new SplittableRandom().nextBytes(noise);
+  Values(boolean json) {
+    SplittableRandom random = new SplittableRandom();
+    if (json) {
+      ByteBuffer text = ByteBuffer.wrap(noise);
+      for (byte[] column = column(random);
+          column.length <= text.remaining();
+          column = column(random)) {
+        text.put(column);
+      }
+    } else {
+      random.nextBytes(noise);
+    }
+  }
+
+  /** A column as a table's metadata describes it. A run of them deflates about fivefold. */
+  private static byte[] column(SplittableRandom random) {
+    return ("{\"id\":"
+            + random.nextInt(2000)
+            + ",\"name\":\""
+            + WORDS[random.nextInt(WORDS.length)]
+            + "_"
+            + WORDS[random.nextInt(WORDS.length)]
+            + "\",\"type\":\""
+            + TYPES[random.nextInt(TYPES.length)]
+            + "\",\"nullable\":"
+            + random.nextBoolean()
+            + ",\"comment\":null,\"statistics\":{\"nulls\":"
+            + random.nextInt(1 << random.nextInt(20))
+            + ",\"distinct\":"
+            + random.nextInt(1 << random.nextInt(30))
+            + ",\"updated\":"
+            + (1_790_000_000L + random.nextInt(10_000_000))
+            + "}},")
+        .getBytes(US_ASCII);
   }
 
   byte[] make(int key, int write, int bytes) {

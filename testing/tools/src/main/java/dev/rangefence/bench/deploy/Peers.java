@@ -25,8 +25,13 @@ public final class Peers {
 
   private Peers() {}
 
-  /** A process for each core, with no I/O threads, which are slower; nothing saved or evicted. */
-  public static Deployment valkey(Cores cores, Library library) throws IOException {
+  /**
+   * A process for each core, with no I/O threads, which are slower, and nothing saved.
+   *
+   * @param memoryBytes the limit of each, or 0 for none
+   */
+  public static Deployment valkey(Cores cores, Library library, long memoryBytes)
+      throws IOException {
     return start(
         library,
         cores.serverCount(),
@@ -48,13 +53,17 @@ public final class Peers {
                     "",
                     "--appendonly",
                     "no",
+                    "--maxmemory",
+                    memoryBytes,
+                    "--maxmemory-policy",
+                    memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
                     "--tracking-table-max-keys",
                     0),
                 () -> accepts(address)));
   }
 
-  /** One process with a thread for each core, and room for all the data. */
-  public static Deployment memcached(Cores cores, long dataBytes) throws IOException {
+  /** One process with a thread for each core. */
+  public static Deployment memcached(Cores cores, long memoryBytes) throws IOException {
     return start(
         Library.MEMCACHED,
         1,
@@ -66,7 +75,7 @@ public final class Peers {
                   "--listen=" + address.host(),
                   "--port=" + address.port(),
                   "--threads=" + cores.serverCount(),
-                  "--memory-limit=" + (512 + 2 * dataBytes / (1 << 20)),
+                  "--memory-limit=" + Math.max(64, memoryBytes >> 20),
                   "--max-item-size=17m",
                   "--conn-limit=4096",
                   "--user=nobody");

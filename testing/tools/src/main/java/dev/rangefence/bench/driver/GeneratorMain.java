@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.Generator;
 import dev.rangefence.bench.load.Step;
-import dev.rangefence.bench.workload.KeyNames;
 import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.bench.workload.TrafficSpec;
 import dev.rangefence.client.Copies;
@@ -24,10 +23,26 @@ import java.util.List;
 public final class GeneratorMain {
   /**
    * @param copyBytes the room for copies in each client
-   * @param linkedBytes the memory of a linked cache server
+   * @param linkedBytes the memory of each linked cache server
    */
   public record Setup(
-      Endpoint endpoint, TrafficSpec traffic, Copies copies, long copyBytes, long linkedBytes) {}
+      Endpoint endpoint,
+      TrafficSpec traffic,
+      Copies copies,
+      long copyBytes,
+      Caller caller,
+      int linkedServers,
+      long linkedBytes) {}
+
+  /** How the application calls the Java client. */
+  public enum Caller {
+    /** {@code readInPlace} on the client's own loop, as a Netty application would. */
+    ON_LOOP,
+    /** {@code getAll}, one query after another on each client's thread. */
+    BLOCKING,
+    /** {@code getAll}, each query on a virtual thread of its own. */
+    VIRTUAL
+  }
 
   private GeneratorMain() {}
 
@@ -60,12 +75,15 @@ public final class GeneratorMain {
     List<Address> servers = setup.endpoint().servers();
     return switch (setup.endpoint().library()) {
       case RANGEFENCE -> new RangefenceDriver(setup, traffic);
-      case LINKED -> new LinkedDriver(setup.endpoint(), traffic, setup.linkedBytes());
-      case JEDIS -> new JedisDriver(servers, traffic, 0);
-      case JEDIS_TRACKING -> new JedisDriver(servers, traffic, setup.copyBytes());
+      case LINKED ->
+          new LinkedDriver(setup.endpoint(), traffic, setup.linkedServers(), setup.linkedBytes());
+      case JEDIS -> new JedisDriver(setup.endpoint(), traffic, 0);
+      case JEDIS_TRACKING -> new JedisDriver(setup.endpoint(), traffic, setup.copyBytes());
       case LETTUCE -> new LettuceDriver(servers, traffic);
-      case MEMCACHED ->
-          () -> new MemcachedClient(servers.getFirst(), new KeyNames(setup.traffic().seed()));
+      case MEMCACHED -> {
+        boolean namesFit = MemcachedClient.takesNamesOf(traffic);
+        yield () -> new MemcachedClient(setup.endpoint(), traffic, namesFit);
+      }
       case JDBC -> () -> new PostgresClient(servers.getFirst());
     };
   }

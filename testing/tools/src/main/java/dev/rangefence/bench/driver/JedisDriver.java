@@ -33,11 +33,13 @@ final class JedisDriver implements Driver {
 
   private final List<Address> servers;
   private final Traffic traffic;
+  private final boolean evicts;
   private final long copyBytes;
   private final LongAdder localReads = new LongAdder();
 
-  JedisDriver(List<Address> servers, Traffic traffic, long copyBytes) {
-    this.servers = servers;
+  JedisDriver(Endpoint endpoint, Traffic traffic, long copyBytes) {
+    this.servers = endpoint.servers();
+    this.evicts = endpoint.evicts();
     this.traffic = traffic;
     this.copyBytes = copyBytes;
     // With the default of 8 KB, a 20 KB value costs three system calls.
@@ -46,7 +48,7 @@ final class JedisDriver implements Driver {
 
   @Override
   public LoadClient connect() {
-    return new JedisSession();
+    return new JedisClient();
   }
 
   @Override
@@ -54,7 +56,7 @@ final class JedisDriver implements Driver {
     return Map.of(Count.READS_LOCAL, localReads.sum());
   }
 
-  private final class JedisSession extends PipelinedClient {
+  private final class JedisClient extends PipelinedClient {
     private final @Nullable Cache<ByteBuffer, byte[]> copies =
         copyBytes == 0
             ? null
@@ -67,6 +69,18 @@ final class JedisDriver implements Driver {
     private final List<Link> links =
         servers.stream().map(server -> new Link(server, copies)).toList();
     private boolean batchOpen;
+
+    JedisClient() {
+      super(evicts);
+    }
+
+    @Override
+    Reply sendRefill(int key, byte[] value) {
+      byte[] name = traffic.name(key);
+      Link link = links.get(Shards.of(name, links.size()));
+      link.sendCommand(Command.SETNX, name, value);
+      return link::getUnflushedObject;
+    }
 
     @Override
     Reply send(Query query) {
@@ -106,8 +120,12 @@ final class JedisDriver implements Driver {
         }
         for (Object reply : (List<?>) links.get(shard).getUnflushedObject()) {
           byte[] value = (byte[]) reply;
-          query.answer(index, value);
-          if (copies != null) {
+          if (value == null) {
+            missing(query, index);
+          } else {
+            query.answer(index, value);
+          }
+          if (copies != null && (value != null || !evicts)) {
             copies.put(ByteBuffer.wrap(shards.name(index)), value == null ? NOT_FOUND : value);
           }
           index = shards.next(shard, index);

@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
-import dev.rangefence.bench.workload.KeyNames;
+import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.core.Address;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.util.RedisInputStream;
 
 /**
@@ -28,41 +33,82 @@ final class MemcachedClient extends PipelinedClient {
   private static final int NAME_AT = "VALUE ".length();
   private static final int FLAGS_BYTES = " 0 ".length();
 
-  /** Keys go by number, since a trace's own names may be too long or hold spaces. */
-  private final KeyNames names;
+  private static final int MAX_NAME_BYTES = 250;
 
-  private final Socket socket;
-  private final OutputStream out;
-  private final RedisInputStream in;
+  private record Link(Socket socket, OutputStream out, RedisInputStream in) {}
 
-  MemcachedClient(Address server, KeyNames names) throws IOException {
-    this.names = names;
-    socket = new Socket(server.host(), server.port());
-    socket.setTcpNoDelay(true);
-    out = new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES);
-    in = new RedisInputStream(socket.getInputStream(), BUFFER_BYTES);
+  private final Traffic traffic;
+  private final boolean namesFit;
+  private final List<Link> links = new ArrayList<>();
+
+  /** {@code namesFit} is what {@link #takesNamesOf} says, which is worth asking only once. */
+  MemcachedClient(Endpoint endpoint, Traffic traffic, boolean namesFit) throws IOException {
+    super(endpoint.evicts());
+    this.traffic = traffic;
+    this.namesFit = namesFit;
+    for (Address server : endpoint.servers()) {
+      Socket socket = new Socket(server.host(), server.port());
+      socket.setTcpNoDelay(true);
+      links.add(
+          new Link(
+              socket,
+              new BufferedOutputStream(socket.getOutputStream(), BUFFER_BYTES),
+              new RedisInputStream(socket.getInputStream(), BUFFER_BYTES)));
+    }
+  }
+
+  static boolean takesNamesOf(Traffic traffic) {
+    return IntStream.range(0, traffic.keys()).allMatch(key -> fits(traffic.name(key)));
+  }
+
+  private static boolean fits(byte[] name) {
+    return name.length <= MAX_NAME_BYTES
+        && IntStream.range(0, name.length).allMatch(i -> (name[i] & 0xff) > ' ' && name[i] != 0x7f);
+  }
+
+  /** A name that is too long or holds a space goes by its digest, as applications send it. */
+  private byte[] legal(byte[] name) {
+    return namesFit || fits(name) ? name : ascii(UUID.nameUUIDFromBytes(name).toString());
   }
 
   @Override
   Reply send(Query query) throws IOException {
-    byte[][] asked = new byte[query.size()][];
-    out.write(GET);
-    for (int index = 0; index < asked.length; index++) {
-      asked[index] = names.of(query.key(index));
-      out.write(' ');
-      out.write(asked[index]);
+    var shards = new Shards(query, traffic, links.size());
+    for (int index = 0; index < query.size(); index++) {
+      shards.ask(index);
     }
-    out.write(LINE_END);
-    return () -> receive(query, asked);
+    for (int shard = 0; shard < links.size(); shard++) {
+      int index = shards.next(shard, -1);
+      if (index >= 0) {
+        OutputStream out = links.get(shard).out;
+        out.write(GET);
+        for (; index >= 0; index = shards.next(shard, index)) {
+          out.write(' ');
+          out.write(legal(shards.name(index)));
+        }
+        out.write(LINE_END);
+      }
+    }
+    return () -> {
+      for (int shard = 0; shard < links.size(); shard++) {
+        if (shards.next(shard, -1) >= 0) {
+          receive(query, shards, shard);
+        }
+      }
+      query.done();
+    };
   }
 
   /** Values come in the order asked, each after "VALUE name 0 size"; misses are left out. */
-  private void receive(Query query, byte[][] asked) throws IOException {
+  private void receive(Query query, Shards shards, int shard) throws IOException {
+    RedisInputStream in = links.get(shard).in;
     byte[] line = in.readLineBytes();
-    for (int index = 0; index < asked.length; index++) {
-      byte[] name = asked[index];
+    for (int index = shards.next(shard, -1); index >= 0; index = shards.next(shard, index)) {
+      byte[] name = legal(shards.name(index));
       int nameEnd = NAME_AT + name.length;
-      if (line.length > nameEnd && Arrays.equals(line, NAME_AT, nameEnd, name, 0, name.length)) {
+      if (line.length > nameEnd
+          && line[nameEnd] == ' '
+          && Arrays.equals(line, NAME_AT, nameEnd, name, 0, name.length)) {
         int size = 0;
         for (int i = nameEnd + FLAGS_BYTES; i < line.length; i++) {
           size = size * 10 + line[i] - '0';
@@ -74,25 +120,20 @@ final class MemcachedClient extends PipelinedClient {
         in.readByte();
         line = in.readLineBytes();
       } else {
-        query.missing(index);
+        missing(query, index);
       }
     }
     if (!Arrays.equals(line, END)) {
       throw new IOException("memcached answered " + new String(line, US_ASCII));
     }
-    query.done();
   }
 
   @Override
   Reply send(Write write) throws IOException {
-    out.write(ascii(write.deletes() ? "delete " : "set "));
-    out.write(names.of(write.key()));
-    if (!write.deletes()) {
-      byte[] value = write.newValue();
-      out.write(ascii(" 0 0 " + value.length + "\r\n"));
-      out.write(value);
-    }
-    out.write(LINE_END);
+    RedisInputStream in =
+        write.deletes()
+            ? send("delete ", write.key(), null)
+            : send("set ", write.key(), write.newValue());
     return () -> {
       String reply = in.readLine();
       switch (reply) {
@@ -102,18 +143,36 @@ final class MemcachedClient extends PipelinedClient {
     };
   }
 
+  /** Returns where the reply will come. */
+  private RedisInputStream send(String command, int key, byte @Nullable [] value)
+      throws IOException {
+    byte[] name = traffic.name(key);
+    Link link = links.get(Shards.of(name, links.size()));
+    link.out.write(ascii(command));
+    link.out.write(legal(name));
+    if (value != null) {
+      link.out.write(ascii(" 0 0 " + value.length + "\r\n"));
+      link.out.write(value);
+    }
+    link.out.write(LINE_END);
+    return link.in;
+  }
+
+  @Override
+  Reply sendRefill(int key, byte[] value) throws IOException {
+    return send("add ", key, value)::readLine;
+  }
+
   @Override
   void flushRequests() throws IOException {
-    out.flush();
+    for (Link link : links) {
+      link.out.flush();
+    }
   }
 
   @Override
   public void close() {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    links.forEach(link -> IOUtils.closeQuietly(link.socket));
   }
 
   private static byte[] ascii(String text) {

@@ -5,6 +5,7 @@ import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -22,6 +23,27 @@ abstract class PipelinedClient implements LoadClient {
   private record Awaited(Reply reply, Consumer<Exception> failure) {}
 
   private final Queue<Awaited> awaited = new ArrayDeque<>();
+  private final Queue<Map.Entry<Integer, byte[]>> refills = new ArrayDeque<>();
+  private final boolean evicts;
+
+  PipelinedClient(boolean evicts) {
+    this.evicts = evicts;
+  }
+
+  /** Buffers a write that puts an evicted value back, unless the key has one again. */
+  abstract Reply sendRefill(int key, byte[] value) throws IOException;
+
+  /** For a key that the server did not find. A refill leaves with the next batch. */
+  final void missing(Query query, int index) {
+    if (!evicts) {
+      query.missing(index);
+      return;
+    }
+    byte[] value = query.lookAside(index);
+    if (value != null) {
+      refills.add(Map.entry(query.key(index), value));
+    }
+  }
 
   /** Buffers the request, and returns what will read its reply and settle it. */
   abstract Reply send(Query query) throws IOException;
@@ -51,6 +73,9 @@ abstract class PipelinedClient implements LoadClient {
   @Override
   public final void flush() {
     try {
+      for (var refill = refills.poll(); refill != null; refill = refills.poll()) {
+        awaited.add(new Awaited(sendRefill(refill.getKey(), refill.getValue()), _ -> {}));
+      }
       flushRequests();
     } catch (IOException | RuntimeException e) {
       awaited.forEach(request -> request.failure().accept(e));

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** The Java client. As in a Netty application, the callers run on its loops, one for each core. */
+/** The Java client. Its clients share a loop for each core. */
 final class RangefenceDriver implements Driver {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -48,7 +48,11 @@ final class RangefenceDriver implements Driver {
             .build();
     client.ready().join();
     clients.add(client);
-    return new RangefenceLoadClient(client, loop, traffic);
+    return switch (setup.caller()) {
+      case ON_LOOP -> new RangefenceLoadClient(client, loop, traffic);
+      case BLOCKING -> new BlockingLoadClient(client, traffic, Runnable::run);
+      case VIRTUAL -> new BlockingLoadClient(client, traffic, Thread::startVirtualThread);
+    };
   }
 
   @Override

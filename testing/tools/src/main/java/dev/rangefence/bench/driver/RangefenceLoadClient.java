@@ -13,6 +13,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /** One Rangefence client, used through its asynchronous calls. */
 final class RangefenceLoadClient implements LoadClient {
@@ -67,6 +68,11 @@ final class RangefenceLoadClient implements LoadClient {
   @Override
   public void write(Write write) {
     RangefenceWrites.send(client, Key.wrap(traffic.name(write.key())), write);
+  }
+
+  @Override
+  public void writeTogether(List<Write> writes) {
+    RangefenceWrites.sendTogether(client, traffic, writes);
   }
 
   @Override

@@ -1,11 +1,15 @@
 package dev.rangefence.bench.driver;
 
 import dev.rangefence.bench.load.Write;
+import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import java.util.List;
 
 /** Writes through a Rangefence client, linked or not. */
 final class RangefenceWrites {
@@ -36,6 +40,22 @@ final class RangefenceWrites {
             case WriteOutcome.Conflict _ -> write.conflicted();
             case WriteOutcome.Refused refused -> write.refused(refused);
             case WriteOutcome.Unknown unknown -> write.unknown(unknown);
+          }
+        });
+  }
+
+  static void sendTogether(RangefenceClient client, Traffic traffic, List<Write> writes) {
+    Batch batch = new Batch();
+    writes.forEach(
+        write -> batch.put(Key.wrap(traffic.name(write.key())), Bytes.wrap(write.newValue())));
+    client
+        .write(batch)
+        .thenAccept(outcome -> {
+          switch (outcome) {
+            case BatchOutcome.Committed _ -> writes.forEach(Write::committed);
+            case BatchOutcome.Conflict _ -> writes.forEach(Write::conflicted);
+            case BatchOutcome.Refused refused -> writes.forEach(write -> write.refused(refused));
+            case BatchOutcome.Unknown unknown -> writes.forEach(write -> write.unknown(unknown));
           }
         });
   }

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import redis.clients.jedis.util.JedisClusterCRC16;
 
 /**
- * A query's keys, sorted by the Valkey process that holds them. Keys are spread by their cluster
+ * A query's keys, sorted by the peer's process that holds them. Keys are spread by their cluster
  * slot, but the processes stand alone, so that one MGET can span slots, which a cluster forbids.
  */
 final class Shards {

@@ -12,6 +12,8 @@ public enum Count {
   CLIENT_QUERIES,
   /** Queries that had to ask again, to be sure of one instant. */
   SECOND_ROUNDS,
+  /** Reads that a peer had no room for, and that cost it only the write that put them back. */
+  READS_EVICTED,
   READ_BYTES,
   STALE_READS,
   WRONG_READS,

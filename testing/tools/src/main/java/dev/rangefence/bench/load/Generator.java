@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** All the clients of one run. It carries out one step at a time, and watches over it. */
 public final class Generator implements AutoCloseable {
-  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long START_DELAY_NANOS = 2 * Pacer.READY_PAUSE_NANOS;
   private static final long POLL_MILLIS = 50;
   private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int REVIEWS_PER_PROGRESS_LINE = 20;
@@ -38,9 +38,9 @@ public final class Generator implements AutoCloseable {
   private final Driver driver;
   private final Traffic traffic;
   private final Share share;
-  private final FreshnessCheck ledger;
+  private final FreshnessCheck check;
   private final Consumer<String> progress;
-  private final List<LoadClient> sessions = new ArrayList<>();
+  private final List<LoadClient> loadClients = new ArrayList<>();
   private final int maxBatch;
   private double queriesSoFar;
 
@@ -51,25 +51,29 @@ public final class Generator implements AutoCloseable {
     this.traffic = traffic;
     this.share = share;
     this.progress = progress;
-    ledger = new FreshnessCheck(traffic, share);
+    check = new FreshnessCheck(traffic, share);
     long meanBytes = 1 + traffic.totalBytes() / traffic.writableKeys();
     maxBatch = Math.clamp(BATCH_BYTES_PER_KEY / meanBytes, 4, 128);
     for (int client = 0; client < clients; client++) {
-      sessions.add(driver.connect());
+      loadClients.add(driver.connect());
     }
   }
 
   public Measurement run(Step step) throws InterruptedException {
     Predicate<Read> watched = watched(step);
+    List<Pacer> pacers = new ArrayList<>();
+    for (LoadClient loadClient : loadClients) {
+      var operations = operations(step, pacers.size());
+      var pacer = new Pacer(loadClient, check, operations, watched, step, maxBatch);
+      pacers.add(pacer);
+      loadClient.drive(pacer);
+    }
+    while (!pacers.stream().allMatch(Pacer::ready)) {
+      Thread.sleep(1);
+    }
     Map<Count, Long> before = totals();
     long startNanos = System.nanoTime() + START_DELAY_NANOS;
-    List<Pacer> pacers = new ArrayList<>();
-    for (LoadClient session : sessions) {
-      var operations = operations(step, pacers.size());
-      var pacer = new Pacer(session, ledger, operations, watched, step, maxBatch, startNanos);
-      pacers.add(pacer);
-      session.drive(pacer);
-    }
+    pacers.forEach(pacer -> pacer.start(startNanos));
     boolean complete = supervise(step, pacers, startNanos);
     pacers.forEach(Pacer::stop);
     awaitAnswers(pacers);
@@ -95,8 +99,9 @@ public final class Generator implements AutoCloseable {
   private Iterator<Operation> operations(Step step, int client) {
     if (step.mode() == Mode.LOAD) {
       return IntStream.range(0, traffic.writableKeys())
-          .filter(key -> share.writes(key) && key / share.generators() % sessions.size() == client)
-          .filter(key -> traffic.loadedBytes(key) > 0 && ledger.floor(key) == 0)
+          .filter(
+              key -> share.writes(key) && key / share.generators() % loadClients.size() == client)
+          .filter(key -> traffic.loadedBytes(key) > 0 && check.floor(key) == 0)
           .<Operation>mapToObj(key -> new Change(0, Kind.PUT, key, traffic.loadedBytes(key)))
           .iterator();
     }
@@ -185,7 +190,7 @@ public final class Generator implements AutoCloseable {
 
   @Override
   public void close() {
-    sessions.forEach(LoadClient::close);
+    loadClients.forEach(LoadClient::close);
     driver.close();
   }
 }

@@ -1,5 +1,7 @@
 package dev.rangefence.bench.load;
 
+import java.util.List;
+
 /**
  * One client, called from one thread. It settles every query and write exactly once, at once or
  * later and from any thread.
@@ -8,6 +10,11 @@ public interface LoadClient extends AutoCloseable {
   void read(Query query);
 
   void write(Write write);
+
+  /** Writes keys of one tag. The peers need not make that atomic, which favours them. */
+  default void writeTogether(List<Write> writes) {
+    writes.forEach(this::write);
+  }
 
   /** Ends a batch of calls that were due together. A blocking client does its round trip here. */
   default void flush() {}

@@ -20,19 +20,26 @@ public final class Pacer {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long FULL_WINDOW_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** How often a client that is ready looks whether its step has been given a start. */
+  static final long READY_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int OPEN_LOOP_WINDOW = 4096;
 
-  private final LoadClient session;
-  private final FreshnessCheck ledger;
+  private final LoadClient loadClient;
+  private final FreshnessCheck check;
   private final Iterator<Operation> operations;
   private final Predicate<Read> watched;
   private final boolean openLoop;
   private final int maxBatch;
   private final int window;
-  private final long endNanos;
+  private final long stepNanos;
   private final Tally tally = new Tally();
 
   private @Nullable Operation next;
+  private volatile boolean ready;
+  private volatile boolean started;
+  private long endNanos;
   private volatile long nextDueNanos;
   private volatile long sentQueries;
   private volatile long sentWrites;
@@ -42,31 +49,43 @@ public final class Pacer {
   private volatile @Nullable String firstProblem;
 
   Pacer(
-      LoadClient session,
-      FreshnessCheck ledger,
+      LoadClient loadClient,
+      FreshnessCheck check,
       Iterator<Operation> operations,
       Predicate<Read> watched,
       Step step,
-      int maxBatch,
-      long startNanos) {
+      int maxBatch) {
     this.maxBatch = maxBatch;
-    this.session = session;
-    this.ledger = ledger;
+    this.loadClient = loadClient;
+    this.check = check;
     this.operations = operations;
     this.watched = watched;
     openLoop = step.openLoop();
     int floodDepth = step.floodDepth() > 0 ? step.floodDepth() : 2 * maxBatch;
     window = openLoop ? OPEN_LOOP_WINDOW : floodDepth;
-    endNanos = startNanos + (long) (step.seconds() * 1e9);
+    stepNanos = (long) (step.seconds() * 1e9);
+  }
+
+  /** Whether its thread is running. Hundreds of threads take seconds to start on two cores. */
+  boolean ready() {
+    return ready;
+  }
+
+  void start(long startNanos) {
+    endNanos = startNanos + stepNanos;
     nextDueNanos = startNanos;
     advance();
+    started = true;
   }
 
   /**
    * Sends a batch of what is due. Returns the nanoseconds until the next turn, or {@link #DONE}.
    */
   public long turn() {
-    if (next == null || stopped) {
+    if (!started) {
+      ready = true;
+      return READY_PAUSE_NANOS;
+    } else if (next == null || stopped) {
       done = true;
       return DONE;
     }
@@ -79,7 +98,7 @@ public final class Pacer {
       send(next, openLoop ? nextDueNanos : now);
       advance();
     }
-    session.flush();
+    loadClient.flush();
     return next == null ? 0 : Math.max(0, nextDueNanos - System.nanoTime());
   }
 
@@ -93,11 +112,18 @@ public final class Pacer {
           sentWatched++;
         }
         sentQueries++;
-        session.read(new Query(this, ledger, read.keys(), dueNanos, watch));
+        loadClient.read(new Query(this, check, read.keys(), dueNanos, watch));
       }
       case Change change -> {
         sentWrites++;
-        session.write(new Write(this, ledger, change, dueNanos));
+        loadClient.write(new Write(this, check, change, dueNanos));
+      }
+      case Operation.Changes batch -> {
+        sentWrites += batch.changes().size();
+        loadClient.writeTogether(
+            batch.changes().stream()
+                .map(change -> new Write(this, check, change, dueNanos))
+                .toList());
       }
     }
   }

@@ -6,12 +6,12 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query on its way. The session hands it an answer for each key, one thread at a time, and then
+ * A query on its way. The client hands it an answer for each key, one thread at a time, and then
  * calls {@link #done} or {@link #fail}. The answers are checked before the clock stops.
  */
 public final class Query {
   private final Pacer pacer;
-  private final FreshnessCheck ledger;
+  private final FreshnessCheck check;
   private final int[] keys;
   private final long[] floors;
   private final long dueNanos;
@@ -19,19 +19,20 @@ public final class Query {
 
   private int answers;
   private int notFound;
+  private int evicted;
   private int stale;
   private int wrong;
   private long bytes;
 
-  Query(Pacer pacer, FreshnessCheck ledger, int[] keys, long dueNanos, boolean watched) {
+  Query(Pacer pacer, FreshnessCheck check, int[] keys, long dueNanos, boolean watched) {
     this.pacer = pacer;
-    this.ledger = ledger;
+    this.check = check;
     this.keys = keys;
     this.dueNanos = dueNanos;
     this.watched = watched;
     floors = new long[keys.length];
     for (int i = 0; i < keys.length; i++) {
-      floors[i] = ledger.floor(keys[i]);
+      floors[i] = check.floor(keys[i]);
     }
   }
 
@@ -54,12 +55,27 @@ public final class Query {
 
   public void found(int index, ByteBuffer value, long version) {
     bytes += value.remaining();
-    count(ledger.found(keys[index], floors[index], value, version));
+    count(check.found(keys[index], floors[index], value, version));
   }
 
   public void missing(int index) {
     notFound++;
-    count(ledger.missing(keys[index], floors[index]));
+    count(check.missing(keys[index], floors[index]));
+  }
+
+  /**
+   * A peer that may evict has found nothing. If the key has a value, this takes it at no cost, as
+   * from a database that is infinitely fast, and returns it for the client to put back.
+   */
+  public byte @Nullable [] lookAside(int index) {
+    if (check.missing(keys[index], floors[index]) == Verdict.FRESH) {
+      missing(index);
+      return null;
+    }
+    byte[] value = check.valueAt(keys[index], floors[index]);
+    evicted++;
+    answer(index, value);
+    return value;
   }
 
   /** An answer was taken back, and another follows. Both are checked. */
@@ -95,6 +111,7 @@ public final class Query {
       }
       tally.add(Count.READS, answers);
       tally.add(Count.READS_NOT_FOUND, notFound);
+      tally.add(Count.READS_EVICTED, evicted);
       tally.add(Count.READ_BYTES, bytes);
       tally.add(Count.STALE_READS, stale);
       tally.add(Count.WRONG_READS, wrong);

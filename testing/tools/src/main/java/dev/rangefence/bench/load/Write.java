@@ -4,20 +4,20 @@ import dev.rangefence.bench.check.FreshnessCheck;
 import dev.rangefence.bench.workload.Operation.Change;
 import dev.rangefence.bench.workload.Operation.Kind;
 
-/** A write on its way. The session reports exactly one of its four outcomes. */
+/** A write on its way. The client reports exactly one of its four outcomes. */
 public final class Write {
   private final Pacer pacer;
-  private final FreshnessCheck ledger;
+  private final FreshnessCheck check;
   private final Change change;
   private final long dueNanos;
   private final int number;
 
-  Write(Pacer pacer, FreshnessCheck ledger, Change change, long dueNanos) {
+  Write(Pacer pacer, FreshnessCheck check, Change change, long dueNanos) {
     this.pacer = pacer;
-    this.ledger = ledger;
+    this.check = check;
     this.change = change;
     this.dueNanos = dueNanos;
-    number = ledger.begin(change.key(), deletes());
+    number = check.begin(change.key(), deletes());
   }
 
   public int key() {
@@ -34,22 +34,22 @@ public final class Write {
   }
 
   public byte[] newValue() {
-    return ledger.value(key(), number, change.bytes());
+    return check.value(key(), number, change.bytes());
   }
 
   public void committed() {
-    ledger.acknowledged(key(), number, deletes());
+    check.acknowledged(key(), number, deletes());
     settle(System.nanoTime() - dueNanos);
   }
 
   /** Another write came first. That is an answer, not a failure. */
   public void conflicted() {
-    ledger.refused(key(), number, deletes());
+    check.refused(key(), number, deletes());
     settle(System.nanoTime() - dueNanos);
   }
 
   public void refused(Object reason) {
-    ledger.refused(key(), number, deletes());
+    check.refused(key(), number, deletes());
     pacer.explain("a write was refused: " + reason);
     settle(Long.MAX_VALUE);
   }

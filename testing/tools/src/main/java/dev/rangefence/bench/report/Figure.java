@@ -38,7 +38,11 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
               "Answers",
               List.of(
                   new Figure("stale_reads", "stale reads", RunResult::staleReads),
-                  new Figure("errors", "errors", RunResult::errors))),
+                  new Figure("errors", "errors", RunResult::errors),
+                  new Figure(
+                      "set_up_errors",
+                      "of those, in loading and warm-up",
+                      RunResult::setUpFailures))),
           new Group(
               "At the highest load",
               List.of(
@@ -98,7 +102,9 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "storage_reads_per_read",
                       "storage reads per read",
                       step ->
-                          used(step, CACHE_READS) > 0 ? perRead(step, STORAGE_READS) : Double.NaN),
+                          used(step, CACHE_READS) > 0
+                              ? perRead(step, STORAGE_READS)
+                              : used(step, Count.READS_EVICTED) / used(step, Count.READS)),
                   highest(
                       "cache_hit_rate",
                       "cache servers' hit rate",

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param common the step at the load common to all systems; null if only one load was asked for
  * @param curve the open-loop steps after the warm-up
  * @param staleReads over all steps, as are {@code wrongReads}: no load excuses either
+ * @param setUpFailures operations that failed during loading and warm-up
  */
 public record RunResult(
     Measurement highest,
@@ -20,6 +21,7 @@ public record RunResult(
     List<Measurement> curve,
     long staleReads,
     long wrongReads,
+    long setUpFailures,
     long peakResidentBytes,
     @Nullable Kill kill) {
 
@@ -31,9 +33,12 @@ public record RunResult(
     return common == null ? highest : common;
   }
 
-  /** Wrong answers at any time, and failures in the steps that the figures come from. */
+  /**
+   * Wrong answers at any time, and failures anywhere but in the search, which overloads on purpose.
+   */
   long errors() {
     return wrongReads
+        + setUpFailures
         + Stream.concat(Stream.of(highest), Stream.ofNullable(common))
             .mapToLong(step -> step.tally().errors() - step.tally().get(Count.WRONG_READS))
             .sum();
@@ -47,6 +52,7 @@ public record RunResult(
         List.of(),
         staleReads + other.staleReads,
         wrongReads + other.wrongReads,
+        setUpFailures + other.setUpFailures,
         Math.max(peakResidentBytes, other.peakResidentBytes),
         null);
   }

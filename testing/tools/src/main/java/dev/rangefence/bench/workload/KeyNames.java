@@ -18,10 +18,24 @@ public final class KeyNames {
 
   public byte[] of(int key) {
     byte[] name = Arrays.copyOf(prefix, prefix.length + DIGITS);
-    for (int i = 0; i < DIGITS; i++) {
-      name[name.length - 1 - i] = (byte) HEX.toLowHexDigit(key >>> (4 * i));
-    }
+    putDigits(key, name, prefix.length);
     return name;
+  }
+
+  /** One of ten parts of a table, under the table's tag. */
+  byte[] ofTable(int table, int part) {
+    byte[] name = Arrays.copyOf(prefix, prefix.length + DIGITS + 3);
+    name[prefix.length] = '{';
+    putDigits(table, name, prefix.length + 1);
+    name[name.length - 2] = '}';
+    name[name.length - 1] = (byte) ('0' + part);
+    return name;
+  }
+
+  private static void putDigits(int number, byte[] name, int from) {
+    for (int i = 0; i < DIGITS; i++) {
+      name[from + DIGITS - 1 - i] = (byte) HEX.toLowHexDigit(number >>> (4 * i));
+    }
   }
 
   byte[] of(byte[] suffix) {

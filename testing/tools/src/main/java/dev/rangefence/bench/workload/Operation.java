@@ -1,5 +1,7 @@
 package dev.rangefence.bench.workload;
 
+import java.util.List;
+
 /** One thing that a client does, {@code gapNanos} after the one before it was due. */
 public sealed interface Operation {
   long gapNanos();
@@ -9,6 +11,9 @@ public sealed interface Operation {
 
   /** A write. {@code bytes} is the size of the new value, and means nothing for a delete. */
   record Change(long gapNanos, Kind kind, int key, int bytes) implements Operation {}
+
+  /** Puts of several keys under one tag, to be applied together. */
+  record Changes(long gapNanos, List<Change> changes) implements Operation {}
 
   enum Kind {
     PUT,

@@ -11,8 +11,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 
 /** One client's operations: Poisson streams of queries, writes and hot-key traffic, merged. */
 final class SyntheticClient implements Iterator<Operation> {
-  private static final int MAX_KEYS_PER_QUERY = 15;
-  private static final double MEAN_KEYS_PER_QUERY = (1 + MAX_KEYS_PER_QUERY) / 2.0;
+  private static final double CROWD_SWEEP_SHARE = 0.1;
   private static final double COMPARE_AND_SET_SHARE = 0.1;
   private static final double HOT_WRITES_PER_SECOND = 400;
   private static final double HOT_READS_PER_SECOND = 100 * HOT_WRITES_PER_SECOND;
@@ -36,6 +35,9 @@ final class SyntheticClient implements Iterator<Operation> {
   private final double upToHotWrites;
   private final double meanGapNanos;
 
+  private final boolean crowd;
+  private final int maxKeysPerQuery;
+  private int swept;
   private long elapsedNanos;
 
   /** {@code deleted} holds the keys that this client deleted and has yet to write again. */
@@ -50,6 +52,9 @@ final class SyntheticClient implements Iterator<Operation> {
     this.workload = workload;
     this.share = share;
     this.deleted = deleted;
+    crowd = workload.shape() == Workload.Shape.CROWD;
+    maxKeysPerQuery = crowd ? 3 : 15;
+    swept = random.nextInt(workload.objects());
     ranks =
         new RejectionInversionZipfSampler(
             random::nextLong, workload.objects(), workload.zipfExponent());
@@ -63,7 +68,7 @@ final class SyntheticClient implements Iterator<Operation> {
         workload.writesPerSecond() > 0
             ? workload.writesPerSecond()
             : upToQueries
-                * MEAN_KEYS_PER_QUERY
+                * ((1 + maxKeysPerQuery) / 2.0)
                 * workload.writeShare()
                 / (1 - workload.writeShare());
     // Every generator draws the whole cluster's writes, and keeps those to its own keys.
@@ -103,9 +108,13 @@ final class SyntheticClient implements Iterator<Operation> {
   }
 
   private Read query(long gapNanos, long wallMillis) {
-    int[] keys = new int[random.nextInt(1, MAX_KEYS_PER_QUERY + 1)];
+    int[] keys = new int[random.nextInt(1, maxKeysPerQuery + 1)];
+    boolean sweeps = crowd && random.nextDouble() < CROWD_SWEEP_SHARE;
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = traffic.keyRead(ranks.sample(), wallMillis);
+      keys[i] =
+          sweeps
+              ? Math.floorMod(swept++, workload.objects())
+              : traffic.keyRead(ranks.sample(), wallMillis);
       if (random.nextDouble() < workload.missingShare()) {
         keys[i] += traffic.writableKeys();
       }

@@ -7,7 +7,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import org.apache.commons.statistics.distribution.ContinuousDistribution;
 import org.apache.commons.statistics.distribution.LogNormalDistribution;
+import org.apache.commons.statistics.distribution.LogUniformDistribution;
 
 /**
  * The keys of a {@link Workload}: first its objects, then the hot key, then keys that are never
@@ -36,8 +38,7 @@ public final class SyntheticTraffic implements Traffic {
     this.share = share;
     this.clients = clients;
     names = new KeyNames(seed);
-    double sigma = workload.sizeSigma();
-    var law = LogNormalDistribution.of(Math.log(workload.meanBytes()) - sigma * sigma / 2, sigma);
+    ContinuousDistribution law = sizesOf(workload);
     for (int i = 0; i < SIZE_QUANTILES; i++) {
       sizes[i] = (int) Math.ceil(law.inverseCumulativeProbability((i + 0.5) / SIZE_QUANTILES));
     }
@@ -50,6 +51,15 @@ public final class SyntheticTraffic implements Traffic {
     for (int client = 0; client < clients; client++) {
       deletedByClient.add(new ArrayDeque<>());
     }
+  }
+
+  private static ContinuousDistribution sizesOf(Workload workload) {
+    if (workload.shape() == Workload.Shape.CROWD) {
+      // From an 80th of the mean to 500 times that: 100 B to 50 KB by default.
+      return LogUniformDistribution.of(workload.meanBytes() / 80.0, workload.meanBytes() * 6.25);
+    }
+    double sigma = workload.sizeSigma();
+    return LogNormalDistribution.of(Math.log(workload.meanBytes()) - sigma * sigma / 2, sigma);
   }
 
   @Override

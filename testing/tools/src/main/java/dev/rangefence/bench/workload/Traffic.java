@@ -24,6 +24,11 @@ public interface Traffic {
    */
   Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar);
 
+  /** Whether values are JSON, which compresses as metadata does, instead of random bytes. */
+  default boolean hasJsonValues() {
+    return false;
+  }
+
   default long totalBytes() {
     long total = 0;
     for (int key = 0; key < writableKeys(); key++) {

@@ -9,8 +9,11 @@ public record TrafficSpec(
     @Nullable Workload workload, @Nullable Path trace, int clients, Share share, long seed) {
 
   public Traffic build() {
-    return workload == null
-        ? new TraceTraffic(Objects.requireNonNull(trace), seed)
+    if (workload == null) {
+      return new TraceTraffic(Objects.requireNonNull(trace), seed);
+    }
+    return workload.shape() == Workload.Shape.TABLES
+        ? new TableTraffic(workload, seed, clients, share)
         : new SyntheticTraffic(workload, seed, clients, share);
   }
 

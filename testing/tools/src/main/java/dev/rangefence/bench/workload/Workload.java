@@ -5,6 +5,7 @@ import java.util.Optional;
 /**
  * The shape of a synthetic workload.
  *
+ * @param shape how keys are named, and how a query chooses them
  * @param sizeSigma the spread of the log-normal sizes
  * @param missingShare the share of reads that ask for a key that was never written
  * @param writeShare writes as a share of all key operations
@@ -16,6 +17,7 @@ import java.util.Optional;
  * @param clients how many clients the workload has by default
  */
 public record Workload(
+    Shape shape,
     int objects,
     int meanBytes,
     double sizeSigma,
@@ -29,6 +31,18 @@ public record Workload(
     boolean hotKey,
     int clients) {
 
+  /** The ways in which queries are put together. */
+  public enum Shape {
+    /** 1 to 15 keys, each drawn by its rank. */
+    RANKED,
+    /** 1 to 3 keys, drawn by rank or now and then by a sweep. Sizes are log-uniform. */
+    CROWD,
+    /** Some keys of one table under its tag, and some that many tables share. Values are JSON. */
+    TABLES
+  }
+
+  public static final String NAMES = "catalog, contended, permissions, hot-key, crowd, tables";
+
   /** The built-in workload of this name, if there is one. */
   public static Optional<Workload> named(String name) {
     return Optional.ofNullable(
@@ -37,19 +51,51 @@ public record Workload(
           case "contended" -> catalog(true, false, 100);
           case "hot-key" -> catalog(false, true, 16);
           case "permissions" ->
-              new Workload(2_000_000, 200, 0.2, 1.2, 0.5, 0.001, 0, false, 0.002, 200, false, 16);
+              new Workload(
+                  Shape.RANKED,
+                  2_000_000,
+                  200,
+                  0.2,
+                  1.2,
+                  0.5,
+                  0.001,
+                  0,
+                  false,
+                  0.002,
+                  200,
+                  false,
+                  16);
+          case "crowd" ->
+              new Workload(
+                  Shape.CROWD, 100_000, 8_000, 0, 0.6, 0.1, 0.01, 0, false, 0.05, 1, false, 600);
+          case "tables" ->
+              new Workload(
+                  Shape.TABLES, 200_000, 8_000, 1.0, 0.99, 0, 0.01, 0, true, 0, 1, false, 16);
           default -> null;
         });
   }
 
   private static Workload catalog(boolean writesFollowReads, boolean hotKey, int clients) {
     return new Workload(
-        200_000, 20_000, 1.0, 0.99, 0.1, 0.01, 0, writesFollowReads, 0.05, 1, hotKey, clients);
+        Shape.RANKED,
+        200_000,
+        20_000,
+        1.0,
+        0.99,
+        0.1,
+        0.01,
+        0,
+        writesFollowReads,
+        0.05,
+        1,
+        hotKey,
+        clients);
   }
 
   public Workload scaled(
       int objects, int meanBytes, double zipfExponent, double writeShare, double writesPerSecond) {
     return new Workload(
+        shape,
         objects,
         meanBytes,
         sizeSigma,

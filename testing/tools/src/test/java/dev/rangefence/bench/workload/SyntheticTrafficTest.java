@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.rangefence.bench.workload.Operation.Change;
 import dev.rangefence.bench.workload.Operation.Read;
+import dev.rangefence.core.Key;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,5 +87,37 @@ class SyntheticTrafficTest {
         .allMatch(change -> share.writes(change.key()))
         .noneMatch(
             change -> change.kind() == Operation.Kind.DELETE && traffic.permanent(change.key()));
+  }
+
+  @Test
+  void theCrowdReadsFewKeysOfVeryDifferentSizes() {
+    Traffic traffic = traffic("crowd", Share.ALL);
+
+    assertThat(
+            only(Read.class, sample(traffic, 1000)).stream()
+                .map(read -> read.keys().length)
+                .distinct())
+        .containsExactlyInAnyOrder(1, 2, 3);
+    var sizes = IntStream.range(0, 10_000).map(traffic::loadedBytes).summaryStatistics();
+    assertThat(sizes.getMin()).isBetween(100, 110);
+    assertThat(sizes.getMax()).isBetween(49_000, 50_000);
+  }
+
+  @Test
+  void aTablesKeysAreWrittenTogetherAndReadWithSharedOnes() {
+    Traffic traffic = new TableTraffic(Workload.named("tables").orElseThrow(), 7, 1, Share.ALL);
+    List<Operation> operations = sample(traffic, 1000);
+
+    assertThat(only(Operation.Changes.class, operations))
+        .isNotEmpty()
+        .allMatch(batch -> tags(traffic, batch.changes().stream().mapToInt(Change::key)) == 1);
+    assertThat(only(Read.class, operations))
+        .allMatch(read ->
+            tags(traffic, Arrays.stream(read.keys()).limit(2)) == 1
+                && tags(traffic, Arrays.stream(read.keys())) >= 2);
+  }
+
+  private static long tags(Traffic traffic, IntStream keys) {
+    return keys.mapToLong(key -> Key.wrap(traffic.name(key)).position()).distinct().count();
   }
 }
