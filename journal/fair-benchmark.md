@@ -54,3 +54,12 @@ Valkey did 5,380 per core, and flooded 8,090.
 The same command differs by 20% between virtual machines, and by a factor of two on a busy one. Four benchmarks side by
 side on one idle machine slowed each other by a fifth, and two that wrote to one disk stalled. Only ratios within one
 invocation mean much.
+
+## Faults found later
+
+- With 600 clients the peers' trials showed p99s near 2 s, and Valkey "sustained" 12,500 queries/s of a flood of 326,000. The step's clock started 20 ms ahead, and then the
+  clients' threads were started one by one. Ours run on loops that exist already, so only the peers paid. The clock now starts when every client has reported in.
+- One warm-up had 66,000 errors, and the report said 0. They now count.
+- `--cache-share` limited us alone. A peer that evicts needs a database behind it, and any that we chose would be tuned for or against it. So its client gets the value at no cost, and
+  pays only to put it back. That bounds what a look-aside cache could do.
+- memcached got numbered keys in place of a trace's own, and linked mode had one server and no moves.
