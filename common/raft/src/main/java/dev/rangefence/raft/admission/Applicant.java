@@ -39,6 +39,9 @@ final class Applicant {
   /** How long a leader or a claimant gets, before this replica makes a claim of its own. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** How long a process that lost its name leaves it to its successor, which may be restarting. */
+  private static final long GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final Loop loop;
   private final Roster roster;
   private final LocalReplica replica;
@@ -51,6 +54,7 @@ final class Applicant {
   private long claimedTerm;
   private long watchedTerm;
   private long watchedSinceNanos;
+  private long graceEndNanos;
   private String obstacle = Obstacles.STARTING;
   private boolean stopped;
 
@@ -73,12 +77,8 @@ final class Applicant {
   }
 
   void apply() {
-    if (stopped) {
-      return;
-    }
-    then(
-        inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
-        reports -> choose(rollOf(reports)));
+    graceEndNanos = loop.clock().nanos() + GRACE_NANOS;
+    look();
   }
 
   void stop() {
@@ -89,6 +89,15 @@ final class Applicant {
     return obstacle;
   }
 
+  private void look() {
+    if (stopped) {
+      return;
+    }
+    then(
+        inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
+        reports -> choose(rollOf(reports)));
+  }
+
   private void choose(RollCall roll) {
     if (roll.highestTerm() != watchedTerm) {
       watchedTerm = roll.highestTerm();
@@ -97,10 +106,16 @@ final class Applicant {
     Optional<Address> rival = roll.rival();
     Optional<Report> leader = roll.leader();
     Optional<String> followed = roll.followed();
+    boolean hasAWayIn = leader.isPresent() || roll.occasion().isPresent();
+    if (rival.isPresent() || !hasAWayIn) {
+      graceEndNanos = loop.clock().nanos() + GRACE_NANOS;
+    }
     if (rival.isPresent()) {
       // At this very address it is the last run, which peers have yet to miss.
       boolean here = rival.get().equals(roster.self().address());
       retry(here ? Obstacles.STARTING : Obstacles.rival(rival.get()), PAUSE);
+    } else if (hasAWayIn && wasDisplaced() && loop.clock().nanos() - graceEndNanos < 0) {
+      retry(Obstacles.DISPLACED, PAUSE);
     } else if (roll.hasOutrun(leader) && roll.occasion().isPresent()) {
       enterWithoutLeader(roll);
     } else if (leader.isPresent()) {
@@ -242,6 +257,10 @@ final class Applicant {
         });
   }
 
+  private boolean wasDisplaced() {
+    return booted && roster.isSuperseded();
+  }
+
   private boolean isPatient() {
     return loop.clock().nanos() - watchedSinceNanos < PATIENCE_NANOS;
   }
@@ -252,7 +271,7 @@ final class Applicant {
 
   private void retry(String why, Duration pause) {
     obstacle = why;
-    loop.schedule(pause, this::apply);
+    loop.schedule(pause, this::look);
   }
 
   private void stored(CompletableFuture<Boolean> write, Runnable next) {

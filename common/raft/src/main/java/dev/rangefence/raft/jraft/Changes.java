@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +34,23 @@ final class Changes {
   private final Loop loop;
   private final Roster roster;
   private final Gossip gossip;
+  private final LogAdapter log;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
   private volatile Membership membership = new Membership(List.of(), List.of());
 
   Changes(
-      NodeImpl node, Loop loop, Roster roster, Gossip gossip, Supplier<Optional<String>> followed) {
+      NodeImpl node,
+      Loop loop,
+      Roster roster,
+      Gossip gossip,
+      LogAdapter log,
+      Supplier<Optional<String>> followed) {
     this.node = node;
     this.loop = loop;
     this.roster = roster;
     this.gossip = gossip;
+    this.log = log;
     this.followed = followed;
   }
 
@@ -57,10 +65,11 @@ final class Changes {
 
   void refresh() {
     List<String> voters = votersOf(node);
-    membership =
-        new Membership(
-            voters.stream().flatMap(name -> roster.addresses().find(name).stream()).toList(),
-            learner == null || voters.contains(learner.name()) ? List.of() : List.of(learner));
+    Stream<String> others =
+        Stream.concat(Stream.ofNullable(learner).map(Member::name), log.storedMembers().stream())
+            .filter(name -> !voters.contains(name))
+            .distinct();
+    membership = new Membership(locate(voters.stream()), locate(others));
   }
 
   CompletableFuture<Boolean> add(Member member) {
@@ -102,6 +111,10 @@ final class Changes {
 
   boolean canLead(String name) {
     return gossip.stateOf(name).filter(ReplicaState::fit).isPresent();
+  }
+
+  private List<Member> locate(Stream<String> names) {
+    return names.flatMap(name -> roster.addresses().find(name).stream()).toList();
   }
 
   private static void include(Configuration voters, PeerId peer) {

@@ -1,10 +1,13 @@
 package dev.rangefence.raft.jraft;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Decoder;
 import com.alipay.sofa.jraft.entity.codec.v2.V2Encoder;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +40,18 @@ final class LogAdapter implements LogStorage {
   private final List<LogEntry> configurations;
   private final NavigableMap<Long, LogEntry> recent = new TreeMap<>();
   private long recentBytes;
+  private volatile List<String> storedMembers = List.of();
 
   LogAdapter(SegmentLog log, Vitals vitals) throws IOException {
     this.log = log;
     this.vitals = vitals;
     this.configurations = log.controlRecords().stream().map(LogAdapter::toEntry).toList();
+    configurations.forEach(this::noteMembers);
+  }
+
+  /** All whom the last configuration on disk names, in both halves if it is a joint one. */
+  List<String> storedMembers() {
+    return storedMembers;
   }
 
   @Override
@@ -95,6 +106,7 @@ final class LogAdapter implements LogStorage {
       return 0;
     }
     remember(entries);
+    entries.forEach(this::noteMembers);
     return entries.size();
   }
 
@@ -113,6 +125,7 @@ final class LogAdapter implements LogStorage {
   @Override
   public boolean reset(long nextLogIndex) {
     forget();
+    storedMembers = List.of();
     return attempt(() -> log.restartAt(nextLogIndex));
   }
 
@@ -129,6 +142,16 @@ final class LogAdapter implements LogStorage {
       return false;
     } finally {
       vitals.writing.stop();
+    }
+  }
+
+  private void noteMembers(LogEntry entry) {
+    if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+      storedMembers =
+          Stream.of(entry.getPeers(), requireNonNullElse(entry.getOldPeers(), List.<PeerId>of()))
+              .flatMap(List::stream)
+              .map(PeerId::getIp)
+              .toList();
     }
   }
 

@@ -45,6 +45,7 @@ final class Run<C, R> {
   private final NodeContext context;
   private final VoteFile votes;
   private final SegmentLog log;
+  private final LogAdapter logStorage;
   private final SnapshotAdapter snapshotStorage;
   private final NodeImpl node;
   private final TaskExecutor tasks;
@@ -75,6 +76,7 @@ final class Run<C, R> {
             snapshotIndex,
             context.workers());
 
+    logStorage = new LogAdapter(log, vitals);
     snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
 
     node = Library.newNode(context.self().name());
@@ -97,7 +99,7 @@ final class Run<C, R> {
         new ForkCheck(
             log, shelf, () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()));
     gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, context);
-    changes = new Changes(node, context.loop(), roster, gossip, driver::followed);
+    changes = new Changes(node, context.loop(), roster, gossip, logStorage, driver::followed);
     snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, context);
     scrubber =
         new Scrubber(
@@ -108,7 +110,7 @@ final class Run<C, R> {
 
   /** Brings the machine up to the last snapshot. The replica stays silent until {@link #join}. */
   void start() throws IOException {
-    options.setServiceFactory(new OpenStorage(new LogAdapter(log, vitals), votes, snapshotStorage));
+    options.setServiceFactory(new OpenStorage(logStorage, votes, snapshotStorage));
     machineOpen = driver.open(group.data().resolve("machine"));
     if (!machineOpen || !node.init(options)) {
       throw new IOException("the log, the snapshot and the machine's files do not fit together");

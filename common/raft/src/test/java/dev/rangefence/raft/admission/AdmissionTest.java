@@ -236,6 +236,12 @@ class AdmissionTest {
     assertThat(node(1).follows()).isFalse();
     assertThat(node(1).admission.obstacle()).contains("elsewhere", "stop one");
     assertThat(twin.follows()).isTrue();
+
+    twin.kill();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(node(1).admission.obstacle()).contains("has replaced this one");
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(node(1).follows()).isTrue();
   }
 
   @Test
