@@ -35,7 +35,10 @@ otherwise. The last column is where our code deals with it.
 | The install call times out after five minutes, and takes the copy's source away with it. | A large group could never be copied | no timeout; it fails with its connection |
 | Snapshots go by time, and the log is cut back whoever still needs it. | An unbounded log; a copy that never catches up | `SnapshotPolicy` |
 | Every snapshot cuts the log, and a restart reads every entry after the latest one, even those that the machine has. | A restart as slow as the log is long | `SnapshotPolicy` reports most snapshots to it as failed, which changes none of its state |
-| A node whose configuration has one voter elects itself, even while it starts, with no message that `Gate` could hold back. | Two leaders (reproduced) | `Solitude`, `Records.founders`, `ElectionPacer` |
+| A node whose configuration has one voter elects itself, even while it starts, with no message that `Gate` could hold back. | Two leaders (reproduced) | `VoteFile` refuses the vote, and `ElectionPacer` holds later tries |
+| ReadIndex always counts the leader, and asks nobody if the newest configuration has one voter, even another one. | A barrier passed by a leader that is removing itself, after its successor has committed (reproduced) | A leader hands over instead; `LeaderTerm` does not lead outside the configuration |
+| A pre-vote from a candidate that the voter's own log does not name is ignored. | No leader, where an empty log must vote | `Gate` answers it while below the floor |
+| A follower asked to cut back entries that it has applied logs an error and goes on. After a restart it cuts them. | A machine that silently differs | `ForkCheck` |
 | To learn an entry's term it reads the whole entry from storage, for each append, heartbeat and ReadIndex. | Reading up to 16 MiB for a heartbeat | `LogAdapter` keeps the newest entries |
 | Memory for entries is unbounded by default, and the queues count entries. | Running out of heap behind a slow disk | 64 MiB pending on a leader, 192 MiB on a follower |
 | It dials peers synchronously while holding its lock. | A dead peer stalls the group | `PeerClient` calls every peer connected |
@@ -46,6 +49,7 @@ otherwise. The last column is where our code deals with it.
 
 - A follower with a diverged log is walked back one entry a round trip. A leader has at most 4,096 entries pending.
 - During a change of members, ReadIndex counts only the new voters, and a node whose new configuration has one voter trusts its
-  whole log. We change one voter at a time, so every old majority overlaps every new one, and both are safe.
+  whole log. We change one voter at a time, so every old majority overlaps every new one, and both are safe while the leader is
+  among the new voters. We first overlooked that condition.
 - Its protobuf code was generated before a fix for a denial of service. Only storage nodes and controllers may speak the
   protocol, and `Packet` admits nine kinds of message.

@@ -1,5 +1,8 @@
 # Recognising a disk that has forgotten
 
+The design below lost writes, and was replaced: see [a-voter-is-one-start.md](a-voter-is-one-start.md). Its argument for entering
+through a leader, and its rule on damage, still hold.
+
 ## The problem
 
 In an early test a peer was wiped and restarted. It voted at once for a replica that lacked an acknowledged write, and the
