@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Write;
@@ -86,7 +87,7 @@ final class Changes {
     for (int i = 0; i < values.length; i++) {
       Bytes value = changes.get(i).value();
       if (value != null) {
-        values[i] = value.unsafeArray();
+        values[i] = Raw.array(value);
       }
     }
     return values;

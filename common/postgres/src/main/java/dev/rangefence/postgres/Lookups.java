@@ -5,6 +5,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
@@ -142,7 +143,7 @@ final class Lookups {
 
   static Unconfirmed<StampedPage> list(Session session, Listing listing) throws SQLException {
     long position = listing.prefix().position();
-    byte[] prefix = listing.prefix().bytes().unsafeArray();
+    byte[] prefix = Raw.array(listing.prefix());
     byte[] from = listing.after() == null ? prefix : successor(listing.after());
     try (PreparedStatement query = session.prepare(LIST)) {
       query.setLong(3, position);
@@ -171,7 +172,7 @@ final class Lookups {
   static Unconfirmed<Page> scan(Session session, Cursor cursor, boolean values)
       throws SQLException {
     Key after = cursor.after();
-    byte[] afterBytes = after == null ? new byte[0] : after.bytes().unsafeArray();
+    byte[] afterBytes = after == null ? new byte[0] : Raw.array(after);
     try (PreparedStatement query = session.prepare(SCAN)) {
       query.setBoolean(3, values);
       query.setBoolean(4, values);
@@ -199,7 +200,7 @@ final class Lookups {
   }
 
   static byte[][] arrays(List<Key> keys) {
-    return keys.stream().map(key -> key.bytes().unsafeArray()).toArray(byte[][]::new);
+    return keys.stream().map(key -> Raw.array(key)).toArray(byte[][]::new);
   }
 
   private static List<Row> rows(Session session, List<Key> keys, int valueBytes)
@@ -228,7 +229,7 @@ final class Lookups {
   }
 
   private static byte[] successor(Key key) {
-    return Arrays.copyOf(key.bytes().unsafeArray(), key.length() + 1);
+    return Arrays.copyOf(Raw.array(key), key.length() + 1);
   }
 
   /** One byte longer than any key, so it works for a prefix of nothing but 0xff as well. */

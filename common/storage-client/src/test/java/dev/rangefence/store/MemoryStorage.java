@@ -8,6 +8,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,19 +149,15 @@ public final class MemoryStorage implements Store.Opener {
   }
 
   private KeyPage list(Key prefix, @Nullable Key after, int limit) {
-    byte[] start = prefix.bytes().unsafeArray();
+    byte[] start = Raw.array(prefix);
     return KeyPage.of(
         rows.tailMap(prefix, true).keySet().stream()
             .takeWhile(key ->
                 key.position() == prefix.position()
                     && key.length() >= start.length
-                    && Arrays.equals(
-                        start, 0, start.length, key.bytes().unsafeArray(), 0, start.length))
+                    && Arrays.equals(start, 0, start.length, Raw.array(key), 0, start.length))
             .filter(key ->
-                after == null
-                    || Arrays.compareUnsigned(
-                            key.bytes().unsafeArray(), after.bytes().unsafeArray())
-                        > 0)
+                after == null || Arrays.compareUnsigned(Raw.array(key), Raw.array(after)) > 0)
             .map(key -> new KeyPage.Entry(key, peek(key).version()))
             .filter(entry -> !entry.version().isAbsent())
             .limit(limit + 1L)

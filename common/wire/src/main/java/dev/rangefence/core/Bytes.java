@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.Checksum;
@@ -42,11 +41,6 @@ public final class Bytes implements Payload {
   @Override
   public int length() {
     return array.length;
-  }
-
-  @Override
-  public void writeTo(ByteBuf out) {
-    out.writeBytes(array);
   }
 
   /** Returns a copy that the caller may change. */

@@ -7,7 +7,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -87,11 +86,6 @@ public final class Key implements Payload, Comparable<Key> {
   @Override
   public int length() {
     return array.length;
-  }
-
-  @Override
-  public void writeTo(ByteBuf out) {
-    out.writeBytes(array);
   }
 
   /** Returns the key's bytes, without a copy. */

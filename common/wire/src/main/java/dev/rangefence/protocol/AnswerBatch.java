@@ -6,6 +6,7 @@ import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +193,7 @@ public final class AnswerBatch {
       }
       if (kind == Kind.FOUND) {
         Payload value = value(row);
-        value.writeTo(out.writeLong(version(row)).writeInt(value.length()));
+        Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
       }
     }
   }

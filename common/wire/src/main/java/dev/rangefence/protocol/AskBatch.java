@@ -5,6 +5,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
@@ -81,7 +82,7 @@ public final class AskBatch {
       if (held[i] != 0) {
         out.writeLong(held[i]);
       }
-      keys[i].writeTo(out);
+      Raw.write(keys[i], out);
     }
   }
 

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * A value where it lies in a received frame. It is valid only until the receiver's {@code
  * onMessage} returns, which spares a reader that keeps nothing from copying it to the heap.
  */
-public final class LentBytes implements Payload {
+public final class LentBytes implements Payload.OffHeap {
   private final ByteBuf frame;
   private final int offset;
   private final int length;

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +70,7 @@ final class Copy {
   Copy(Key key, long version, Bytes value, long sinceNanos, float popularity, float unit) {
     this.hash = key.hashCode();
     this.key = key.bytes().toByteArray(); // A new array lies beside this object.
-    this.value = value.unsafeArray();
+    this.value = Raw.array(value);
     this.version = version;
     this.sinceNanos = sinceNanos;
     this.sizeBytes = sizeBytes(key, this.value.length);
@@ -78,7 +79,7 @@ final class Copy {
   }
 
   boolean isOf(Key other) {
-    return Arrays.equals(key, other.bytes().unsafeArray());
+    return Arrays.equals(key, Raw.array(other));
   }
 
   /** 0 if the key has no value. */

@@ -5,6 +5,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -94,7 +95,7 @@ public interface RangefenceClient extends AutoCloseable {
             Versioned answer = answers.get(index);
             if (answer.found()) {
               found++;
-              reader.found(index, answer.version(), ByteBuffer.wrap(answer.value().unsafeArray()));
+              reader.found(index, answer.version(), ByteBuffer.wrap(Raw.array(answer.value())));
             } else {
               reader.missing(index);
             }

@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
@@ -217,7 +218,7 @@ final class ReadSet {
   private static ByteBuffer view(Payload value) {
     return value instanceof LentBytes lent
         ? lent.view()
-        : ByteBuffer.wrap(((Bytes) value).unsafeArray());
+        : ByteBuffer.wrap(Raw.array((Bytes) value));
   }
 
   /** From now on, another answer for this slot {@linkplain #isContradicted contradicts} the set. */

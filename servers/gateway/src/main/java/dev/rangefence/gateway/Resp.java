@@ -3,6 +3,7 @@ package dev.rangefence.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 
@@ -77,7 +78,7 @@ sealed interface Resp {
       case NullArray _ -> line(out, resp3 ? '_' : '*', resp3 ? "" : "-1");
       case Bulk(Bytes bytes) -> {
         line(out, '$', Integer.toString(bytes.length()));
-        bytes.writeTo(out);
+        Raw.write(bytes, out);
         out.writeShort(CRLF);
       }
       case Array(List<Resp> items) -> {

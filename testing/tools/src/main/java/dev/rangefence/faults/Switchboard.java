@@ -1,6 +1,7 @@
 package dev.rangefence.faults;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.HashSet;
@@ -76,7 +77,7 @@ final class Switchboard {
     if (waiting != null
         && waiting.rule.appliesTo(pipe.sender, pipe.receiver)
         && ByteBufUtil.indexOf(
-                Unpooled.wrappedBuffer(waiting.marker.unsafeArray()), Unpooled.wrappedBuffer(chunk))
+                Unpooled.wrappedBuffer(Raw.array(waiting.marker)), Unpooled.wrappedBuffer(chunk))
             >= 0) {
       trigger = null;
       add(waiting.rule);

@@ -10,6 +10,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Download;
@@ -115,7 +116,7 @@ final class SnapshotAdapter implements SnapshotStorage {
     @Override
     public SnapshotMeta load() {
       try {
-        return SnapshotMeta.parseFrom(manifest.raftState().unsafeArray());
+        return SnapshotMeta.parseFrom(Raw.array(manifest.raftState()));
       } catch (InvalidProtocolBufferException e) {
         throw new UncheckedIOException(e);
       }

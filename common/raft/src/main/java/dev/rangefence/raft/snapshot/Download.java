@@ -1,5 +1,6 @@
 package dev.rangefence.raft.snapshot;
 
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.DiskSpace;
@@ -168,7 +169,7 @@ public final class Download {
         if (written > 0 && written % BYTES_PER_SYNC == 0) {
           out.getChannel().force(false);
         }
-        out.write(await(inFlight.remove(), Chunk.class).bytes().unsafeArray());
+        out.write(Raw.array(await(inFlight.remove(), Chunk.class).bytes()));
       }
       out.getFD().sync();
     }

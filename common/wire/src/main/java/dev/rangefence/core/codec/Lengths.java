@@ -1,6 +1,7 @@
 package dev.rangefence.core.codec;
 
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -39,7 +40,7 @@ public final class Lengths {
 
   public static void writePayload(Payload payload, ByteBuf out) {
     write(payload.length(), out);
-    payload.writeTo(out);
+    Raw.write(payload, out);
   }
 
   public static byte[] readBytes(ByteBuf in, int limit) {

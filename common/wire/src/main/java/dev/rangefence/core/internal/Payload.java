@@ -10,6 +10,9 @@ import io.netty.buffer.ByteBuf;
 public interface Payload {
   int length();
 
-  /** Appends exactly {@link #length} bytes to {@code out}. */
-  void writeTo(ByteBuf out);
+  /** Any payload that is not a key or {@link Bytes}. {@link Raw#write} sends all three. */
+  interface OffHeap extends Payload {
+    /** Appends exactly {@link #length} bytes to {@code out}. */
+    void writeTo(ByteBuf out);
+  }
 }

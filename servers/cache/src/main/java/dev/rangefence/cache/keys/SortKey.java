@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.internal.Raw;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +22,12 @@ final class SortKey implements Comparable<SortKey> {
   }
 
   static SortKey at(long tenureId, Key key) {
-    return new SortKey(tenureId, key.position(), key.bytes().unsafeArray());
+    return new SortKey(tenureId, key.position(), Raw.array(key));
   }
 
   /** The lowest point above {@code key}. */
   static SortKey after(long tenureId, Key key) {
-    return new SortKey(
-        tenureId, key.position(), Arrays.copyOf(key.bytes().unsafeArray(), key.length() + 1));
+    return new SortKey(tenureId, key.position(), Arrays.copyOf(Raw.array(key), key.length() + 1));
   }
 
   /** The lowest point above every key under {@code prefix}. */
@@ -78,7 +78,7 @@ final class SortKey implements Comparable<SortKey> {
 
   /** Compares with a key of the same tenure and position. */
   int compareToKey(Key key) {
-    return Arrays.compareUnsigned(bytes, key.bytes().unsafeArray());
+    return Arrays.compareUnsigned(bytes, Raw.array(key));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Key, version, time and value never change once the index shows them. Readers raise the count
  * of uses without synchronizing: a lost update only makes eviction a little less well informed.
  */
-public final class Entry implements Payload {
+public final class Entry implements Payload.OffHeap {
   /** The count stops here, so that reading a hot key writes nothing. */
   public static final int MAX_USES = 3;
 
@@ -69,8 +70,8 @@ public final class Entry implements Payload {
     memory.set(JAVA_BYTE, offset + REMOVED, (byte) 0);
     setTenureId(tenureId);
     setUses(uses);
-    MemorySegment.copy(key.bytes().unsafeArray(), 0, memory, JAVA_BYTE, offset + KEY, key.length());
-    MemorySegment.copy(value.unsafeArray(), 0, memory, JAVA_BYTE, valueOffset(), value.length());
+    MemorySegment.copy(Raw.array(key), 0, memory, JAVA_BYTE, offset + KEY, key.length());
+    MemorySegment.copy(Raw.array(value), 0, memory, JAVA_BYTE, valueOffset(), value.length());
   }
 
   void copyFrom(Entry original) {
@@ -153,12 +154,7 @@ public final class Entry implements Payload {
     long from = (long) offset + KEY;
     return length == key.length()
         && MemorySegment.mismatch(
-                memory,
-                from,
-                from + length,
-                MemorySegment.ofArray(key.bytes().unsafeArray()),
-                0,
-                length)
+                memory, from, from + length, MemorySegment.ofArray(Raw.array(key)), 0, length)
             < 0;
   }
 

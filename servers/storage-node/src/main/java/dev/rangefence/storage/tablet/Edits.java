@@ -5,6 +5,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class Edits {
     }
     Bytes pending = values.get(change.key());
     return pending == null
-        ? Arrays.equals(value.unsafeArray(), engine.get(Rows.row(Rows.VALUE, change.key())))
+        ? Arrays.equals(Raw.array(value), engine.get(Rows.row(Rows.VALUE, change.key())))
         : pending.equals(value);
   }
 
@@ -59,7 +60,7 @@ final class Edits {
       put(Rows.row(Rows.TOMBSTONE, key), head.encode());
     } else {
       values.put(key, value);
-      put(Rows.row(Rows.VALUE, key), value.unsafeArray());
+      put(Rows.row(Rows.VALUE, key), Raw.array(value));
     }
     if (old != null && old.isTombstone() != head.isTombstone()) {
       delete(Rows.row(old.isTombstone() ? Rows.TOMBSTONE : Rows.VALUE, key));

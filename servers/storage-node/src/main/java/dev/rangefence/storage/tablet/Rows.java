@@ -4,6 +4,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Cursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ final class Rows {
   private Rows() {}
 
   static byte[] row(byte kind, Key key) {
-    return prefix(kind, key.position(), key.length()).put(key.bytes().unsafeArray()).array();
+    return prefix(kind, key.position(), key.length()).put(Raw.array(key)).array();
   }
 
   static Key keyOf(byte[] row) {
@@ -88,10 +89,7 @@ final class Rows {
     if (after == null) {
       return first;
     }
-    byte[] next =
-        prefix(kind, prefix.position(), after.length() + 1)
-            .put(after.bytes().unsafeArray())
-            .array();
+    byte[] next = prefix(kind, prefix.position(), after.length() + 1).put(Raw.array(after)).array();
     return Arrays.compareUnsigned(next, first) > 0 ? next : first;
   }
 

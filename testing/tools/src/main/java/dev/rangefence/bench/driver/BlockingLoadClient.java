@@ -8,6 +8,7 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -27,7 +28,7 @@ record BlockingLoadClient(RangefenceClient client, Traffic traffic, Executor cal
           if (answer.found()) {
             // The checksum would copy a read-only buffer, which no peer's value is.
             query.found(
-                index, ByteBuffer.wrap(answer.value().unsafeArray()), answer.version().value());
+                index, ByteBuffer.wrap(Raw.array(answer.value())), answer.version().value());
           } else {
             query.missing(index);
           }

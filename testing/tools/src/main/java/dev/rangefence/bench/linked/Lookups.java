@@ -8,6 +8,7 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.linked.LinkedCache;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -71,7 +72,7 @@ interface Lookups {
   static Lookups caffeine(int keyCount, int valueBytes) {
     Cache<Key, byte[]> cache = Caffeine.newBuilder().maximumSize(keyCount * 3L / 2).build();
     IntStream.range(0, keyCount)
-        .forEach(number -> cache.put(key(number), value(number, valueBytes).unsafeArray()));
+        .forEach(number -> cache.put(key(number), Raw.array(value(number, valueBytes))));
     return queries -> {
       long sum = 0;
       for (List<Key> query : queries) {
@@ -118,7 +119,7 @@ interface Lookups {
   }
 
   private static long sumOf(List<Versioned> answers) {
-    return answers.stream().mapToLong(answer -> numberIn(answer.value().unsafeArray())).sum();
+    return answers.stream().mapToLong(answer -> numberIn(Raw.array(answer.value()))).sum();
   }
 
   private static int numberIn(byte[] value) {

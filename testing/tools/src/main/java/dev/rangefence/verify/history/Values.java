@@ -3,6 +3,7 @@ package dev.rangefence.verify.history;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
@@ -35,7 +36,7 @@ public final class Values {
     ByteBuffer buffer = value.asBuffer();
     boolean intact =
         value.length() >= MIN_BYTES
-            && buffer.getInt(value.length() - Integer.BYTES) == checksum(key, value.unsafeArray());
+            && buffer.getInt(value.length() - Integer.BYTES) == checksum(key, Raw.array(value));
     return intact ? buffer.getLong(0) : GARBLED;
   }
 

@@ -1,0 +1,44 @@
+package dev.rangefence.core.internal;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import io.netty.buffer.ByteBuf;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * Reaches the arrays inside keys and values without a copy, which applications cannot. The caller
+ * must never change one.
+ */
+public final class Raw {
+  private static final VarHandle BYTES = arrayField(Bytes.class);
+  private static final VarHandle KEY = arrayField(Key.class);
+
+  private Raw() {}
+
+  public static byte[] array(Bytes bytes) {
+    return (byte[]) BYTES.get(bytes);
+  }
+
+  public static byte[] array(Key key) {
+    return (byte[]) KEY.get(key);
+  }
+
+  /** Appends exactly {@link Payload#length} bytes to {@code out}. */
+  public static void write(Payload payload, ByteBuf out) {
+    if (payload instanceof Payload.OffHeap offHeap) {
+      offHeap.writeTo(out);
+    } else {
+      out.writeBytes(payload instanceof Key key ? array(key) : array((Bytes) payload));
+    }
+  }
+
+  private static VarHandle arrayField(Class<?> type) {
+    try {
+      return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+          .findVarHandle(type, "array", byte[].class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("no array in " + type, e);
+    }
+  }
+}
