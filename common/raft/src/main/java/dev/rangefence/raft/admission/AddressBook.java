@@ -51,10 +51,12 @@ public final class AddressBook {
     saw(member, Presence.SILENT);
   }
 
-  /** Takes another replica's contacts as hints, where it hears them or they are unknown here. */
-  void suggestAll(List<Contact> contacts) {
+  /** Takes another replica's contacts as hints: those that it hears, and voters unknown here. */
+  void suggestAll(List<Contact> contacts, List<String> voters) {
     for (Contact contact : contacts) {
-      if (contact.presence() != Presence.SILENT || find(contact.member().name()).isEmpty()) {
+      String name = contact.member().name();
+      if (contact.presence() != Presence.SILENT
+          || (voters.contains(name) && find(name).isEmpty())) {
         suggest(contact.member());
       }
     }

@@ -63,6 +63,6 @@ public final class Inquirer {
 
   private void learnFrom(Report report) {
     roster.meet(report.from(), report.lineage(), report.boots(), report.state().admitted());
-    roster.addresses().suggestAll(report.contacts());
+    roster.addresses().suggestAll(report.contacts(), report.state().voters());
   }
 }

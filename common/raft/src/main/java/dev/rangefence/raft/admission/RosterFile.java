@@ -97,6 +97,7 @@ public final class RosterFile {
           Stream.concat(
                   Stream.of(new Boot(old.node, old.own.boot())),
                   old.peers.stream().map(it -> new Boot(it.member().name(), it.mark().boot())))
+              .filter(boot -> boot.number() != 0)
               .toList(),
           old.founders,
           old.peers.stream().map(Peer::member).toList());

@@ -56,7 +56,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
 
   @Override
   public LogPosition position() {
-    return run().map(run -> run.driver.position()).orElse(LogPosition.START);
+    return supervisor.position();
   }
 
   @Override

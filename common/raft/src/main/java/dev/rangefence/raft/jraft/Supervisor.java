@@ -1,6 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.DiskState;
 import dev.rangefence.raft.admission.Inquirer;
@@ -46,6 +47,7 @@ final class Supervisor<C, R> {
   private volatile CompletableFuture<Optional<Throwable>> runEnd = new CompletableFuture<>();
   private volatile @Nullable Roster roster;
   private volatile @Nullable Run<C, R> run;
+  private volatile Supplier<LogPosition> position = () -> LogPosition.START;
   private volatile String whyDown = "starting";
   private volatile boolean damageReported;
   private long nextReportNanos = System.nanoTime();
@@ -91,6 +93,11 @@ final class Supervisor<C, R> {
 
   @Nullable Run<C, R> run() {
     return run;
+  }
+
+  /** A run that is being stopped may still deliver outcomes, which this must cover. */
+  LogPosition position() {
+    return position.get();
   }
 
   String whyDown() {
@@ -164,6 +171,7 @@ final class Supervisor<C, R> {
       current.start();
       Run<C, R> started = current;
       CompletableFuture.runAsync(started::join, context.loop()).join();
+      position = started.driver::position;
       run = started;
     } catch (IOException | RuntimeException e) {
       end.complete(Optional.of(e));

@@ -326,6 +326,18 @@ class AdmissionTest {
         .contains("node-0", "node-1", "node-2", "guest-99");
   }
 
+  @Test
+  void peersDoNotTeachEachOtherAFormerMemberForEver() {
+    found(3);
+    Member gone = new Member("gone", SimWorld.addressOf("nowhere"));
+    node(0).roster.addresses().suggest(gone);
+    world.runFor(Duration.ofSeconds(30));
+    node(1).roster.addresses().suggest(gone);
+    world.runFor(Duration.ofSeconds(70));
+
+    assertThat(nodes).allMatch(node -> node.roster.addresses().find("gone").isEmpty());
+  }
+
   private void create(int size) {
     founders =
         IntStream.range(0, size).mapToObj(i -> new Node("node-" + i, "host-" + i).member).toList();

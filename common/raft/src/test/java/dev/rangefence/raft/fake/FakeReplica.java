@@ -129,7 +129,9 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Boolean> remove(String name) {
-    return asLeader(() -> group.remove(name));
+    return name.equals(self.name())
+        ? handOver().thenApplyAsync(_ -> false, loop)
+        : asLeader(() -> group.remove(name));
   }
 
   @Override
