@@ -22,11 +22,19 @@ final class Connections {
   /**
    * A statement's timeout runs on through a procedure's commit, and would cancel its wait for the
    * standby. Nothing here is needed for safety, which {@code rangefence.unlock()} sees to.
+   *
+   * <p>A connection to a standby would stay in the pool, and fail calls long after a fail-over. The
+   * driver could keep them out, but takes a primary that is set to read-only for a standby too.
    */
   static final String SESSION_SETTINGS =
-      "set default_transaction_isolation = 'read committed'; set jit = off;"
-          + " set statement_timeout = 0; set lock_timeout = '1s';"
-          + " set plan_cache_mode = force_generic_plan; set enable_seqscan = off";
+      """
+      set default_transaction_isolation = 'read committed'; set jit = off;
+      set statement_timeout = 0; set lock_timeout = '1s';
+      set plan_cache_mode = force_generic_plan; set enable_seqscan = off;
+      do $$ begin if pg_is_in_recovery() then
+        raise exception 'this server is a standby' using errcode = 'RF001';
+      end if; end $$
+      """;
 
   private Connections() {}
 
@@ -70,8 +78,6 @@ final class Connections {
 
   static PGSimpleDataSource forPool(String url, @Nullable String password, boolean throughPooler) {
     PGSimpleDataSource source = to(url, password);
-    // A connection to a standby would stay in the pool, and fail calls long after a fail-over.
-    source.setTargetServerType("primary");
     source.setHostRecheckSeconds(1);
     // Only named statements get their values in binary. But a pooler may run one in another
     // session, where the same name stands for another statement.

@@ -78,10 +78,10 @@ final class Inspector implements AutoCloseable {
     if (connection == null) {
       try {
         connection = database.getConnection();
-        connectFailure = null;
         try (Statement statement = connection.createStatement()) {
           statement.execute(Connections.SESSION_SETTINGS);
         }
+        connectFailure = null;
       } catch (SQLException e) {
         connectFailure = NotApplied.by(e);
         throw e;

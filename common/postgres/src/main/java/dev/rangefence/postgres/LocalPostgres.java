@@ -1,5 +1,10 @@
 package dev.rangefence.postgres;
 
+import java.sql.Statement;
+import java.sql.SQLException;
+import java.sql.ResultSet;
+import java.sql.DriverManager;
+import java.sql.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -17,6 +22,7 @@ import java.util.stream.Stream;
 /** A throw-away PostgreSQL server on loopback, for tests, fault scenarios and the benchmark. */
 public final class LocalPostgres implements AutoCloseable {
   private static final Path DEBIAN_VERSIONS = Path.of("/usr/lib/postgresql");
+  private static final List<String> PROGRAMS = List.of("initdb", "pg_ctl", "pg_basebackup", "pg_dump");
   private static final boolean ROOT = "root".equals(System.getProperty("user.name"));
 
   /** PostgreSQL refuses to run as root. */
@@ -81,6 +87,54 @@ public final class LocalPostgres implements AutoCloseable {
     }
   }
 
+  /**
+   * Takes a base backup into {@code target}, on which {@link #start} can start a server.
+   *
+   * @param standby whether that server is to be a standby. Give it {@link #asPrimary} to follow.
+   */
+  public void backUpTo(Path target, boolean standby) {
+    try {
+      makeFolder(target);
+      Path data = target.toAbsolutePath().resolve("data");
+      runClient("pg_basebackup", "-D", data.toString(), "--checkpoint=fast", "--no-sync");
+      if (standby) {
+        Files.createFile(data.resolve("standby.signal"));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The setting that makes a standby follow this server. */
+  public String asPrimary() {
+    return "primary_conninfo='host=127.0.0.1 port=" + port + " user=rangefence'";
+  }
+
+  /** Runs a client program such as {@code pg_dump} against this server, in the server's folder. */
+  public void runClient(String program, String... arguments) {
+    List<String> all = new ArrayList<>(List.of("-h127.0.0.1", "-p" + port, "-Urangefence"));
+    all.addAll(List.of(arguments));
+    try {
+      run(List.of(), program, all.toArray(String[]::new));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs {@code text} as any other program would, and returns the first value that it gives. */
+  public String sql(String text) {
+    try (Connection connection = DriverManager.getConnection(url());
+        Statement statement = connection.createStatement()) {
+      if (!statement.execute(text)) {
+        return "";
+      }
+      ResultSet row = statement.getResultSet();
+      return row.next() ? String.valueOf(row.getString(1)) : "";
+    } catch (SQLException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+
   /** Stops the server as a crash would, and keeps its data. */
   @Override
   public void close() {
@@ -102,6 +156,11 @@ public final class LocalPostgres implements AutoCloseable {
     if (Files.exists(folder.resolve("data"))) {
       return;
     }
+    makeFolder(folder);
+    run(List.of(), "initdb", "-D", "data", "-U", "rangefence", "-A", "trust", "--no-sync");
+  }
+
+  private static void makeFolder(Path folder) throws IOException {
     Files.createDirectories(folder);
     if (ROOT) {
       Files.setOwner(
@@ -115,7 +174,6 @@ public final class LocalPostgres implements AutoCloseable {
       permissions.addAll(PosixFilePermissions.fromString("--------x"));
       Files.setPosixFilePermissions(parent, permissions);
     }
-    run(List.of(), "initdb", "-D", "data", "-U", "rangefence", "-A", "trust", "--no-sync");
   }
 
   private void run(List<String> prefix, String program, String... arguments) throws IOException {
@@ -141,7 +199,7 @@ public final class LocalPostgres implements AutoCloseable {
             Stream.of(versions == null ? new File[0] : versions)
                 .sorted(Comparator.reverseOrder())
                 .map(version -> version.toPath().resolve("bin")))
-        .filter(bin -> Files.isExecutable(bin.resolve("initdb")))
+        .filter(bin -> PROGRAMS.stream().map(bin::resolve).allMatch(Files::isExecutable))
         .findFirst();
   }
 }

@@ -1,5 +1,14 @@
 package dev.rangefence.postgres;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.store.Together;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.KeyPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -67,7 +76,7 @@ class PostgresStoreTest extends StoreContract {
   }
 
   @BeforeEach
-  void startEmpty() throws SQLException {
+  void startEmpty() {
     sql("drop schema if exists rangefence cascade");
     storage = connect("alpha");
     store = storage.open(loops.next());
@@ -158,6 +167,73 @@ class PostgresStoreTest extends StoreContract {
   }
 
   @Test
+  void listingsOfKeysTooLongForOneIndexMatchASortedSet() {
+    grant();
+    Random random = new Random(3);
+    NavigableSet<Key> live = new TreeSet<>();
+    for (int i = 2; i < 300; i++) {
+      Key key = keyNearTheEndOfItsHead(random);
+      Bytes value = random.nextInt(4) == 0 ? null : YES;
+      assertThat(write(key, Version.of(new Token(5), i), value)).isEqualTo(APPLIED);
+      live.remove(key);
+      if (value != null) {
+        live.add(key);
+      }
+    }
+    for (int i = 0; i < 300; i++) {
+      Key prefix = i % 2 == 0 ? Key.of("{t}") : keyNearTheEndOfItsHead(random);
+      Key after = i % 3 == 0 ? null : keyNearTheEndOfItsHead(random);
+      int limit = 1 + random.nextInt(30);
+      List<Key> wanted =
+          (after == null ? live : live.tailSet(after, false))
+              .stream().filter(key -> beginsWith(key, prefix)).toList();
+      KeyPage page = await(s -> s.list(prefix, after, limit));
+      assertThat(page.entries())
+          .extracting(KeyPage.Entry::key)
+          .isEqualTo(wanted.stream().limit(limit).toList());
+      assertThat(page.more()).isEqualTo(wanted.size() > limit);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 3000})
+  void aPageReadsNoMoreRowsThanItNeedsHoweverMuchTheKeysShare(int sharedBytes) {
+    String shared = "'{t}' || repeat('x', " + sharedBytes + ")";
+    sql(
+        "set rangefence.guarded = yes; insert into rangefence.objects"
+            + " select 7, (" + shared + " || 100000 + i)::bytea, 1,"
+            + " case when i not between 5002 and 9000 then 'v'::bytea end"
+            + " from generate_series(1, 20000) i; analyze rangefence.objects");
+
+    String rowsRead =
+        sql(
+            "select seq_tup_read + idx_tup_fetch from"
+                + (" (select count(*) from rangefence.list(7, (" + shared + " || 105000)::bytea,")
+                + " '{u', 10)) page(n), lateral (select * from pg_stat_xact_user_tables"
+                + " where relname = 'objects' and n = 10 offset 0) counters");
+
+    assertThat(Integer.parseInt(rowsRead)).isBetween(10, 40);
+  }
+
+  @Test
+  void batchesThatRaceOverNewKeysAreNeverMixed() {
+    grant();
+    for (int round = 0; round < 100; round++) {
+      String tag = "{" + round + "}";
+      List<Key> keys = List.of(Key.of(tag + "a"), Key.of(tag + "b"), Key.of(tag + "c"));
+      Write early = batch(2, keys);
+      Write late = batch(3, keys.subList(1, 2));
+      CompletableFuture<WriteResult> first = start(s -> s.write(late));
+      boolean applied = await(s -> s.write(early)).equals(APPLIED);
+      assertThat(first.join()).isEqualTo(APPLIED);
+
+      Version others = applied ? early.version() : Version.ABSENT;
+      assertThat(this.<List<Version>>await(s -> s.versions(keys)))
+          .containsExactly(others, late.version(), others);
+    }
+  }
+
+  @Test
   void aBatchOfLargeValuesIsReadInParts() {
     grant();
     Bytes large = Bytes.wrap(new byte[Limits.MAX_VALUE_BYTES]);
@@ -212,7 +288,7 @@ class PostgresStoreTest extends StoreContract {
   }
 
   @Test
-  void anotherClustersOrAnUnknownFormatsTablesAreRefused() throws SQLException {
+  void anotherClustersOrAnUnknownFormatsTablesAreRefused() {
     assertThatThrownBy(() -> connect("beta")).hasMessageContaining("belong to cluster 'alpha'");
     sql("update rangefence.meta set format = 3");
     assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 3");
@@ -236,6 +312,26 @@ class PostgresStoreTest extends StoreContract {
             result instanceof WriteResult.Fenced
                 ? CompletableFuture.completedFuture(null)
                 : writeUntilFenced(store, key, token, sequence));
+  }
+
+  private static Write batch(int sequence, List<Key> keys) {
+    return new Write(
+        Version.of(new Token(5), sequence), keys.stream().map(k -> new Change(k, YES)).toList());
+  }
+
+  /** Its last few bytes are 0, 1 or 255, and lie on either side of the 2,048th. */
+  private static Key keyNearTheEndOfItsHead(Random random) {
+    byte[] bytes = Arrays.copyOf(Bytes.utf8("{t}").unsafeArray(), 2046 + random.nextInt(6));
+    for (int i = 2046; i < bytes.length; i++) {
+      bytes[i] = (byte) (random.nextInt(3) - 1);
+    }
+    return Key.copyOf(bytes);
+  }
+
+  private static boolean beginsWith(Key key, Key prefix) {
+    byte[] start = prefix.bytes().unsafeArray();
+    return key.length() >= start.length
+        && Arrays.equals(key.bytes().unsafeArray(), 0, start.length, start, 0, start.length);
   }
 
   private void grant() {
@@ -269,7 +365,7 @@ class PostgresStoreTest extends StoreContract {
     server = LocalPostgres.start(folder.resolve("postgres"), server.port(), List.of(), settings);
   }
 
-  private static String sql(String text) throws SQLException {
-    return Servers.sql(server, text);
+  private static String sql(String text) {
+    return server.sql(text);
   }
 }

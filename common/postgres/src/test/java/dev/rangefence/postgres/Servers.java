@@ -1,5 +1,8 @@
 package dev.rangefence.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.store.history.CommitMark;
@@ -19,9 +22,9 @@ import java.util.List;
 final class Servers {
   private Servers() {}
 
-  static LocalPostgres start(Path folder) throws IOException {
+  static LocalPostgres start(Path folder, String... settings) throws IOException {
     assumeInstalled("PostgreSQL", LocalPostgres.available());
-    return LocalPostgres.start(folder, freePort(), List.of());
+    return LocalPostgres.start(folder, freePort(), List.of(), settings);
   }
 
   static void assumeInstalled(String program, boolean installed) {
@@ -29,6 +32,32 @@ final class Servers {
       System.out.println("SKIPPED: a test of the PostgreSQL store, for want of " + program);
     }
     assumeTrue(installed);
+  }
+
+  /** Waits for as long as the test's timeout lets it. */
+  static void await(BooleanSupplier condition) {
+    while (!condition.getAsBoolean()) {
+      pause();
+    }
+  }
+
+  static void pause() {
+    try {
+      Thread.sleep(20);
+    } catch (InterruptedException e) {
+      throw new AssertionError("the condition never held", e);
+    }
+  }
+
+  /** Skips those that a test never got to start. */
+  static void close(@Nullable AutoCloseable... all) {
+    for (AutoCloseable each : all) {
+      try (each) {
+        // Closing is all.
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    }
   }
 
   static int freePort() throws IOException {
@@ -39,22 +68,9 @@ final class Servers {
 
   /** A session outside any pool, with none of its settings, on whatever instance runs now. */
   static Session session(LocalPostgres server) throws SQLException {
-    long instance = Long.parseLong(sql(server, "select rangefence.instance()"));
+    long instance = Long.parseLong(server.sql("select rangefence.instance()"));
     return new Session(
         Connections.to(server.url(), null).getConnection(),
         new Ruling.Open(instance, CommitMark.NONE));
-  }
-
-  /** Runs {@code text} as any other program would, and returns the first value that it gives. */
-  static String sql(LocalPostgres server, String text) throws SQLException {
-    try (Connection connection = DriverManager.getConnection(server.url());
-        Statement statement = connection.createStatement()) {
-      if (!statement.execute(text)) {
-        return "";
-      }
-      ResultSet row = statement.getResultSet();
-      row.next();
-      return row.getString(1);
-    }
   }
 }

@@ -101,12 +101,11 @@ class SurroundingsTest {
   }
 
   @Test
-  void olderRoutinesAreReplacedAndItsDataKept() throws SQLException {
+  void olderRoutinesAreReplacedAndItsDataKept() {
     try (var _ = open(server.url())) {
       write(GRANT);
     }
-    Servers.sql(
-        server,
+    server.sql(
         """
         comment on schema rangefence is null;
         create or replace function rangefence.unlock() returns void language plpgsql as
@@ -117,7 +116,7 @@ class SurroundingsTest {
 
     try (var _ = open(server.url())) {
       assertThat(read(KEY)).isEqualTo(new Stored(GRANT.version(), YES));
-      assertThat(Servers.sql(server, "select prosrc from pg_proc where proname = 'unlock'"))
+      assertThat(server.sql("select prosrc from pg_proc where proname = 'unlock'"))
           .contains("remote_write");
     }
   }

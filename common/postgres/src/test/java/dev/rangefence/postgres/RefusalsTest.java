@@ -1,0 +1,176 @@
+package dev.rangefence.postgres;
+
+import dev.rangefence.store.history.Sighting;
+import static dev.rangefence.postgres.Node.APPLIED;
+import static dev.rangefence.postgres.Node.TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.WriteResult.Reason;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a database's administrator may do to it, while a user with few rights writes. */
+@Timeout(120)
+class RefusalsTest {
+  private static final String SESSIONS = " from pg_stat_activity where usename = 'app'";
+
+  @TempDir static Path folder;
+  private static LocalPostgres server;
+
+  @AutoClose private Node node;
+
+  @BeforeAll
+  static void startServer() throws IOException {
+    server = Servers.start(folder.resolve("postgres"), "wal_level=logical");
+    server.sql(
+        """
+        create role app; grant create on database postgres to app;
+        create function fail() returns trigger language plpgsql as
+          $$ begin raise exception E'no\\r\\n+OK' using errcode = tg_argv[0]; end $$
+        """);
+  }
+
+  @AfterAll
+  static void stopServer() {
+    Servers.close(server);
+  }
+
+  @BeforeEach
+  void startEmpty() {
+    server.sql(
+        "drop publication if exists p; drop schema if exists rangefence cascade;"
+            + " alter role app login; alter role app reset all");
+    node = new Node(server.url().replace("user=rangefence", "user=app"));
+    node.install(TOKEN);
+    assertThat(node.write("key", 1, "old")).isEqualTo(APPLIED);
+  }
+
+  @Test
+  void everyKindOfChangeWorksWhileAllTablesArePublished() {
+    server.sql("create publication p for all tables");
+
+    assertThat(node.write("key", 2, "new")).isEqualTo(APPLIED);
+    assertThat(node.write("key", 3, null)).isEqualTo(APPLIED);
+    assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Covered(Interval.ALL));
+    assertThat(node.write("key", 4, "late")).isInstanceOf(WriteResult.Fenced.class);
+    Servers.await(() -> server.sql("select count(*) from rangefence.objects").equals("0"));
+    long instance = node.instance().id();
+    assertThat(node.<Sighting>await(s -> s.beginLife(instance, 9, new Token(9))))
+        .isInstanceOf(Instance.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          REJECTED    | replica identity  | create publication p for all tables; alter table rangefence.objects replica identity nothing
+          REJECTED    | permission denied | revoke insert on rangefence.objects from app
+          REJECTED    | permission denied | revoke execute on procedure rangefence.write from app, public
+          REJECTED    | constraint "short" | alter table rangefence.objects add constraint short check (version % 2 = 1)
+          REJECTED    | no +OK            | create constraint trigger t after update on rangefence.objects initially deferred for each row execute function fail('P0001')
+          DISK_FULL   | SQLSTATE 53100    | create trigger t before update on rangefence.objects execute function fail('53100')
+          UNAVAILABLE | SQLSTATE 57014    | create trigger t before update on rangefence.objects execute function fail('57014')
+          """)
+  void anErrorBeforeTheCommitIsARefusalThatNamesItsCause(Reason reason, String cause, String sql) {
+    server.sql(sql);
+
+    assertRefused(node.write("key", 2, "secret"), reason, cause);
+    assertThat(node.read("key")).isEqualTo("old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "set default_transaction_read_only = on, read-only transaction",
+    "set synchronous_commit = off, synchronous_commit must be on",
+    "nologin, not permitted to log in"
+  })
+  void soIsOneThatComesFromTheUsersSettings(String change, String cause) {
+    server.sql("alter role app " + change);
+    server.sql("select count(pg_terminate_backend(pid, 10000))" + SESSIONS);
+    // A call on a connection that has just been cut off may be in doubt.
+    Servers.await(() ->
+        node.write("key", 2, "secret") instanceof WriteResult.Refused(Reason reason, _)
+            && reason == Reason.REJECTED);
+
+    assertRefused(node.write("key", 2, "secret"), Reason.REJECTED, cause);
+  }
+
+  @Test
+  void soIsAnotherProgramsLock() throws SQLException {
+    try (Connection other = DriverManager.getConnection(server.url());
+        Statement statement = other.createStatement()) {
+      other.setAutoCommit(false);
+      statement.execute("lock table rangefence.objects in share mode");
+
+      assertRefused(node.write("key", 2, "secret"), Reason.REJECTED, "holds a lock");
+    }
+  }
+
+  @Test
+  void aWriteThatIsRejectedTakesNoOtherWithIt() {
+    server.sql("alter table rangefence.objects add check (value <> 'bad')");
+
+    List<CompletableFuture<WriteResult>> writes =
+        IntStream.range(0, 200)
+            .mapToObj(i -> node.startWrite("key-" + i, 2, i % 50 == 7 ? "bad" : "good"))
+            .toList();
+
+    for (int i = 0; i < writes.size(); i++) {
+      assertThat(writes.get(i).join().equals(APPLIED)).as("write " + i).isEqualTo(i % 50 != 7);
+    }
+  }
+
+  @Test
+  void anErrorAfterTheCommitIsNoRefusal() {
+    String source = server.sql("select pg_get_functiondef('rangefence.write'::regproc)");
+    server.sql(source.replace("  commit;", "  commit; raise exception 'late';"));
+
+    assertThat(node.write("key", 2, "new")).isEqualTo(new WriteResult.Doubtful());
+    assertThat(node.read("key")).isEqualTo("new");
+  }
+
+  @Test
+  void aReadThatIsRejectedNamesItsCauseToo() {
+    server.sql("revoke select on rangefence.objects from app");
+
+    assertThatThrownBy(() -> node.read("key"))
+        .cause()
+        .hasMessageContaining("permission denied")
+        .isInstanceOfSatisfying(StoreUnavailable.class, e -> assertThat(e.isRejected()).isTrue());
+  }
+
+  private static void assertRefused(WriteResult result, Reason reason, String cause) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            WriteResult.Refused.class,
+            refused -> {
+              assertThat(refused.cause()).contains(cause).doesNotContain("\n", "736563726574");
+              assertThat(refused.reason()).isEqualTo(reason);
+            });
+  }
+}
