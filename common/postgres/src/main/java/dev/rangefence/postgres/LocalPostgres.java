@@ -1,10 +1,5 @@
 package dev.rangefence.postgres;
 
-import java.sql.Statement;
-import java.sql.SQLException;
-import java.sql.ResultSet;
-import java.sql.DriverManager;
-import java.sql.Connection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
@@ -13,6 +8,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 /** A throw-away PostgreSQL server on loopback, for tests, fault scenarios and the benchmark. */
 public final class LocalPostgres implements AutoCloseable {
   private static final Path DEBIAN_VERSIONS = Path.of("/usr/lib/postgresql");
-  private static final List<String> PROGRAMS = List.of("initdb", "pg_ctl", "pg_basebackup", "pg_dump");
+  private static final List<String> PROGRAMS =
+      List.of("initdb", "pg_ctl", "pg_basebackup", "pg_dump");
   private static final boolean ROOT = "root".equals(System.getProperty("user.name"));
 
   /** PostgreSQL refuses to run as root. */

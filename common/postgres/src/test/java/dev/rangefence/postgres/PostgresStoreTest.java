@@ -1,14 +1,5 @@
 package dev.rangefence.postgres;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import dev.rangefence.core.internal.Change;
-import dev.rangefence.store.Together;
-import dev.rangefence.store.Write;
-import dev.rangefence.store.KeyPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,15 +8,18 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.net.Loops;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreContract;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
@@ -35,8 +29,11 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -48,6 +45,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The contract of every store, and what is particular to this one, on a real server. */
 @Timeout(120)
@@ -201,7 +200,9 @@ class PostgresStoreTest extends StoreContract {
     String shared = "'{t}' || repeat('x', " + sharedBytes + ")";
     sql(
         "set rangefence.guarded = yes; insert into rangefence.objects"
-            + " select 7, (" + shared + " || 100000 + i)::bytea, 1,"
+            + " select 7, ("
+            + shared
+            + " || 100000 + i)::bytea, 1,"
             + " case when i not between 5002 and 9000 then 'v'::bytea end"
             + " from generate_series(1, 20000) i; analyze rangefence.objects");
 

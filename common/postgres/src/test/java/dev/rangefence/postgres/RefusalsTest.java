@@ -1,6 +1,5 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.history.Sighting;
 import static dev.rangefence.postgres.Node.APPLIED;
 import static dev.rangefence.postgres.Node.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.WriteResult.Reason;
+import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Path;

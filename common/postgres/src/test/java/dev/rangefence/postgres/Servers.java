@@ -1,8 +1,5 @@
 package dev.rangefence.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.store.history.CommitMark;
@@ -11,12 +8,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Real servers for the tests, which are skipped aloud where a program is missing. */
 final class Servers {

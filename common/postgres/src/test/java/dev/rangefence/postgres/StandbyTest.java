@@ -45,7 +45,8 @@ class StandbyTest {
     primary = Servers.start(folder.resolve("primary"), SYNCHRONOUS);
     primary.backUpTo(folder.resolve("standby"), true);
     standby = Servers.start(folder.resolve("standby"), primary.asPrimary());
-    String both = primary.url().replace("/postgres?", ",127.0.0.1:" + standby.port() + "/postgres?");
+    String both =
+        primary.url().replace("/postgres?", ",127.0.0.1:" + standby.port() + "/postgres?");
     writer = new Node(both);
     reader = new Node(both);
     writer.install(TOKEN);
