@@ -30,7 +30,7 @@ final class Readiness {
         LIMIT,
         () -> {
           pending.removeIf(LocalNode::isReady);
-          return pending.isEmpty();
+          return pending.isEmpty() || awaitsOperator(pending.getFirst());
         });
     if (!pending.isEmpty()) {
       throw pending.getFirst().notReady();
@@ -38,6 +38,11 @@ final class Readiness {
     if (!cluster.nodes(Role.CACHE).isEmpty()) {
       new Readiness(cluster).awaitService();
     }
+  }
+
+  /** Waiting longer cannot help a database that lacks commits. */
+  private static boolean awaitsOperator(LocalNode node) {
+    return node.problems().stream().anyMatch(problem -> problem.contains("rangefence accept-loss"));
   }
 
   private void awaitService() {

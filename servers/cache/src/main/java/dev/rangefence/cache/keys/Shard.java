@@ -157,6 +157,7 @@ final class Shard {
   /** After this, no tenure counts as unbroken here, so the partition is left alone. */
   void close() {
     closed = true;
+    partition.close();
     tenureEnded(Interval.ALL);
     store.close();
   }
