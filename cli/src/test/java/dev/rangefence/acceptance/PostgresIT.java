@@ -56,7 +56,8 @@ final class PostgresIT {
     try {
       database.backUpTo(folder.resolve("second"), true);
       LocalPostgres standby = start("second", 1, database.asPrimary());
-      String both = database.url().replace("/postgres?", ",127.0.0.1:" + ports.port(1) + "/postgres?");
+      String both =
+          database.url().replace("/postgres?", ",127.0.0.1:" + ports.port(1) + "/postgres?");
       ClusterSpec spec =
           ClusterSpec.defaults()
               .withStore(both)
@@ -152,7 +153,9 @@ final class PostgresIT {
     database.close();
     database = start("backup", 1);
 
-    assertThatThrownBy(cluster::up).isInstanceOf(ClusterException.class).hasMessageContaining(REMEDY);
+    assertThatThrownBy(cluster::up)
+        .isInstanceOf(ClusterException.class)
+        .hasMessageContaining(REMEDY);
     database.close();
     database = start("second", 1);
     await("reads go on", () -> readFailure().isEmpty());
