@@ -35,6 +35,7 @@ enum Action {
   /** The nodes without which it cannot be played. A cluster on PostgreSQL has only controllers. */
   final Role needs;
 
+  @SuppressWarnings("ImmutableEnumChecker") // Episodes keep no state.
   final Episode episode;
 
   Action(Role needs, Episode episode) {
