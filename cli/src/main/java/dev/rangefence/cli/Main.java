@@ -12,10 +12,13 @@ import dev.rangefence.cli.admin.SharderCommand;
 import dev.rangefence.cli.admin.StatusCommand;
 import dev.rangefence.cli.admin.TabletCommand;
 import dev.rangefence.cli.admin.UndrainCommand;
+import dev.rangefence.cli.data.BatchCommand;
 import dev.rangefence.cli.data.DeleteCommand;
 import dev.rangefence.cli.data.ExportCommand;
+import dev.rangefence.cli.data.GetAllCommand;
 import dev.rangefence.cli.data.GetCommand;
 import dev.rangefence.cli.data.ImportCommand;
+import dev.rangefence.cli.data.ListCommand;
 import dev.rangefence.cli.data.PutCommand;
 import dev.rangefence.cli.local.ClusterCommand;
 import dev.rangefence.cli.local.DemoCommand;
@@ -38,8 +41,11 @@ public final class Main {
           ClusterCommand.class,
           StatusCommand.class,
           GetCommand.class,
+          GetAllCommand.class,
+          ListCommand.class,
           PutCommand.class,
           DeleteCommand.class,
+          BatchCommand.class,
           ImportCommand.class,
           ExportCommand.class,
           LocateCommand.class,

@@ -4,15 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteException;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,6 +44,46 @@ class CommandLineIT {
     assertThat(cli.ok("get", "colour").out()).isEqualTo("@blue");
     cli.ok("delete", "colour");
     cli.run("get", "colour").exits(1);
+  }
+
+  @Test
+  void aBatchAppliesWholeOrNotAtAll(@TempDir Path folder) throws IOException {
+    String version =
+        cli.reading("{\"key\": \"{b}/2\", \"value\": \"two\"}".getBytes(UTF_8))
+            .ok("batch", "--if-empty", "{b}/", "--put", "{b}/1", "-1", "--put-lines", "-")
+            .out()
+            .strip();
+    Path listed = Files.write(folder.resolve("listed"), cli.ok("list", "{b}/", "--json").bytes());
+
+    cli.run("batch", "--delete", "{b}/1", "--if-version", "{b}/2", 0).fails(1, "conflict", "{b}/2");
+    cli.run("batch", "--delete", "{b}/1", "--delete", "{c}/1").fails(3, "same {tag}");
+    cli.run("batch", "--delete", "{b}/1", "--put", "{b}/1", "v").fails(2, "twice");
+    cli.run("batch", "--if-unchanged", "{b}/1", listed).fails(2, "--json");
+    cli.ok("batch", "--if-unchanged", "{b}/", listed, "--delete", "{b}/2");
+    cli.run("batch", "--if-unchanged", "{b}/", listed, "--delete", "{b}/1").fails(1, "conflict");
+
+    assertThat(cli.ok("get-all", "{b}/1", "{b}/2").out().lines())
+        .containsExactly(
+            "{\"key\":\"{b}/1\",\"value\":\"-1\",\"version\":\"" + version + "\"}",
+            "{\"key\":\"{b}/2\",\"version\":\"0\"}");
+  }
+
+  @Test
+  void aLongListingComesInOrderWithOneKeyOnEachLine() throws WriteException {
+    List<String> keys = IntStream.range(10_000, 22_000).mapToObj(i -> "{l}/é" + i).toList();
+    try (RangefenceClient client = CLUSTER.newClient()) {
+      for (int from = 0; from < keys.size(); from += 1000) {
+        Batch batch = new Batch();
+        keys.subList(from, from + 1000).forEach(key -> batch.put(Key.of(key), Bytes.EMPTY));
+        client.commit(batch);
+      }
+      client.put(Key.of("{l}/a\nb"), Bytes.EMPTY);
+    }
+
+    assertThat(cli.ok("list", "{l}/", "--after", "{l}/b").out().lines()).isEqualTo(keys);
+    assertThat(cli.ok("list", "{l}/", "--limit", 2).out()).isEqualTo("{l}/a\\x0ab\n{l}/é10000\n");
+    assertThat(cli.ok("list", "{l}/none", "--json").out()).isEqualTo("[]\n");
+    cli.run("list", "untagged/").fails(2, "{tag}");
   }
 
   @Test

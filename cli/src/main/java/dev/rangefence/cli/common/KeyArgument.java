@@ -11,6 +11,11 @@ public final class KeyArgument {
   private String text;
 
   public Key key() {
+    return parse(text);
+  }
+
+  /** Reads any argument that is a key. */
+  public static Key parse(String text) {
     try {
       return Key.of(text);
     } catch (IllegalArgumentException tooLong) {

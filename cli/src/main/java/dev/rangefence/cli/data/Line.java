@@ -38,6 +38,28 @@ record Line(
         version.toString());
   }
 
+  /** A line without a value. */
+  static Line of(Key key, Version version) {
+    Line whole = of(key, Bytes.EMPTY, version);
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version);
+  }
+
+  /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */
+  static String printable(Key key) {
+    String text = textOf(key.bytes());
+    return text == null || text.codePoints().anyMatch(Character::isISOControl)
+        ? key.toString()
+        : text;
+  }
+
+  static Version versionOf(@Nullable String text) {
+    try {
+      return new Version(Long.parseLong(String.valueOf(text)));
+    } catch (NumberFormatException e) {
+      throw new IllegalArgumentException("not a version: " + text, e);
+    }
+  }
+
   Key toKey() {
     return Key.wrap(bytesOf("key", key, keyBase64));
   }
