@@ -112,6 +112,18 @@ class JavaClientIT {
 
   @Test
   void theExampleRunsWithTheClientsOwnJarsAlone() throws Exception {
+    assertThat(runExample("java-client", "Permissions"))
+        .contains("grant: done", "allowed 1000 times", "allowed: false", "the record has changed");
+  }
+
+  @Test
+  void theCatalogExampleRacesItselfAndFindsNoAnomaly() throws Exception {
+    assertThat(runExample("catalog", "Races").lines().filter(line -> line.contains(" times in ")))
+        .hasSize(4)
+        .allMatch(line -> line.startsWith("0 times"));
+  }
+
+  private static String runExample(String folder, String main) throws Exception {
     String classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .filter(entry ->
@@ -123,13 +135,13 @@ class JavaClientIT {
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--class-path=" + classPath,
                 "--source=17",
-                "../examples/java-client/src/main/java/example/Permissions.java",
+                "../examples/" + folder + "/src/main/java/example/" + main + ".java",
                 cluster.addresses(Role.CACHE).getFirst().toString())
             .redirectErrorStream(true)
             .start();
 
-    assertThat(new String(example.getInputStream().readAllBytes(), UTF_8))
-        .contains("grant: done", "allowed 1000 times", "allowed: false", "the record has changed");
-    assertThat(example.waitFor()).isZero();
+    String output = new String(example.getInputStream().readAllBytes(), UTF_8);
+    assertThat(example.waitFor()).as(output).isZero();
+    return output;
   }
 }

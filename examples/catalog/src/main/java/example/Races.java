@@ -1,0 +1,132 @@
+package example;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Prefix;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+
+/** Races a catalog's operations from two clients, and counts what no order of them could give. */
+public final class Races {
+  private static final int ROUNDS = 100;
+
+  private final ExecutorService threads;
+  private final RangefenceClient client;
+  private final String name = "races-" + UUID.randomUUID();
+  private final Catalog one;
+  private final Catalog other;
+  private int anomalies;
+
+  private Races(ExecutorService threads, RangefenceClient first, RangefenceClient second) {
+    this.threads = threads;
+    this.client = first;
+    this.one = new Catalog(first, name);
+    this.other = new Catalog(second, name);
+  }
+
+  public static void main(String[] args) throws Exception {
+    if (args.length != 1) {
+      System.err.println("usage: Races HOST:PORT[,...]  (cache servers, from 'rangefence status')");
+      System.exit(2);
+    }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    Races races;
+    try (RangefenceClient first = RangefenceClient.builder(args[0]).build();
+        RangefenceClient second = RangefenceClient.builder(args[0]).build()) {
+      races = new Races(threads, first, second);
+      races.createTableAgainstDropSchema();
+      races.grantAgainstDropTable();
+      races.renameAgainstList();
+      races.leaveAndGrantAgainstMayRead();
+    } finally {
+      threads.shutdownNow();
+    }
+    if (races.anomalies > 0) {
+      System.exit(1);
+    }
+  }
+
+  private void createTableAgainstDropSchema() throws Exception {
+    int wrong = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      String schema = "s" + round;
+      one.createSchema(schema);
+      Future<Boolean> created = threads.submit(() -> one.createTable(schema, "t"));
+      Future<Boolean> dropped = threads.submit(() -> other.dropSchema(schema));
+      wrong += created.get().equals(dropped.get()) ? 1 : 0;
+    }
+    report("of create table and drop schema, both or neither succeeded", wrong, ROUNDS);
+  }
+
+  private void grantAgainstDropTable() throws Exception {
+    one.createSchema("drops");
+    for (int round = 0; round < ROUNDS; round++) {
+      one.createTable("drops", "t");
+      Future<Boolean> granted = threads.submit(() -> other.grant("drops", "t", "staff"));
+      boolean dropped = one.dropTable("drops", "t");
+      granted.get();
+      if (!dropped) {
+        one.dropTable("drops", "t");
+      }
+    }
+    int orphans = client.list(Prefix.of("{" + name + "}/grant/")).keys().size();
+    report("a grant outlived its table", orphans, ROUNDS);
+  }
+
+  private void renameAgainstList() throws Exception {
+    one.createSchema("renames");
+    one.createTable("renames", "a");
+    watch(
+        "a listing had both names of a table, or neither",
+        () -> one.renameTable("renames", "a", "b") && one.renameTable("renames", "b", "a"),
+        () -> other.listTables("renames").size() == 1);
+  }
+
+  /** Ada is never in her group while it has a grant. Bob's group always has one. */
+  private void leaveAndGrantAgainstMayRead() throws Exception {
+    String ada = "ada-" + name;
+    String bob = "bob-" + name;
+    one.createSchema("hr");
+    one.createTable("hr", "pay");
+    one.grant("hr", "pay", "payroll");
+    one.join(bob, "payroll");
+    watch(
+        "Ada could read the table, or Bob could not",
+        () -> {
+          one.join(ada, "staff");
+          one.leave(ada, "staff");
+          return one.grant("hr", "pay", "staff") && one.revoke("hr", "pay", "staff");
+        },
+        () -> !other.mayRead(ada, "hr", "pay") && other.mayRead(bob, "hr", "pay"));
+  }
+
+  /** Asks {@code holds} over and over, for as long as it takes to make all rounds of a change. */
+  private void watch(String anomaly, Callable<Boolean> change, BooleanSupplier holds)
+      throws Exception {
+    Future<Void> changes =
+        threads.submit(() -> {
+          for (int round = 0; round < ROUNDS; round++) {
+            if (!change.call()) {
+              throw new IllegalStateException("a change with no rival met a conflict");
+            }
+          }
+          return null;
+        });
+    int looks = 0;
+    int wrong = 0;
+    do {
+      looks++;
+      wrong += holds.getAsBoolean() ? 0 : 1;
+    } while (!changes.isDone());
+    changes.get();
+    report(anomaly, wrong, looks);
+  }
+
+  private void report(String anomaly, int times, int tries) {
+    System.out.println(times + " times in " + tries + ": " + anomaly);
+    anomalies += times;
+  }
+}
