@@ -4,6 +4,7 @@ import dev.rangefence.cli.common.KeyArgument;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output;
@@ -37,7 +38,7 @@ public final class GetCommand extends TargetedCommand {
     } else if (json) {
       Output.json(Line.of(key, answer.value(), answer.version()));
     } else {
-      System.out.write(answer.value().unsafeArray());
+      System.out.write(Raw.array(answer.value()));
       if (Output.isTerminal() && !answer.value().toUtf8().endsWith("\n")) {
         System.out.println();
       }

@@ -9,6 +9,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.internal.Utf8;
 import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
@@ -91,6 +92,6 @@ record Line(
   }
 
   private static String base64(Bytes bytes) {
-    return Base64.getEncoder().encodeToString(bytes.unsafeArray());
+    return Base64.getEncoder().encodeToString(Raw.array(bytes));
   }
 }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
 
 /**
  * Stands for a set of keys and their versions. It depends on nothing else, so one server can check
@@ -25,7 +26,7 @@ public record Fingerprint(int keys, long hash) {
 
   /** The fingerprint of this set with one more key. */
   public Fingerprint plus(Key key, Version version) {
-    long ofKey = HASHER.hashBytesToLong(key.bytes().toByteArray());
+    long ofKey = HASHER.hashBytesToLong(Raw.array(key));
     return new Fingerprint(keys + 1, hash + HASHER.hashLongLongToLong(ofKey, version.value()));
   }
 }
