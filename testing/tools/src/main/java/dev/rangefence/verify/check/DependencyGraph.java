@@ -1,5 +1,7 @@
 package dev.rangefence.verify.check;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.rangefence.verify.history.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,17 +115,21 @@ final class DependencyGraph {
         "each of these must come before the next, and the last before the first", blockedBy, node);
   }
 
-  /** The proof is the way back from {@code end}, until that ends or has come round. */
+  /**
+   * The proof is the way back from {@code end}, until that ends or has come round. It leaves out an
+   * operation that the way only passes through, along one key, since versions give that order anyway.
+   */
   private Violation violation(String what, int[] edgeBack, int end) {
-    List<@Nullable Operation> way = new ArrayList<>();
+    Set<Operation> way = new LinkedHashSet<>();
     int node = end;
     do {
-      way.add(reasons.get(edgeBack[node]));
+      Operation reason = reasons.get(edgeBack[node]);
+      if (reason != null && !way.add(reason)) {
+        way.remove(reason);
+      }
       node = sources[edgeBack[node]];
     } while (node != end && edgeBack[node] != NONE);
-    List<Operation> proof =
-        way.stream().filter(Objects::nonNull).distinct().limit(MAX_PROOF).toList();
-    return new Violation(what, proof.reversed());
+    return new Violation(what, way.stream().limit(MAX_PROOF).toList().reversed());
   }
 
   private int addNode(long startNanos, long endNanos) {

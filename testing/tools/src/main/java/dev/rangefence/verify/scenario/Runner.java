@@ -100,6 +100,10 @@ public final class Runner {
         "no node stops by itself",
         down.isEmpty(),
         down.isEmpty() ? "all are running" : "down: " + down);
+    if (scenario.hasLinkedServer()) {
+      // One that stops leaves its application running as a mere client.
+      Census.awaitServer(run, LinkedServer.NAME);
+    }
   }
 
   private static void finish(Run run) {
