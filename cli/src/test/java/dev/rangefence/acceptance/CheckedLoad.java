@@ -14,8 +14,8 @@ import dev.rangefence.verify.check.NothingStale;
 import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.Operation;
 import dev.rangefence.verify.history.Recorder;
-import dev.rangefence.verify.load.Actor;
-import dev.rangefence.verify.scenario.Observed;
+import dev.rangefence.verify.load.RecordedClient;
+import dev.rangefence.verify.scenario.RecentOperations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,14 +39,14 @@ final class CheckedLoad implements AutoCloseable {
 
   private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 0);
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
-  private final Actor writer;
-  private final Actor reader;
+  private final RecordedClient writer;
+  private final RecordedClient reader;
   private volatile boolean stopped;
 
   /** Returns once every key has a value. */
   CheckedLoad(LocalCluster cluster) {
-    writer = new Actor("writer", cluster.newClient(), recorder);
-    reader = new Actor("reader", cluster.newClient(), recorder);
+    writer = new RecordedClient("writer", cluster.newClient(), recorder);
+    reader = new RecordedClient("reader", cluster.newClient(), recorder);
     for (Key key : KEYS) {
       repeat(WRITE_PAUSE, () -> writer.put(key, VALUE_BYTES, Condition.always()).join());
       repeat(READ_PAUSE, () -> readOrFail(key));
@@ -79,7 +79,9 @@ final class CheckedLoad implements AutoCloseable {
     long startNanos = recorder.nanos();
     LongSupplier lastNanos =
         () ->
-            Observed.since(recorder, startNanos).where(Operation::isCommit).allAnsweredNanos(KEYS);
+            RecentOperations.since(recorder, startNanos)
+                .where(Operation::isCommit)
+                .allAnsweredNanos(KEYS);
     assertThat(Waiting.until(PATIENCE, () -> lastNanos.getAsLong() != Long.MAX_VALUE))
         .as("every key takes writes")
         .isTrue();
@@ -94,12 +96,13 @@ final class CheckedLoad implements AutoCloseable {
 
   /** Reads every key once more, through {@code client}. None of these reads may fail. */
   void readEveryKey(RangefenceClient client) {
-    Actor last = new Actor("last reader", client, recorder);
+    RecordedClient last = new RecordedClient("last reader", client, recorder);
     KEYS.forEach(key -> last.read(List.of(key)).join());
   }
 
   void assertNoFailedRead() {
-    assertThat(Observed.since(recorder, 0).reads().operations()).allMatch(Operation::wasAnswered);
+    assertThat(RecentOperations.since(recorder, 0).reads().operations())
+        .allMatch(Operation::wasAnswered);
   }
 
   void assertNoWrongAnswer() {

@@ -36,7 +36,7 @@ public final class FaultProxy implements AutoCloseable {
     void serve(Socket socket) throws IOException, InterruptedException;
   }
 
-  private final Switchboard board = new Switchboard();
+  private final RulesInForce inForce = new RulesInForce();
   private final Semaphore room = new Semaphore(MAX_KEPT_BYTES);
   private final Map<Address, Route> routes = new HashMap<>();
   private final List<ServerSocket> listeners = new ArrayList<>();
@@ -97,16 +97,16 @@ public final class FaultProxy implements AutoCloseable {
   private Command execute(Command request) throws IOException {
     switch (request) {
       case Command.AddRoute add -> addRoute(add.route());
-      case Command.AddRule add -> board.add(add.rule());
-      case Command.Lift lift -> board.lift(lift.rule());
-      case Command.Strand strand -> board.strand(strand.hold());
-      case Command.Heal _ -> board.heal();
-      case Command.Arm arm -> board.arm(arm.rule(), arm.marker());
+      case Command.AddRule add -> inForce.add(add.rule());
+      case Command.Lift lift -> inForce.lift(lift.rule());
+      case Command.Strand strand -> inForce.strand(strand.hold());
+      case Command.Heal _ -> inForce.heal();
+      case Command.Arm arm -> inForce.arm(arm.rule(), arm.marker());
       case Command.ListRules _ -> {}
       case Command.InForce _, Command.Failed _ ->
           throw new IllegalArgumentException("it is a reply");
     }
-    return new Command.InForce(board.rules());
+    return new Command.InForce(inForce.rules());
   }
 
   private synchronized void addRoute(Route route) throws IOException {
@@ -137,10 +137,10 @@ public final class FaultProxy implements AutoCloseable {
     socket.setSoTimeout(0);
     Connection connection = new Connection(caller, socket, route.node(), room);
     try (connection) {
-      board.attach(connection);
-      connection.relay(route.target(), ByteBufUtil.getBytes(head), board::inspect);
+      inForce.attach(connection);
+      connection.relay(route.target(), ByteBufUtil.getBytes(head), inForce::inspect);
     } finally {
-      board.detach(connection);
+      inForce.detach(connection);
     }
   }
 
@@ -148,6 +148,6 @@ public final class FaultProxy implements AutoCloseable {
   public synchronized void close() {
     Sockets.close(control);
     listeners.forEach(Sockets::close);
-    board.closeAll();
+    inForce.closeAll();
   }
 }

@@ -83,7 +83,7 @@ final class RecordCommand implements Callable<Integer> {
       load.start();
       Waiting.sleep(duration);
       load.stop();
-      Audit.by(load.actors().getFirst());
+      Audit.by(load.clients().getFirst());
     } finally {
       HistoryFile.write(recorder.history(), file);
     }

@@ -1,14 +1,13 @@
 package dev.rangefence.verify.check;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.rangefence.verify.history.Operation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -117,7 +116,8 @@ final class DependencyGraph {
 
   /**
    * The proof is the way back from {@code end}, until that ends or has come round. It leaves out an
-   * operation that the way only passes through, along one key, since versions give that order anyway.
+   * operation that the way only passes through, along one key, since versions give that order
+   * anyway.
    */
   private Violation violation(String what, int[] edgeBack, int end) {
     Set<Operation> way = new LinkedHashSet<>();

@@ -20,15 +20,15 @@ public final class Audit {
 
   private Audit() {}
 
-  /** Adds what it finds to the actor's history, and returns it. */
-  public static Map<Key, Versioned> by(Actor actor) {
+  /** Adds what it finds to the reader's history, and returns it. */
+  public static Map<Key, Versioned> by(RecordedClient reader) {
     Map<Key, Versioned> stored = new LinkedHashMap<>();
-    for (Operation operation : actor.recorder().history().operations()) {
+    for (Operation operation : reader.recorder().history().operations()) {
       stored.put(operation.key(), Versioned.ABSENT);
     }
-    long startNanos = actor.recorder().nanos();
-    everything(actor.client()).forEach(stored::replace);
-    actor
+    long startNanos = reader.recorder().nanos();
+    everything(reader.client()).forEach(stored::replace);
+    reader
         .recorder()
         .audited(List.copyOf(stored.keySet()), List.copyOf(stored.values()), startNanos);
     return stored;

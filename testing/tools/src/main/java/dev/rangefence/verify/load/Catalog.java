@@ -49,22 +49,22 @@ final class Catalog {
   }
 
   /** One read: of a schema's keys, of those of two schemas, or of a listing. */
-  void browse(Actor actor) {
+  void browse(RecordedClient sender) {
     Schema schema = anySchema();
     switch (random.nextInt(3)) {
-      case 0 -> load.read(actor, schema.all());
+      case 0 -> load.read(sender, schema.all());
       case 1 ->
           load.read(
-              actor, Stream.concat(schema.all().stream(), anySchema().all().stream()).toList());
-      default -> list(actor, schema);
+              sender, Stream.concat(schema.all().stream(), anySchema().all().stream()).toList());
+      default -> list(sender, schema);
     }
   }
 
   /** A read in steps, in which what {@code start} holds decides which schema is listed and read. */
-  void follow(Actor actor, Key start) {
+  void follow(RecordedClient sender, Key start) {
     int limit = 1 + random.nextInt(TABLES);
     load.readInSteps(
-        actor,
+        sender,
         List.of(start),
         view ->
             view.read(List.of(start))
@@ -79,24 +79,24 @@ final class Catalog {
   }
 
   /** One batch, whose keys are read back at once if it commits. */
-  void change(Actor actor) {
+  void change(RecordedClient sender) {
     Schema schema = anySchema();
     int index = random.nextInt(TABLES);
     Key table = schema.tables.get(index);
     Key other = schema.tables.get((index + 1 + random.nextInt(TABLES - 1)) % TABLES);
-    RecordedBatch batch = actor.newBatch();
+    RecordedBatch batch = sender.newBatch();
     CompletableFuture<RecordedBatch> prepared =
         switch (random.nextInt(8)) {
           case 0 -> ready(batch.put(schema.key, VALUE_BYTES).put(table, VALUE_BYTES).delete(other));
           case 1 -> ready(batch.check(table, Condition.ifPresent()).delete(table).delete(other));
           case 2 -> ready(batch.checkEmpty(schema.prefix, schema.tables).delete(schema.key));
-          case 3 -> list(actor, schema).thenApply(pages -> dropEveryTable(batch, schema, pages));
-          case 4, 5 -> asItIs(actor, batch, schema.key).thenApply(it -> create(it, table));
-          default -> asItIs(actor, batch, other).thenApply(it -> create(it.delete(other), table));
+          case 3 -> list(sender, schema).thenApply(pages -> dropEveryTable(batch, schema, pages));
+          case 4, 5 -> asItIs(sender, batch, schema.key).thenApply(it -> create(it, table));
+          default -> asItIs(sender, batch, other).thenApply(it -> create(it.delete(other), table));
         };
-    Actor witness = load.anyActor();
+    RecordedClient witness = load.anyClient();
     prepared
-        .thenCompose(filled -> load.commit(actor, filled))
+        .thenCompose(filled -> load.commit(sender, filled))
         .thenAccept(outcome -> {
           if (outcome instanceof BatchOutcome.Committed) {
             load.read(witness, schema.all());
@@ -109,8 +109,9 @@ final class Catalog {
   }
 
   /** Reads {@code key}, and makes the batch depend on its staying as it was. */
-  private CompletableFuture<RecordedBatch> asItIs(Actor actor, RecordedBatch batch, Key key) {
-    return load.read(actor, List.of(key))
+  private CompletableFuture<RecordedBatch> asItIs(
+      RecordedClient sender, RecordedBatch batch, Key key) {
+    return load.read(sender, List.of(key))
         .thenApply(found -> batch.check(key, Condition.ifVersion(found.getFirst().version())));
   }
 
@@ -125,10 +126,10 @@ final class Catalog {
   }
 
   /** Lists a schema's tables. Each page is an instant of its own. */
-  private CompletableFuture<List<Listing>> list(Actor actor, Schema schema) {
+  private CompletableFuture<List<Listing>> list(RecordedClient sender, Schema schema) {
     return pages(
         ListCursor.of(schema.prefix).limit(1 + random.nextInt(TABLES)),
-        cursor -> load.watchRead(schema.tables, () -> actor.list(cursor, schema.tables)));
+        cursor -> load.watchRead(schema.tables, () -> sender.list(cursor, schema.tables)));
   }
 
   private static CompletableFuture<List<Listing>> pages(

@@ -57,7 +57,7 @@ public final class Load implements AutoCloseable {
 
   private final Loops loops = new Loops("load", 1);
   private final Loop loop = loops.next();
-  private final List<Actor> actors = new CopyOnWriteArrayList<>();
+  private final List<RecordedClient> clients = new CopyOnWriteArrayList<>();
   private final List<Timer> streams = new CopyOnWriteArrayList<>();
   private final Set<Retry> failing = ConcurrentHashMap.newKeySet();
   private final Map<Reason, String> readFailures = new ConcurrentSkipListMap<>();
@@ -95,11 +95,11 @@ public final class Load implements AutoCloseable {
 
   /** Gives {@code client} its share of the traffic from now on, and closes it in the end. */
   public void add(String name, RangefenceClient client) {
-    actors.add(new Actor(name, client, recorder));
+    clients.add(new RecordedClient(name, client, recorder));
   }
 
-  public List<Actor> actors() {
-    return List.copyOf(actors);
+  public List<RecordedClient> clients() {
+    return List.copyOf(clients);
   }
 
   public List<Key> keys() {
@@ -108,19 +108,20 @@ public final class Load implements AutoCloseable {
 
   /** Starts the queries and writes of its {@link Traffic}. */
   public void start() {
-    actors.forEach(actor -> actor.client().ready().join());
+    clients.forEach(sender -> sender.client().ready().join());
     stream(traffic.queriesPerSecond(), this::query);
     stream(traffic.writesPerSecond(), this::mutate);
     stream(traffic.writesPerSecond() / 20.0, this::create);
-    stream(traffic.writesPerSecond() / 2.0, actor -> read(actor, keys.aroundCreation(random)));
+    stream(traffic.writesPerSecond() / 2.0, sender -> read(sender, keys.aroundCreation(random)));
     stream(traffic.queriesPerSecond() / 100.0, this::abandonARead);
     stream(traffic.queriesPerSecond() / 10.0, catalog::browse);
-    stream(traffic.queriesPerSecond() / 20.0, actor -> catalog.follow(actor, keys.toRead(random)));
+    stream(
+        traffic.queriesPerSecond() / 20.0, sender -> catalog.follow(sender, keys.toRead(random)));
     stream(traffic.writesPerSecond() / 5.0, catalog::change);
   }
 
   /** Runs {@code action} at a steady rate, on the load's loop, until it is cancelled or stopped. */
-  public Timer stream(double perSecond, Consumer<Actor> action) {
+  public Timer stream(double perSecond, Consumer<RecordedClient> action) {
     long startNanos = recorder.nanos();
     long[] sent = {0};
     Timer timer =
@@ -131,7 +132,7 @@ public final class Load implements AutoCloseable {
                   sent[0] < due;
                   sent[0]++) {
                 if (open.get() < MAX_OPEN && !resting) {
-                  action.accept(anyActor());
+                  action.accept(anyClient());
                 }
               }
             });
@@ -140,11 +141,11 @@ public final class Load implements AutoCloseable {
   }
 
   /** A {@link #stream(double, Consumer) stream} that takes {@code targets} in turn. */
-  public Timer stream(double perSecond, List<Key> targets, BiConsumer<Actor, Key> action) {
+  public Timer stream(double perSecond, List<Key> targets, BiConsumer<RecordedClient, Key> action) {
     AtomicInteger turn = new AtomicInteger();
     return stream(
         perSecond,
-        actor -> action.accept(actor, targets.get(turn.getAndIncrement() % targets.size())));
+        sender -> action.accept(sender, targets.get(turn.getAndIncrement() % targets.size())));
   }
 
   public void cancel(Timer stream) {
@@ -152,18 +153,20 @@ public final class Load implements AutoCloseable {
   }
 
   /** Reads, and retries the keys if that fails. */
-  public CompletableFuture<List<Versioned>> read(Actor actor, List<Key> wanted) {
-    return watchRead(wanted, () -> actor.read(wanted));
+  public CompletableFuture<List<Versioned>> read(RecordedClient sender, List<Key> wanted) {
+    return watchRead(wanted, () -> sender.read(wanted));
   }
 
-  public void readInPlace(Actor actor, List<Key> wanted) {
-    watchRead(wanted, () -> actor.readInPlace(wanted));
+  public void readInPlace(RecordedClient sender, List<Key> wanted) {
+    watchRead(wanted, () -> sender.readInPlace(wanted));
   }
 
   /** Reads in several steps, and retries {@code wanted} if that fails. */
   public <T> void readInSteps(
-      Actor actor, List<Key> wanted, Function<RecordedSnapshot, CompletableFuture<T>> steps) {
-    watchRead(wanted, () -> recorder.readInSteps(actor.name(), actor.client(), wanted, steps));
+      RecordedClient sender,
+      List<Key> wanted,
+      Function<RecordedSnapshot, CompletableFuture<T>> steps) {
+    watchRead(wanted, () -> recorder.readInSteps(sender.name(), sender.client(), wanted, steps));
   }
 
   /** Sends any kind of read, and retries {@code wanted} if that fails. */
@@ -181,9 +184,9 @@ public final class Load implements AutoCloseable {
   }
 
   /** Sends a batch, and retries each key that it writes if that fails. */
-  CompletableFuture<BatchOutcome> commit(Actor actor, RecordedBatch batch) {
+  CompletableFuture<BatchOutcome> commit(RecordedClient sender, RecordedBatch batch) {
     long startNanos = begin();
-    CompletableFuture<BatchOutcome> write = batch.send(actor.client()::write);
+    CompletableFuture<BatchOutcome> write = batch.send(sender.client()::write);
     write.thenAccept(outcome -> {
       boolean answered =
           outcome instanceof BatchOutcome.Committed || outcome instanceof BatchOutcome.Conflict;
@@ -193,8 +196,8 @@ public final class Load implements AutoCloseable {
   }
 
   /** Puts a small value, and retries the key if that fails. */
-  public CompletableFuture<WriteOutcome> put(Actor actor, Key key) {
-    return write(key, () -> actor.put(key, SMALL_BYTES, Condition.always()));
+  public CompletableFuture<WriteOutcome> put(RecordedClient sender, Key key) {
+    return write(key, () -> sender.put(key, SMALL_BYTES, Condition.always()));
   }
 
   /** Waits until every key that failed has worked again. Returns false if some never did. */
@@ -230,32 +233,32 @@ public final class Load implements AutoCloseable {
   }
 
   public long total(ToLongFunction<ClientStats> count) {
-    return actors.stream().map(actor -> actor.client().stats()).mapToLong(count).sum();
+    return clients.stream().map(sender -> sender.client().stats()).mapToLong(count).sum();
   }
 
-  private void query(Actor actor) {
+  private void query(RecordedClient sender) {
     int count = 1 + random.nextInt(MAX_QUERY_KEYS);
     List<Key> wanted = Stream.generate(() -> keys.toRead(random)).limit(count).toList();
     if (count % 3 == 1) {
-      readInPlace(actor, wanted);
+      readInPlace(sender, wanted);
     } else {
-      read(actor, wanted);
+      read(sender, wanted);
     }
   }
 
   /** Should its reply go to another caller, that one finds another key's bytes. */
-  private void abandonARead(Actor actor) {
+  private void abandonARead(RecordedClient sender) {
     List<Key> key = List.of(keys.toRead(random));
-    actor.client().getAllAsync(key).cancel(true);
-    actor.client().getAllAsync(key, Duration.ofNanos(1 + random.nextInt(500_000)));
+    sender.client().getAllAsync(key).cancel(true);
+    sender.client().getAllAsync(key, Duration.ofNanos(1 + random.nextInt(500_000)));
   }
 
-  private void create(Actor actor) {
+  private void create(RecordedClient sender) {
     Key key = keys.toCreate();
-    readBack(key, put(actor, key), anyActor());
+    readBack(key, put(sender, key), anyClient());
   }
 
-  private void readBack(Key key, CompletableFuture<WriteOutcome> write, Actor witness) {
+  private void readBack(Key key, CompletableFuture<WriteOutcome> write, RecordedClient witness) {
     write.thenAccept(outcome -> {
       if (outcome instanceof WriteOutcome.Committed) {
         read(witness, List.of(key));
@@ -263,25 +266,26 @@ public final class Load implements AutoCloseable {
     });
   }
 
-  private void mutate(Actor actor) {
+  private void mutate(RecordedClient sender) {
     Key key = keys.toWrite(random);
 
     int bytes = random.nextInt(10) == 0 ? traffic.valueBytes() : random.nextInt(2 * SMALL_BYTES);
     boolean delete = random.nextInt(6) == 0;
-    Actor witness = anyActor();
+    RecordedClient witness = anyClient();
     Consumer<Condition> send =
         condition ->
             readBack(
                 key,
                 write(
                     key,
-                    () -> delete ? actor.delete(key, condition) : actor.put(key, bytes, condition)),
+                    () ->
+                        delete ? sender.delete(key, condition) : sender.put(key, bytes, condition)),
                 witness);
     switch (random.nextInt(10)) {
       case 0 -> send.accept(Condition.ifAbsent());
       case 1 -> send.accept(Condition.ifPresent());
       case 2, 3, 4 ->
-          read(actor, List.of(key))
+          read(sender, List.of(key))
               .thenAccept(found -> send.accept(Condition.ifVersion(found.getFirst().version())));
       default -> send.accept(Condition.always());
     }
@@ -325,8 +329,8 @@ public final class Load implements AutoCloseable {
           long startNanos = recorder.nanos();
           CompletableFuture<Boolean> answered =
               retry.write
-                  ? put(anyActor(), retry.key).thenApply(Load::wasAnswered)
-                  : read(anyActor(), List.of(retry.key)).handle((_, failure) -> failure == null);
+                  ? put(anyClient(), retry.key).thenApply(Load::wasAnswered)
+                  : read(anyClient(), List.of(retry.key)).handle((_, failure) -> failure == null);
           answered.thenAccept(ok -> {
             if (isPrompt(ok, startNanos)) {
               failing.remove(retry);
@@ -337,13 +341,13 @@ public final class Load implements AutoCloseable {
         });
   }
 
-  Actor anyActor() {
-    return actors.get(random.nextInt(actors.size()));
+  RecordedClient anyClient() {
+    return clients.get(random.nextInt(clients.size()));
   }
 
   @Override
   public void close() {
     loops.close();
-    actors.forEach(actor -> actor.client().close());
+    clients.forEach(sender -> sender.client().close());
   }
 }

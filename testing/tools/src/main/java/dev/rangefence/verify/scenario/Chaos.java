@@ -40,7 +40,7 @@ final class Chaos implements Scenario {
     Duration duration = run.settings().duration(Duration.ofMinutes(10), Duration.ofSeconds(100));
     Deque<Episode> deck = new ArrayDeque<>();
     int played = 0;
-    try (LeaseHolder holder = new LeaseHolder(run);
+    try (LeasingClient holder = new LeasingClient(run);
         Churner churner = run.churn(Churn.MOVES_PER_MINUTE)) {
       for (long startNanos = run.recorder().nanos();
           run.recorder().nanos() - startNanos < duration.toNanos();
@@ -70,11 +70,11 @@ final class Chaos implements Scenario {
   /** What even the short form has. */
   private static List<Episode> always(Run run) {
     List<Episode> episodes = new ArrayList<>();
-    episodes.add(Episode.of(KILL, Census::controllerLeader));
+    episodes.add(Episode.of(KILL, ClusterQueries::controllerLeader));
     episodes.add(Episode.of(ROLL_BACK, any(Role.CONTROLLER)));
     episodes.add(Episode.of(PAUSE, any(Role.CACHE)));
     if (run.hasStorageNodes()) {
-      episodes.add(Episode.of(WIPE, Census::storageLeader));
+      episodes.add(Episode.of(WIPE, ClusterQueries::storageLeader));
       episodes.add(Episode.of(ROLL_BACK, any(Role.STORAGE)));
     }
     return episodes;
@@ -83,14 +83,14 @@ final class Chaos implements Scenario {
   private static List<Episode> others(Run run) {
     List<Episode> episodes = new ArrayList<>();
     for (var trap : Traps.AGAINST_AN_OWNER) {
-      episodes.add(Episode.onLinks(_ -> trap.apply(run, Census.largestOwner(run).name())));
+      episodes.add(Episode.onLinks(_ -> trap.apply(run, ClusterQueries.largestOwner(run).name())));
     }
     List.of(KILL, ISOLATE).forEach(fault -> episodes.add(Episode.of(fault, any(Role.CACHE))));
     List.of(PAUSE, ISOLATE, WIPE, DAMAGE)
-        .forEach(fault -> episodes.add(Episode.of(fault, Census::controllerLeader)));
+        .forEach(fault -> episodes.add(Episode.of(fault, ClusterQueries::controllerLeader)));
     if (run.hasStorageNodes()) {
       List.of(KILL, PAUSE, ISOLATE, DAMAGE, ERASE_GUARDS)
-          .forEach(fault -> episodes.add(Episode.of(fault, Census::storageLeader)));
+          .forEach(fault -> episodes.add(Episode.of(fault, ClusterQueries::storageLeader)));
     }
     episodes.add((_, meanwhile) -> {
       boolean floorToo = run.random().nextBoolean();
@@ -111,7 +111,7 @@ final class Chaos implements Scenario {
   }
 
   /** Faults that cost no group a member, and so may come on top of any other. */
-  private static List<Episode> asides(Run run, LeaseHolder holder) {
+  private static List<Episode> asides(Run run, LeasingClient holder) {
     Duration delay = Duration.ofMillis(run.random().nextInt(1, 60));
     return List.of(
         Traps.pausedLeaseHolder(holder),

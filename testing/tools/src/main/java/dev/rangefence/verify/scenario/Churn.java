@@ -29,7 +29,7 @@ final class Churn implements Scenario {
         if (run.hasStorageNodes()) {
           run.storage().split(run.random().nextLong()).join();
         }
-        Backing.Shape shape = run.backing().shape();
+        BackingStore.Shape shape = run.backing().shape();
         long ranges = run.admin().status().join().ranges();
         if (ranges + shape.tablets() - shape.guardFragments() < leastSlack) {
           leastSlack = ranges + shape.tablets() - shape.guardFragments();
@@ -59,8 +59,9 @@ final class Churn implements Scenario {
           straddling + " installs, over " + splits + " splits");
     }
     run.figure("failed_moves", churner.failed());
-    run.figure("failed_writes", Observed.since(run.recorder(), startNanos).writes().failures());
-    run.figure("bytes_handed_over", Census.total(run, Count.HANDOVER_BYTES));
+    run.figure(
+        "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
+    run.figure("bytes_handed_over", ClusterQueries.total(run, Count.HANDOVER_BYTES));
   }
 
   private static long straddlingInstalls(Run run) {

@@ -54,7 +54,7 @@ public interface Episode {
       }
       node.awaitReady();
     }
-    run.await("storage is whole again", () -> Census.storageIsWhole(run));
+    run.await("storage is whole again", () -> ClusterQueries.storageIsWhole(run));
     run.await("the controllers have a leader", () -> run.admin().status().join().ranges() > 0);
     run.load().awaitRecovery();
   }

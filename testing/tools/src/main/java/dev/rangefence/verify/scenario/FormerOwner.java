@@ -30,10 +30,10 @@ final class FormerOwner implements AutoCloseable {
 
   FormerOwner(Run run) {
     this.run = run;
-    LocalNode owner = Census.largestOwner(run);
+    LocalNode owner = ClusterQueries.largestOwner(run);
     key =
         run.newKeys("former-owner")
-            .filter(Census.ownedBy(run, owner.name()))
+            .filter(ClusterQueries.ownedBy(run, owner.name()))
             .findFirst()
             .orElseThrow();
     original = QuietKeys.write(run, key);

@@ -38,13 +38,13 @@ final class GuardLoss implements Scenario {
     Duration duration = run.settings().duration(Duration.ofMinutes(1), Duration.ZERO);
     List<Key> hot = run.newKeys("hot").limit(1).toList();
     run.load().stream(400, hot, run.load()::put);
-    run.load().stream(400, hot, (actor, _) -> run.load().read(actor, hot));
+    run.load().stream(400, hot, (sender, _) -> run.load().read(sender, hot));
     try (FormerOwner former = new FormerOwner(run)) {
       if (run.hasStorageNodes()) {
-        LocalNode node = Census.storageLeader(run);
+        LocalNode node = ClusterQueries.storageLeader(run);
         NodeFault.ERASE_GUARDS.strike(run, node);
         NodeFault.ERASE_GUARDS.repair(run, node);
-        run.await("storage is whole again", () -> Census.storageIsWhole(run));
+        run.await("storage is whole again", () -> ClusterQueries.storageIsWhole(run));
         run.load().awaitRecovery();
       }
       long startNanos = run.recorder().nanos();
@@ -75,18 +75,18 @@ final class GuardLoss implements Scenario {
     String what = floorToo ? "guards and floors lost: " : "guards lost: ";
     int ranges = run.admin().status().join().ranges();
     List<Key> spread = run.newKeys("spread").limit(256).toList();
-    double hitsBefore = Census.hitShare(run, () -> Waiting.sleep(WINDOW));
+    double hitsBefore = ClusterQueries.hitShare(run, () -> Waiting.sleep(WINDOW));
 
     long lossNanos =
         run.fault(
             what + "every replica, %,d ranges".formatted(ranges),
             () -> run.backing().dropGuards(floorToo));
-    spread.forEach(key -> load.put(load.actors().getFirst(), key));
-    double hitsAfter = Census.hitShare(run, () -> Waiting.sleep(WRITE_LIMIT));
+    spread.forEach(key -> load.put(load.clients().getFirst(), key));
+    double hitsAfter = ClusterQueries.hitShare(run, () -> Waiting.sleep(WRITE_LIMIT));
     Waiting.sleep(WINDOW.minus(WRITE_LIMIT));
     load.awaitRecovery();
 
-    Observed after = Observed.since(run.recorder(), lossNanos);
+    RecentOperations after = RecentOperations.since(run.recorder(), lossNanos);
     long failedReads = after.reads().failures();
     run.expect(
         what + "hits go on",

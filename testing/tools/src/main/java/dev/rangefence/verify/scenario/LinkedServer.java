@@ -27,10 +27,10 @@ final class LinkedServer {
         LinkedCache.builder(NAME, listen.toString())
             .advertise(Address.loopback(ports.port(1)).toString())
             .memoryBytes(64 << 20)
-            .store(Backing.opener(cluster, new NettyNetwork(identity, Security.none())))
+            .store(BackingStore.opener(cluster, new NettyNetwork(identity, Security.none())))
             .join(cluster.addresses(Role.CONTROLLER).getFirst().toString());
     run.load().add(NAME, linked);
-    Census.awaitServer(run, NAME);
+    ClusterQueries.awaitServer(run, NAME);
     // Whatever the sharder does, it starts with its share of the keys that are fought over.
     for (int i = 0; i < BUSY_KEYS; i += 4) {
       run.admin().move(run.load().keys().get(i).position(), NAME).join();

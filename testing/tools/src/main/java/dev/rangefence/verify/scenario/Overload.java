@@ -33,38 +33,38 @@ final class Overload implements Scenario {
   public void play(Run run) {
     Duration duration = run.settings().duration(Duration.ofMinutes(3), Duration.ZERO);
     long startNanos = run.recorder().nanos();
-    try (Flood flood = new Flood(run);
-        StoragePulse pulse = new StoragePulse(run)) {
-      run.step("the peak load starts", flood::awaitCalm);
+    try (PeakLoad peak = new PeakLoad(run);
+        StorageProbe probe = new StorageProbe(run)) {
+      run.step("the peak load starts", peak::awaitCalm);
       do {
-        controllerOutage(run, flood, pulse);
+        controllerOutage(run, peak, probe);
         Episode.recover(run);
-        LocalNode lost = Census.largestOwner(run);
+        LocalNode lost = ClusterQueries.largestOwner(run);
         endure(
             run,
-            flood,
-            pulse,
+            peak,
+            probe,
             "a third of the servers lost",
             () -> NodeFault.KILL.strike(run, lost));
         run.restart(lost);
         Episode.recover(run);
         endure(
             run,
-            flood,
-            pulse,
+            peak,
+            probe,
             "cold start",
             () -> Episode.blackout(_ -> run.cluster().nodes(Role.CACHE)).play(run, () -> {}));
       } while (run.recorder().nanos() - startNanos < duration.toNanos());
     }
   }
 
-  private static void controllerOutage(Run run, Flood flood, StoragePulse pulse) {
+  private static void controllerOutage(Run run, PeakLoad peak, StorageProbe probe) {
     long expiredBefore = run.admin().status().join().expiredLeases();
     Map<Reason, Long> failures =
         endure(
             run,
-            flood,
-            pulse,
+            peak,
+            probe,
             "controller outage",
             () ->
                 Episode.blackout(_ -> run.cluster().nodes(Role.CONTROLLER))
@@ -82,16 +82,16 @@ final class Overload implements Scenario {
   }
 
   private static Map<Reason, Long> endure(
-      Run run, Flood flood, StoragePulse pulse, String what, Runnable cause) {
-    flood.awaitCalm();
-    flood.takeFailures();
-    pulse.takeLongestWaitNanos();
+      Run run, PeakLoad peak, StorageProbe probe, String what, Runnable cause) {
+    peak.awaitCalm();
+    peak.takeFailures();
+    probe.takeLongestWaitNanos();
     cause.run();
     long endNanos = run.recorder().nanos();
-    flood.awaitCalm();
+    peak.awaitCalm();
     run.load().awaitRecovery();
     long tookNanos = run.recorder().nanos() - endNanos;
-    Map<Reason, Long> failures = flood.takeFailures();
+    Map<Reason, Long> failures = peak.takeFailures();
     run.expect(
         what + ": full service returns unaided within 30 s",
         tookNanos <= RECOVERY_LIMIT.toNanos(),
@@ -99,7 +99,7 @@ final class Overload implements Scenario {
     run.expectWithin(
         what + ": storage answers within 1 s throughout",
         STORAGE_LIMIT,
-        pulse.takeLongestWaitNanos());
+        probe.takeLongestWaitNanos());
     return failures;
   }
 }

@@ -30,20 +30,20 @@ final class OwnerCrash implements Scenario {
     run.admin().setSharder(false).join();
     do {
       for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE, NodeFault.ISOLATE)) {
-        crash(run, Census.largestOwner(run), fault);
+        crash(run, ClusterQueries.largestOwner(run), fault);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
   }
 
   private static void crash(Run run, LocalNode owner, NodeFault fault) {
     Load load = run.load();
-    Predicate<Key> owned = Census.ownedBy(run, owner.name());
+    Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
     List<Key> read = run.newKeys("read").filter(owned).limit(16).toList();
     List<Key> written = run.newKeys("written").filter(owned).limit(8).toList();
-    read.forEach(key -> load.put(load.actors().getFirst(), key).join());
+    read.forEach(key -> load.put(load.clients().getFirst(), key).join());
     List<Timer> probes =
         List.of(
-            load.stream(500, read, (actor, key) -> load.read(actor, List.of(key))),
+            load.stream(500, read, (sender, key) -> load.read(sender, List.of(key))),
             load.stream(80, written, load::put));
     Waiting.sleep(Duration.ofSeconds(2));
 
@@ -53,14 +53,14 @@ final class OwnerCrash implements Scenario {
     load.awaitRecovery();
     probes.forEach(load::cancel);
 
-    Observed reads = Observed.since(run.recorder(), struckNanos).reads().of(read);
+    RecentOperations reads = RecentOperations.since(run.recorder(), struckNanos).reads().of(read);
     long silenceNanos =
         reads.byClient().stream()
             .mapToLong(client -> client.longestSilenceNanos(struckNanos + READ_WINDOW.toNanos()))
             .max()
             .orElseThrow();
     long resumedNanos =
-        Observed.since(run.recorder(), struckNanos).writes().allAnsweredNanos(written);
+        RecentOperations.since(run.recorder(), struckNanos).writes().allAnsweredNanos(written);
     String what = fault.on(owner) + ": ";
     run.expectWithin(what + "every client's reads resume within 250 ms", READ_LIMIT, silenceNanos);
     run.expect(

@@ -16,7 +16,10 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.verify.history.Values;
 import java.nio.file.Path;
 
-/** The real client, in a {@link Child} that stops once a write is routed and about to be sent. */
+/**
+ * The real client, in a {@link ChildProcess} that stops once a write is routed and about to be
+ * sent.
+ */
 final class PausingClient {
   private PausingClient() {}
 
@@ -42,7 +45,7 @@ final class PausingClient {
 
     @Override
     public <M> Link<M> connect(Address to, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
-      return Gate.before(
+      return PausePoint.before(
           Link.class,
           real.connect(to, protocol, loop, receiver),
           "send",

@@ -12,12 +12,14 @@ import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.Write;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
+import java.util.function.Predicate;
 
 /**
- * A real cache server, in a {@link Child} that stops when it has checked its lease and is about to
- * hand one key's write to storage.
+ * A real cache server, in a {@link ChildProcess} that stops when it has checked its lease and is
+ * about to hand one key's write to storage.
  */
 final class PausingOwner {
   static final String NAME = "pausing-cache";
@@ -25,9 +27,10 @@ final class PausingOwner {
   private PausingOwner() {}
 
   /** Returns once it has joined the cluster. */
-  static Child start(Run run, PortClaim ports, Key key) {
-    Child child = new Child(run, PausingOwner.class, "" + ports.port(0), key.toUtf8());
-    Census.awaitServer(run, NAME);
+  static ChildProcess start(Run run, PortClaim ports, Key key) {
+    ChildProcess child =
+        new ChildProcess(run, PausingOwner.class, "" + ports.port(0), key.toUtf8());
+    ClusterQueries.awaitServer(run, NAME);
     return child;
   }
 
@@ -41,11 +44,13 @@ final class PausingOwner {
             new HostSettings(
                 identity, Security.none(), address, address, cluster.addresses(Role.CONTROLLER)),
             new SimpleMeterRegistry());
-    Store.Opener real = Backing.opener(cluster, host.network());
+    Store.Opener real = BackingStore.opener(cluster, host.network());
+    Predicate<Object> changesKey =
+        argument -> argument instanceof Write write && write.changes().getFirst().key().equals(key);
     CacheNode.start(
         host,
         CacheSettings.defaults().withLoops(1).withMemoryBytes(64 << 20),
-        loop -> Gate.before(Store.class, real.open(loop), "write", key::equals));
+        loop -> PausePoint.before(Store.class, real.open(loop), "write", changesKey));
     ProcessHandle.current().parent().orElseThrow().onExit().join();
     System.exit(0);
   }

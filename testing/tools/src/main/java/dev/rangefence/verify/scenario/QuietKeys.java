@@ -15,7 +15,7 @@ final class QuietKeys {
   private QuietKeys() {}
 
   static Version write(Run run, Key key) {
-    WriteOutcome outcome = run.load().put(run.load().actors().getFirst(), key).join();
+    WriteOutcome outcome = run.load().put(run.load().clients().getFirst(), key).join();
     if (outcome instanceof WriteOutcome.Committed(Version version)) {
       return version;
     }
@@ -24,7 +24,7 @@ final class QuietKeys {
 
   static void expectUnchanged(Run run, String label, Key key, Version written) {
     Version stored =
-        Audit.by(run.load().actors().getFirst()).getOrDefault(key, Versioned.ABSENT).version();
+        Audit.by(run.load().clients().getFirst()).getOrDefault(key, Versioned.ABSENT).version();
     run.expect(
         label + " is unchanged in storage",
         stored.equals(written),

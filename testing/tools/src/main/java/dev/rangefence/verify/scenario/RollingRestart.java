@@ -22,7 +22,7 @@ final class RollingRestart implements Scenario {
       for (LocalNode node : run.cluster().nodes()) {
         run.fault("stop " + node, node::stop);
         run.restart(node);
-        run.await("storage is whole again", () -> Census.storageIsWhole(run));
+        run.await("storage is whole again", () -> ClusterQueries.storageIsWhole(run));
         Waiting.sleep(REST);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
@@ -30,7 +30,8 @@ final class RollingRestart implements Scenario {
     long expired = run.admin().status().join().expiredLeases() - expiredBefore;
     run.expectNoFailedRead();
     run.expect("no lease runs out", expired == 0, expired + " expired");
-    run.figure("failed_writes", Observed.since(run.recorder(), startNanos).writes().failures());
-    run.figure("hit_share_afterwards", Census.hitShare(run, () -> Waiting.sleep(REST)));
+    run.figure(
+        "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
+    run.figure("hit_share_afterwards", ClusterQueries.hitShare(run, () -> Waiting.sleep(REST)));
   }
 }

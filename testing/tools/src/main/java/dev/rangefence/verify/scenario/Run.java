@@ -104,8 +104,8 @@ public final class Run implements AutoCloseable {
     return settings.storeUrl() == null;
   }
 
-  Backing backing() {
-    return Backing.of(cluster, storage);
+  BackingStore backing() {
+    return BackingStore.of(cluster, storage);
   }
 
   public Settings settings() {
@@ -159,7 +159,7 @@ public final class Run implements AutoCloseable {
   /** Destroys all data. The load rests meanwhile, and storage is read back first. */
   public void destroyData(String text, Runnable action) {
     load.rest(() -> {
-      Audit.by(load.actors().getFirst());
+      Audit.by(load.clients().getFirst());
       perform(recorder.note(Event.Kind.DATA_DESTROYED, text), action);
     });
   }
@@ -217,7 +217,7 @@ public final class Run implements AutoCloseable {
   }
 
   public void expectNoFailedRead() {
-    long failed = Observed.since(recorder, 0).reads().failures();
+    long failed = RecentOperations.since(recorder, 0).reads().failures();
     expect(
         "no read fails",
         failed == 0,

@@ -102,7 +102,7 @@ public final class Runner {
         down.isEmpty() ? "all are running" : "down: " + down);
     if (scenario.hasLinkedServer()) {
       // One that stops leaves its application running as a mere client.
-      Census.awaitServer(run, LinkedServer.NAME);
+      ClusterQueries.awaitServer(run, LinkedServer.NAME);
     }
   }
 
@@ -118,7 +118,7 @@ public final class Runner {
           run.cluster().up();
         });
     load.stop();
-    Audit.by(load.actors().getFirst());
+    Audit.by(load.clients().getFirst());
     run.figure("reads_from_leased_copies", load.total(ClientStats::local));
     run.figure("reads_revalidated", load.total(ClientStats::revalidated));
     run.figure("reads_through_backups", load.total(ClientStats::throughBackup));

@@ -41,13 +41,13 @@ final class Snapshots implements Scenario {
 
     long startNanos = run.step("400 writes a second on each of two keys", () -> {});
     load.stream(2 * WRITES_PER_KEY, hot, load::put);
-    load.stream(READS, actor -> load.read(actor, hot));
-    load.stream(READS / 4.0, actor -> load.readInPlace(actor, hot));
+    load.stream(READS, sender -> load.read(sender, hot));
+    load.stream(READS / 4.0, sender -> load.readInPlace(sender, hot));
     load.stream(
         READS / 4.0,
-        actor ->
+        sender ->
             load.readInSteps(
-                actor,
+                sender,
                 hot,
                 view ->
                     view.read(hot.subList(0, 1)).thenCompose(_ -> view.read(hot.subList(1, 2)))));
@@ -70,7 +70,7 @@ final class Snapshots implements Scenario {
       Episode.recover(run);
     }
 
-    Observed ofHot = Observed.since(run.recorder(), startNanos).of(hot);
+    RecentOperations ofHot = RecentOperations.since(run.recorder(), startNanos).of(hot);
     long commits = ofHot.where(Operation::isCommit).operations().size();
     run.expectNoFailedRead();
     run.figure("hot_writes_per_second", commits * 1e9 / (run.recorder().nanos() - startNanos));

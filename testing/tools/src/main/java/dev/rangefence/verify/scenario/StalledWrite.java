@@ -14,7 +14,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.verify.history.Values;
-import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.load.RecordedClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -67,8 +67,8 @@ final class StalledWrite implements Scenario {
             .limit(4)
             .toList();
     try (PortClaim ports = PortClaim.any(1);
-        Child owner = PausingOwner.start(run, ports, keys.get(2));
-        Child client = new Child(run, PausingClient.class, keys.get(3).toUtf8())) {
+        ChildProcess owner = PausingOwner.start(run, ports, keys.get(2));
+        ChildProcess client = new ChildProcess(run, PausingClient.class, keys.get(3).toUtf8())) {
       List<Stall> stalls =
           List.of(
               betweenClientAndCache(run, keys.get(0)),
@@ -89,7 +89,7 @@ final class StalledWrite implements Scenario {
           "the stalled writes go on their way, after " + stall.toSeconds() + " s",
           () -> {
             run.faults().heal();
-            for (Child paused : List.of(owner, client)) {
+            for (ChildProcess paused : List.of(owner, client)) {
               paused.resume();
               paused.say("go on");
             }
@@ -114,9 +114,9 @@ final class StalledWrite implements Scenario {
         prepare(run, "held before the cache", key, "cache-1", () -> refusedBy(run, "cache-1", key));
     Rule hold = Rule.hold("stalled-client", "cache-1");
     try (RangefenceClient client = run.cluster().clientBuilder().name(hold.from()).build()) {
-      Actor actor = new Actor(hold.from(), client, run.recorder());
-      actor.read(List.of(key)).join();
-      CompletableFuture<WriteOutcome> write = putAndHold(run, actor, key, hold);
+      RecordedClient sender = new RecordedClient(hold.from(), client, run.recorder());
+      sender.read(List.of(key)).join();
+      CompletableFuture<WriteOutcome> write = putAndHold(run, sender, key, hold);
       expectNoSuccess(run, stall, write);
       run.faults().strand(hold);
     }
@@ -128,7 +128,7 @@ final class StalledWrite implements Scenario {
         prepare(run, "held before storage", key, "cache-2", () -> run.backing().refusals(key));
     Rule hold = Rule.hold("cache-2", "storage");
     CompletableFuture<WriteOutcome> write =
-        putAndHold(run, run.load().actors().getFirst(), key, hold);
+        putAndHold(run, run.load().clients().getFirst(), key, hold);
     // The range must leave before cache-2 gets storage back, or it would rightly send the write
     // again.
     changeOwner(run, stall, 1);
@@ -137,7 +137,7 @@ final class StalledWrite implements Scenario {
     return stall;
   }
 
-  private static Stall inPausedClient(Run run, Key key, Child client) {
+  private static Stall inPausedClient(Run run, Key key, ChildProcess client) {
     Stall stall =
         prepare(run, "in a paused client", key, "cache-3", () -> refusedBy(run, "cache-3", key));
     run.recorder()
@@ -156,12 +156,12 @@ final class StalledWrite implements Scenario {
     return stall;
   }
 
-  private static Stall inPausedOwner(Run run, Key key, Child owner) {
+  private static Stall inPausedOwner(Run run, Key key, ChildProcess owner) {
     Stall stall =
         prepare(
             run, "in a paused owner", key, PausingOwner.NAME, () -> run.backing().refusals(key));
     CompletableFuture<WriteOutcome> write =
-        run.load().actors().getFirst().put(key, BYTES, Condition.always());
+        run.load().clients().getFirst().put(key, BYTES, Condition.always());
     owner.hear();
     run.fault("pause an owner between its lease check and its write", owner::pause);
     expectNoSuccess(run, stall, write);
@@ -180,17 +180,17 @@ final class StalledWrite implements Scenario {
 
   /** Returns once the write's bytes are in the proxy. */
   private static CompletableFuture<WriteOutcome> putAndHold(
-      Run run, Actor actor, Key key, Rule hold) {
+      Run run, RecordedClient sender, Key key, Rule hold) {
     CompletableFuture<WriteOutcome> write =
         run.recorder()
             .put(
-                actor.name(),
+                sender.name(),
                 key,
                 BYTES,
                 Condition.always(),
                 value -> {
                   run.fault(hold + ", from a write on", () -> run.faults().addAt(value, hold));
-                  return actor.client().write(key, value, Condition.always());
+                  return sender.client().write(key, value, Condition.always());
                 });
     run.await("the proxy has caught the write", () -> run.faults().rules().contains(hold));
     return write;

@@ -12,7 +12,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Loops;
-import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.load.RecordedClient;
 import dev.rangefence.verify.load.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  */
 final class ThousandServers implements Scenario {
   private static final int RANGES_PER_SERVER = 64;
-  private static final int MAX_SERVERS_PER_HALL = 100;
+  private static final int MAX_SERVERS_PER_BUNDLE = 100;
   private static final int KEYS_PER_ONLOOKER = 6;
   private static final Duration MOVE_LIMIT = Duration.ofMillis(20);
   private static final Duration TAKEOVER_LIMIT = Duration.ofSeconds(15);
@@ -67,22 +67,22 @@ final class ThousandServers implements Scenario {
 
   @Override
   public void play(Run run) {
-    List<ServerHall> halls = grow(run);
+    List<CacheServerBundle> bundles = grow(run);
     addOnlookers(run);
     churn(run, 500);
     churn(run, 5000);
-    failOver(run, halls);
-    kill(run, halls.getFirst());
+    failOver(run, bundles);
+    kill(run, bundles.getFirst());
   }
 
-  /** The first hall holds a tenth of the servers. */
-  private static List<ServerHall> grow(Run run) {
+  /** The first bundle holds a tenth of the servers. */
+  private static List<CacheServerBundle> grow(Run run) {
     int total = servers(run.settings());
     long startNanos = run.step("the cluster grows to " + total + " cache servers", () -> {});
-    List<ServerHall> halls = new ArrayList<>();
+    List<CacheServerBundle> bundles = new ArrayList<>();
     for (int missing = total - run.cluster().nodes(Role.CACHE).size(); missing > 0; ) {
-      int size = halls.isEmpty() ? total / 10 : Math.min(missing, MAX_SERVERS_PER_HALL);
-      halls.add(run.keep(new ServerHall(run, "hall" + (halls.size() + 1), size)));
+      int size = bundles.isEmpty() ? total / 10 : Math.min(missing, MAX_SERVERS_PER_BUNDLE);
+      bundles.add(run.keep(new CacheServerBundle(run, "bundle" + (bundles.size() + 1), size)));
       missing -= size;
     }
     boolean even = Waiting.until(GROWTH_LIMIT, () -> isEven(run.admin().status().join(), total));
@@ -92,7 +92,7 @@ final class ThousandServers implements Scenario {
         even,
         "%,d servers, after %,d moves".formatted(status.servers().size(), status.moves()));
     run.figure("growth_seconds", (run.recorder().nanos() - startNanos) / 1e9);
-    return halls;
+    return bundles;
   }
 
   private static boolean isEven(ClusterStatus status, int servers) {
@@ -110,7 +110,7 @@ final class ThousandServers implements Scenario {
   private static void addOnlookers(Run run) {
     List<Address> servers =
         run.admin().status().join().servers().stream().map(ClusterStatus.Server::address).toList();
-    int count = servers.size() * 6 / 10 - run.load().actors().size();
+    int count = servers.size() * 6 / 10 - run.load().clients().size();
     Loops loops = run.keep(new Loops("onlookers", 4));
     List<Runnable> turns = new ArrayList<>();
     for (int i = 1; i <= count; i++) {
@@ -119,10 +119,10 @@ final class ThousandServers implements Scenario {
       RangefenceClient client =
           run.keep(RangefenceClient.builder(seeds).name(name).loop(loops.next()).build());
       client.ready().join();
-      Actor actor = new Actor(name, client, run.recorder());
+      RecordedClient sender = new RecordedClient(name, client, run.recorder());
       List<Key> keys =
           Stream.generate(() -> run.anyOf(run.load().keys())).limit(KEYS_PER_ONLOOKER).toList();
-      turns.add(() -> run.load().read(actor, keys));
+      turns.add(() -> run.load().read(sender, keys));
     }
     run.load().stream(
         count,
@@ -130,12 +130,12 @@ final class ThousandServers implements Scenario {
           turns.getFirst().run();
           Collections.rotate(turns, 1);
         });
-    run.figure("clients", count + run.load().actors().size());
+    run.figure("clients", count + run.load().clients().size());
   }
 
   private static void churn(Run run, int perMinute) {
     Duration duration = run.settings().duration(Duration.ofMinutes(1), Duration.ofSeconds(5));
-    LocalNode leader = Census.controllerLeader(run);
+    LocalNode leader = ClusterQueries.controllerLeader(run);
     Queue<Long> moveNanos = new ConcurrentLinkedQueue<>();
     Duration cpuBefore = cpuOf(leader);
     long startNanos = run.step("%,d moves a minute".formatted(perMinute), () -> {});
@@ -152,7 +152,7 @@ final class ThousandServers implements Scenario {
     run.figure("leader_cores" + suffix, cores);
 
     String rate = "at %,d moves a minute, ".formatted(perMinute);
-    long failed = Observed.since(run.recorder(), startNanos).reads().failures();
+    long failed = RecentOperations.since(run.recorder(), startNanos).reads().failures();
     run.expect(rate + "no read fails", failed == 0, failed + " keys failed");
     if (!run.settings().isShort()) {
       long due = (duration.toSeconds() - 1) * perMinute / 60;
@@ -162,16 +162,17 @@ final class ThousandServers implements Scenario {
     }
   }
 
-  private static void failOver(Run run, List<ServerHall> halls) {
-    LocalNode leader = Census.controllerLeader(run);
+  private static void failOver(Run run, List<CacheServerBundle> bundles) {
+    LocalNode leader = ClusterQueries.controllerLeader(run);
     long expiredBefore = run.admin().status().join().expiredLeases();
-    halls.forEach(ServerHall::takeLeastLeaseLeft);
+    bundles.forEach(CacheServerBundle::takeLeastLeaseLeft);
     try (Churner _ = run.churn(500)) {
       run.fault("kill the leading controller, " + leader, leader::kill);
       Waiting.sleep(Duration.ofSeconds(12));
     }
     long expired = run.admin().status().join().expiredLeases() - expiredBefore;
-    Duration least = Collections.min(halls.stream().map(ServerHall::takeLeastLeaseLeft).toList());
+    Duration least =
+        Collections.min(bundles.stream().map(CacheServerBundle::takeLeastLeaseLeft).toList());
     run.expect(
         "no lease is lost, or lapses, in a controller failover",
         expired == 0 && least.isPositive(),
@@ -180,14 +181,15 @@ final class ThousandServers implements Scenario {
     run.restart(leader);
   }
 
-  private static void kill(Run run, ServerHall hall) {
-    List<Key> keys = oneKeyInEachRange(run, Set.copyOf(hall.names()));
-    long killNanos = run.fault("kill " + hall.names().size() + " cache servers", hall::close);
+  private static void kill(Run run, CacheServerBundle bundle) {
+    List<Key> keys = oneKeyInEachRange(run, Set.copyOf(bundle.names()));
+    long killNanos = run.fault("kill " + bundle.names().size() + " cache servers", bundle::close);
     // The load tries each failed write again until it works.
-    keys.forEach(key -> run.load().put(run.anyOf(run.load().actors()), key));
+    keys.forEach(key -> run.load().put(run.anyOf(run.load().clients()), key));
     Waiting.sleep(TAKEOVER_LIMIT);
     run.load().awaitRecovery();
-    long resumedNanos = Observed.since(run.recorder(), killNanos).writes().allAnsweredNanos(keys);
+    long resumedNanos =
+        RecentOperations.since(run.recorder(), killNanos).writes().allAnsweredNanos(keys);
     long nanos = resumedNanos - killNanos;
     run.expectWithin(
         "each of their %,d ranges takes a write within 15 s".formatted(keys.size()),

@@ -8,7 +8,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Rule;
-import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.load.RecordedClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class Traps implements Scenario {
   @Override
   public void play(Run run) throws IOException {
     for (var trap : AGAINST_AN_OWNER) {
-      LocalNode owner = Census.largestOwner(run);
+      LocalNode owner = ClusterQueries.largestOwner(run);
       Episode.onLinks(_ -> trap.apply(run, owner.name()))
           .play(
               run,
@@ -54,14 +54,15 @@ final class Traps implements Scenario {
                 run.await(
                     owner + " is replaced",
                     () ->
-                        Census.rangesOf(owner, run.admin().withTimeout(MOMENT).status().join())
+                        ClusterQueries.rangesOf(
+                                owner, run.admin().withTimeout(MOMENT).status().join())
                             == 0);
                 run.load().awaitRecovery();
                 Waiting.sleep(MOMENT);
               });
       Episode.recover(run);
     }
-    try (LeaseHolder holder = new LeaseHolder(run)) {
+    try (LeasingClient holder = new LeasingClient(run)) {
       for (int i = 0; i < 3; i++) {
         Waiting.sleep(MOMENT);
         pausedLeaseHolder(holder).play(run, () -> Waiting.sleep(MOMENT));
@@ -80,7 +81,7 @@ final class Traps implements Scenario {
 
   /** The old leader and the owner are left with each other, and with all the clients. */
   private static List<Rule> deposedLeaderKeepsOneServer(Run run, String owner) {
-    LocalNode leader = Census.controllerLeader(run);
+    LocalNode leader = ClusterQueries.controllerLeader(run);
     List<Rule> rules =
         new ArrayList<>(
             List.of(Rule.cut(leader.name(), "controller"), Rule.cut("controller", leader.name())));
@@ -92,7 +93,7 @@ final class Traps implements Scenario {
     return rules;
   }
 
-  static Episode pausedLeaseHolder(LeaseHolder holder) {
+  static Episode pausedLeaseHolder(LeasingClient holder) {
     return (run, meanwhile) -> {
       run.fault("pause a client that holds read leases", holder.process()::pause);
       meanwhile.run();
@@ -102,21 +103,24 @@ final class Traps implements Scenario {
 
   /** Whoever resends the write meets its own result, and must not call that a conflict. */
   private static void loseTheReplyOfACompareAndSet(Run run, Function<String, Rule> loss) {
-    String owner = Census.largestOwner(run).name();
+    String owner = ClusterQueries.largestOwner(run).name();
     Key key =
-        run.newKeys("compare-and-set").filter(Census.ownedBy(run, owner)).findFirst().orElseThrow();
+        run.newKeys("compare-and-set")
+            .filter(ClusterQueries.ownedBy(run, owner))
+            .findFirst()
+            .orElseThrow();
     Version before = QuietKeys.write(run, key);
-    Actor actor = run.load().actors().getFirst();
+    RecordedClient sender = run.load().clients().getFirst();
     Rule cut = loss.apply(owner);
 
     run.fault(cut + ", losing the reply to a compare-and-set", () -> run.faults().add(cut));
-    CompletableFuture<WriteOutcome> write = actor.put(key, 100, Condition.ifVersion(before));
+    CompletableFuture<WriteOutcome> write = sender.put(key, 100, Condition.ifVersion(before));
     Waiting.sleep(Duration.ofMillis(500));
     run.step("heal", () -> run.faults().lift(cut));
     WriteOutcome outcome = write.join();
     Episode.recover(run);
 
-    boolean applied = !actor.read(List.of(key)).join().getFirst().version().equals(before);
+    boolean applied = !sender.read(List.of(key)).join().getFirst().version().equals(before);
     run.expect(
         cut + ": a committed compare-and-set is not reported as failed",
         applied

@@ -13,7 +13,7 @@ import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.net.Security;
-import dev.rangefence.verify.scenario.Census;
+import dev.rangefence.verify.scenario.ClusterQueries;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
@@ -120,7 +120,7 @@ final class Founders {
   /** One cache server is on the founder's side of the cut, and looks for a leader there. */
   private static void returnCutOff(
       Run run, LocalNode founder, Runnable forget, Runnable meanwhile) {
-    LocalNode cache = Census.largestOwner(run);
+    LocalNode cache = ClusterQueries.largestOwner(run);
     List<Rule> cuts =
         run.cluster().nodes(STORAGE).stream()
             .filter(node -> !node.equals(founder))

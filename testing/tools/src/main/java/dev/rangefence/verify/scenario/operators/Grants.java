@@ -6,7 +6,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.verify.load.Actor;
+import dev.rangefence.verify.load.RecordedClient;
 import dev.rangefence.verify.scenario.Run;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +33,7 @@ final class Grants implements AutoCloseable {
     rewrite();
     reads =
         run.load().stream(
-            READS_PER_SECOND, keys, (actor, key) -> run.load().read(actor, List.of(key)));
+            READS_PER_SECOND, keys, (sender, key) -> run.load().read(sender, List.of(key)));
   }
 
   /** Returns once a new value of each key has been acknowledged. */
@@ -62,11 +62,11 @@ final class Grants implements AutoCloseable {
   }
 
   private List<Key> written(List<Key> wanted) {
-    List<Actor> actors = run.load().actors();
+    List<RecordedClient> clients = run.load().clients();
     List<CompletableFuture<WriteOutcome>> writes = new ArrayList<>();
     for (Key key : wanted) {
       writes.add(
-          actors.get(writes.size() % actors.size()).put(key, VALUE_BYTES, Condition.always()));
+          clients.get(writes.size() % clients.size()).put(key, VALUE_BYTES, Condition.always()));
     }
     return wanted.stream()
         .filter(key -> writes.get(wanted.indexOf(key)).join() instanceof WriteOutcome.Committed)

@@ -20,9 +20,9 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
 import dev.rangefence.net.Security;
-import dev.rangefence.verify.load.Actor;
 import dev.rangefence.verify.load.Audit;
-import dev.rangefence.verify.scenario.Census;
+import dev.rangefence.verify.load.RecordedClient;
+import dev.rangefence.verify.scenario.ClusterQueries;
 import dev.rangefence.verify.scenario.Episode;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
@@ -108,14 +108,14 @@ final class OtherClusters {
   }
 
   private static void recreate(Run run, Runnable meanwhile) {
-    LocalNode survivor = Census.largestOwner(run);
+    LocalNode survivor = ClusterQueries.largestOwner(run);
     List<LocalNode> rest =
         run.cluster().nodes().stream().filter(node -> !node.equals(survivor)).toList();
     List<Key> copied = run.newKeys("copied").limit(COPIED_KEYS).toList();
     try (Grants grants = new Grants(run)) {
       grants.moveAndRewrite();
       Map<Key, Version> old = new HashMap<>();
-      Actor veteran = run.load().actors().getFirst();
+      RecordedClient veteran = run.load().clients().getFirst();
       run.await("keys are written", () -> writeUntil(veteran, copied, old, old::containsKey));
       readThroughEveryClient(run, copied);
       run.destroyData(
@@ -126,7 +126,7 @@ final class OtherClusters {
 
       try (ClusterAccess access = run.cluster().accessWith(Security.none());
           RangefenceClient client = access.clientBuilder().build()) {
-        Actor newcomer = new Actor("newcomer", client, run.recorder());
+        RecordedClient newcomer = new RecordedClient("newcomer", client, run.recorder());
         Map<Key, Version> made = new HashMap<>();
         Predicate<Key> done =
             key -> made.containsKey(key) && !leadsUpTo(made.get(key), old.get(key));
@@ -158,7 +158,7 @@ final class OtherClusters {
 
   /** Writes each key that is not done once, and says whether all are now. */
   private static boolean writeUntil(
-      Actor writer, List<Key> keys, Map<Key, Version> made, Predicate<Key> done) {
+      RecordedClient writer, List<Key> keys, Map<Key, Version> made, Predicate<Key> done) {
     Map<Key, CompletableFuture<WriteOutcome>> writes = new HashMap<>();
     keys.stream()
         .filter(done.negate())
@@ -173,9 +173,9 @@ final class OtherClusters {
 
   private static void readThroughEveryClient(Run run, List<Key> keys) {
     List<CompletableFuture<?>> reads = new ArrayList<>();
-    for (Actor actor : run.load().actors()) {
+    for (RecordedClient sender : run.load().clients()) {
       keys.forEach(
-          key -> reads.add(run.load().read(actor, List.of(key)).exceptionally(_ -> List.of())));
+          key -> reads.add(run.load().read(sender, List.of(key)).exceptionally(_ -> List.of())));
     }
     reads.forEach(CompletableFuture::join);
   }

@@ -6,7 +6,7 @@ import static dev.rangefence.core.link.Role.STORAGE;
 
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.verify.scenario.Census;
+import dev.rangefence.verify.scenario.ClusterQueries;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Outages {
       long cutNanos = run.recorder().nanos();
       Steps.whileCut(
           run,
-          Census.storageLeader(run).name(),
+          ClusterQueries.storageLeader(run).name(),
           CACHE.label(),
           () -> {
             expectWrites(run, grants, "with the leader still cut off", cutNanos);

@@ -9,7 +9,7 @@ import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.faults.Rule;
-import dev.rangefence.verify.scenario.Census;
+import dev.rangefence.verify.scenario.ClusterQueries;
 import dev.rangefence.verify.scenario.Run;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,10 +32,10 @@ final class SelfRemoval {
   private SelfRemoval() {}
 
   static void play(Run run, Runnable meanwhile) {
-    LocalNode first = Census.controllerLeader(run);
+    LocalNode first = ClusterQueries.controllerLeader(run);
     LocalNode spare = otherThan(run, first, first);
     remove(run, spare);
-    LocalNode leader = Census.controllerLeader(run);
+    LocalNode leader = ClusterQueries.controllerLeader(run);
     LocalNode successor = otherThan(run, leader, spare);
 
     try (Grants grants = new Grants(run)) {

@@ -21,10 +21,10 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** Questions about who does what in a run's cluster just now. */
-public final class Census {
+public final class ClusterQueries {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private Census() {}
+  private ClusterQueries() {}
 
   public static LocalNode controllerLeader(Run run) {
     Address leader = run.admin().status().join().leader();

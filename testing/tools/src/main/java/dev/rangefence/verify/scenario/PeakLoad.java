@@ -17,7 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Peak traffic: reads at a rate that warm caches take easily and storage should never see. There
  * are too many to record, so they ask for keys that nobody writes, and any value is a wrong answer.
  */
-final class Flood implements AutoCloseable {
+final class PeakLoad implements AutoCloseable {
   static final int KEYS_PER_SECOND = 200_000;
   private static final int KEYS = 200_000;
   private static final int KEYS_PER_QUERY = 50;
@@ -31,10 +31,10 @@ final class Flood implements AutoCloseable {
   private final AtomicLong answeredInARow = new AtomicLong();
   private int next;
 
-  Flood(Run run) {
+  PeakLoad(Run run) {
     this.run = run;
-    client = run.cluster().clientBuilder().name("flood").copies(Copies.NONE).build();
-    keys = run.newKeys("flood").limit(KEYS).toList();
+    client = run.cluster().clientBuilder().name("peak").copies(Copies.NONE).build();
+    keys = run.newKeys("peak").limit(KEYS).toList();
     stream = run.load().stream(KEYS_PER_SECOND / (double) KEYS_PER_QUERY, _ -> query());
   }
 

@@ -6,13 +6,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /**
- * Lets a {@link Child} be paused at the worst moment, which a signal alone would never hit: a call
- * stops just before it is made, says so, and goes on when it is told to. It does so once a process.
+ * Lets a {@link ChildProcess} be paused at the worst moment, which a signal alone would never hit:
+ * a call stops just before it is made, says so, and goes on when it is told to. It does so once a
+ * process.
  */
-final class Gate {
+final class PausePoint {
   private static final AtomicBoolean ARMED = new AtomicBoolean(true);
 
-  private Gate() {}
+  private PausePoint() {}
 
   /** Wraps {@code real}, and stops a call of {@code method} that has an argument which matches. */
   @SuppressWarnings("unchecked") // The proxy implements the interface of T.
@@ -25,7 +26,7 @@ final class Gate {
               if (called.getName().equals(method)
                   && Arrays.stream(arguments).anyMatch(matches)
                   && ARMED.getAndSet(false)) {
-                IO.println("at the gate");
+                IO.println("at the pause point");
                 IO.readln();
               }
               return called.invoke(real, arguments);

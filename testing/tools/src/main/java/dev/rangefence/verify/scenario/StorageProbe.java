@@ -4,19 +4,19 @@ import dev.rangefence.core.Key;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reads storage itself, all over, one read after another: how long does it ever go unanswered? */
-final class StoragePulse implements AutoCloseable {
+final class StorageProbe implements AutoCloseable {
   private final Run run;
   private final DirectStore direct;
   private final AtomicLong longestNanos = new AtomicLong();
   private volatile long answeredNanos;
 
-  StoragePulse(Run run) {
+  StorageProbe(Run run) {
     this.run = run;
     answeredNanos = run.recorder().nanos();
-    direct = new DirectStore(run.cluster(), "pulse");
+    direct = new DirectStore(run.cluster(), "probe");
     direct.repeat(store ->
         store
-            .read(Key.of("pulse-" + answeredNanos))
+            .read(Key.of("probe-" + answeredNanos))
             .thenRun(() -> {
               longestNanos.accumulateAndGet(waitedNanos(), Math::max);
               answeredNanos = run.recorder().nanos();

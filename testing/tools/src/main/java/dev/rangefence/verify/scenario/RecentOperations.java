@@ -16,32 +16,32 @@ import java.util.stream.LongStream;
  * The operations that began after some moment and have ended, and what they say of how soon service
  * resumed.
  */
-public record Observed(long fromNanos, List<Operation> operations) {
-  public static Observed since(Recorder recorder, long fromNanos) {
-    return new Observed(fromNanos, recorder.history().operations())
+public record RecentOperations(long fromNanos, List<Operation> operations) {
+  public static RecentOperations since(Recorder recorder, long fromNanos) {
+    return new RecentOperations(fromNanos, recorder.history().operations())
         .where(operation -> operation.startNanos() >= fromNanos && !operation.isOpen());
   }
 
-  public Observed where(Predicate<Operation> which) {
-    return new Observed(fromNanos, operations.stream().filter(which).toList());
+  public RecentOperations where(Predicate<Operation> which) {
+    return new RecentOperations(fromNanos, operations.stream().filter(which).toList());
   }
 
-  public Observed reads() {
+  public RecentOperations reads() {
     return where(operation -> operation.kind() == Kind.READ);
   }
 
-  public Observed writes() {
+  public RecentOperations writes() {
     return where(Operation::isWrite);
   }
 
-  public Observed of(Collection<Key> keys) {
+  public RecentOperations of(Collection<Key> keys) {
     Set<Key> wanted = Set.copyOf(keys);
     return where(operation -> wanted.contains(operation.key()));
   }
 
-  public List<Observed> byClient() {
+  public List<RecentOperations> byClient() {
     return operations.stream().collect(groupingBy(Operation::client)).values().stream()
-        .map(own -> new Observed(fromNanos, own))
+        .map(own -> new RecentOperations(fromNanos, own))
         .toList();
   }
 
@@ -53,7 +53,7 @@ public record Observed(long fromNanos, List<Operation> operations) {
    * When the last of {@code keys} got its first answer, or {@link Long#MAX_VALUE} if one never did.
    */
   public long allAnsweredNanos(Collection<Key> keys) {
-    Observed own = of(keys);
+    RecentOperations own = of(keys);
     return keys.stream()
         .mapToLong(key -> own.of(List.of(key)).answerTimes().min().orElse(Long.MAX_VALUE))
         .max()

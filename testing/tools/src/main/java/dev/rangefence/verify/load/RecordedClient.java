@@ -21,7 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /** A client whose every operation goes into the history, under the name that faults know it by. */
-public record Actor(String name, RangefenceClient client, Recorder recorder) {
+public record RecordedClient(String name, RangefenceClient client, Recorder recorder) {
   private static final Executor BLOCKING = Thread::startVirtualThread;
 
   public CompletableFuture<List<Versioned>> read(List<Key> keys) {

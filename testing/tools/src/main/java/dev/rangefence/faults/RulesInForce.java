@@ -11,7 +11,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rules in force and the open connections, kept in step under one lock. */
-final class Switchboard {
+final class RulesInForce {
   private static final int MAX_RULES = 10_000;
 
   private record Trigger(Rule rule, Bytes marker) {}

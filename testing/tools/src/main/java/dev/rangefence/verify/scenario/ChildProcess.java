@@ -19,13 +19,13 @@ import java.util.concurrent.TimeUnit;
  * A process that plays a part which has to be paused for real. Its first argument is the cluster's
  * folder. It talks in lines over its standard input and output, and ends with this process.
  */
-final class Child implements AutoCloseable {
+final class ChildProcess implements AutoCloseable {
   private static final int PATIENCE_SECONDS = 90;
 
   private final Class<?> main;
   private final Process process;
 
-  Child(Run run, Class<?> main, String... arguments) {
+  ChildProcess(Run run, Class<?> main, String... arguments) {
     this.main = main;
     List<String> words =
         new ArrayList<>(List.of("-Xmx1g", main.getName(), run.cluster().folder().toString()));

@@ -15,11 +15,11 @@ import java.util.Comparator;
 import java.util.List;
 
 /** What scenarios ask of whichever store is behind a cluster. */
-sealed interface Backing {
+sealed interface BackingStore {
   /** How guards are cut up. PostgreSQL is one tablet. */
   record Shape(int tablets, int guardFragments) {}
 
-  static Backing of(LocalCluster cluster, StorageAdmin storage) {
+  static BackingStore of(LocalCluster cluster, StorageAdmin storage) {
     String url = cluster.spec().storeUrl();
     return url == null ? new Replicated(storage) : new Postgres(new PostgresAdmin(url, null));
   }
@@ -40,7 +40,7 @@ sealed interface Backing {
   /** The store's own account of the writes to {@code key} that it has lately refused. */
   List<String> refusals(Key key);
 
-  record Replicated(StorageAdmin admin) implements Backing {
+  record Replicated(StorageAdmin admin) implements BackingStore {
     @Override
     public void dropGuards(boolean floorToo) {
       admin.dropGuards(floorToo).join();
@@ -62,7 +62,7 @@ sealed interface Backing {
     }
   }
 
-  record Postgres(PostgresAdmin admin) implements Backing {
+  record Postgres(PostgresAdmin admin) implements BackingStore {
     @Override
     public void dropGuards(boolean floorToo) {
       admin.dropGuards();

@@ -11,17 +11,17 @@ import java.io.IOException;
 import java.nio.file.Path;
 
 /** A client in a process of its own, which leases the load's popular keys and can be paused. */
-final class LeaseHolder implements AutoCloseable {
+final class LeasingClient implements AutoCloseable {
   private static final String HISTORY = "lease-holder.gz";
   private static final Traffic READS = new Traffic(1, Traffic.USUAL.keys(), 400, 0, 0);
 
   private final Run run;
-  private final Child child;
+  private final ChildProcess child;
   private final long originNanos;
 
-  LeaseHolder(Run run) {
+  LeasingClient(Run run) {
     this.run = run;
-    child = new Child(run, LeaseHolder.class);
+    child = new ChildProcess(run, LeasingClient.class);
     originNanos = Long.parseLong(child.hear());
   }
 
@@ -40,7 +40,7 @@ final class LeaseHolder implements AutoCloseable {
     }
   }
 
-  Child process() {
+  ChildProcess process() {
     return child;
   }
 

@@ -25,20 +25,20 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /**
- * Many real cache servers in one {@link Child}. They share its threads and nothing else: each has
- * its own port, lease, map, memory and connections.
+ * Many real cache servers in one {@link ChildProcess}. They share its threads and nothing else:
+ * each has its own port, lease, map, memory and connections.
  */
-final class ServerHall implements AutoCloseable {
+final class CacheServerBundle implements AutoCloseable {
   private static final Duration LEASE_WATCH_PAUSE = Duration.ofMillis(20);
 
   private final List<String> names;
   private final PortClaim ports;
-  private final Child child;
+  private final ChildProcess child;
 
-  ServerHall(Run run, String name, int servers) {
+  CacheServerBundle(Run run, String name, int servers) {
     names = names(name, servers);
     ports = PortClaim.any(servers);
-    child = new Child(run, ServerHall.class, name, "" + servers, "" + ports.port(0));
+    child = new ChildProcess(run, CacheServerBundle.class, name, "" + servers, "" + ports.port(0));
   }
 
   List<String> names() {
@@ -58,8 +58,8 @@ final class ServerHall implements AutoCloseable {
     ports.close();
   }
 
-  private static List<String> names(String hall, int servers) {
-    return IntStream.rangeClosed(1, servers).mapToObj(i -> hall + "-cache-" + i).toList();
+  private static List<String> names(String bundle, int servers) {
+    return IntStream.rangeClosed(1, servers).mapToObj(i -> bundle + "-cache-" + i).toList();
   }
 
   static void main(String[] arguments) {
@@ -90,7 +90,7 @@ final class ServerHall implements AutoCloseable {
     Network network = new NettyNetwork(identity, Security.none());
     Server server =
         NettyServer.bind(address, identity, network.affiliation(), Security.none(), cacheLoops);
-    Store.Opener stores = Backing.opener(cluster, network);
+    Store.Opener stores = BackingStore.opener(cluster, network);
     Loop loop = leaseLoops.next();
     List<Address> controllers = cluster.addresses(Role.CONTROLLER);
     Ownership agent =
