@@ -47,6 +47,12 @@ public interface Replica<C, R> {
   LogPosition position();
 
   /**
+   * Completes once every other voter has acknowledged the entry at {@code position} to this leader,
+   * which may be never. A replica watches one position at a time, and forgets an earlier call.
+   */
+  CompletableFuture<Void> onEveryVoter(LogPosition position);
+
+  /**
    * Says that the witnesses refuse terms below {@code term}. A leader in one steps down and is
    * admitted anew, in case the replica that asked for their promise never claimed it. Any thread.
    */

@@ -14,6 +14,7 @@ import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
@@ -27,6 +28,7 @@ import dev.rangefence.store.directory.PlacementMessage.Marks;
 import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Report;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
+import dev.rangefence.store.directory.PlacementMessage.SaveMark;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
@@ -126,6 +128,8 @@ public final class Placement implements AutoCloseable {
       return completedFuture(notLeader());
     } else if (request instanceof Marks marks && WITNESS_ROLES.contains(caller.role())) {
       return leader.witnesses.hear(caller.name(), marks);
+    } else if (request instanceof SaveMark(GroupMark mark) && caller.role() == Role.STORAGE) {
+      return leader.witnesses.keep(mark);
     } else if (request instanceof AskWitnesses question && caller.role() == Role.STORAGE) {
       return leader.witnesses.ask(caller.name(), question);
     } else if (request instanceof Report(NodeReport report)) {

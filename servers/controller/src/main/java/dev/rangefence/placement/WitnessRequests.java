@@ -3,6 +3,7 @@ package dev.rangefence.placement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
@@ -21,14 +22,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the witnesses' marks, and answers starting replicas from them, for one term (G11).
  *
  * <p>Stored marks lag. So a question is answered only once every enrolled witness has returned a
  * receipt that was issued after it, and the result is committed. A witness that has returned no
- * recent receipt is dropped, as its lease would be. What it knew is then covered only by the stored
- * marks, which the storage leaders keep within about a tenth of a second.
+ * recent receipt is dropped, as its lease would be. The stored marks still cover every write that
+ * it was told of and that some voter lacks, since a leader has those saved before it answers.
  */
 final class WitnessRequests {
   private static final long DROP_AFTER_NANOS = Duration.ofSeconds(6).toNanos();
@@ -65,6 +67,11 @@ final class WitnessRequests {
   private CompletableFuture<Boolean> nextSave = new CompletableFuture<>();
   private boolean saveWanted;
   private boolean saving;
+
+  /** Whether somebody waits for the next commit, which then skips the pause after the last. */
+  private boolean awaited;
+
+  private @Nullable Timer pause;
   private long tickedNanos;
   private long listeningSinceNanos;
 
@@ -113,6 +120,11 @@ final class WitnessRequests {
         new Waiting(question, first.atNanos(), now + ROUND_NANOS, new CompletableFuture<>());
     waiting.add(open);
     return open.reply();
+  }
+
+  CompletableFuture<PlacementMessage> keep(GroupMark mark) {
+    raise(mark);
+    return afterSaving(() -> new Witnessed(mark));
   }
 
   void tick() {
@@ -192,6 +204,12 @@ final class WitnessRequests {
   }
 
   private CompletableFuture<PlacementMessage> afterSaving(Supplier<PlacementMessage> reply) {
+    awaited = true;
+    if (pause != null) {
+      pause.cancel();
+      pause = null;
+      loop.execute(this::submit);
+    }
     return save()
         .thenApply(saved ->
             saved ? reply.get() : new Failed(Kind.UNAVAILABLE, "the controllers could not commit"));
@@ -208,6 +226,7 @@ final class WitnessRequests {
   }
 
   private void submit() {
+    pause = null;
     saving = saveWanted;
     if (!saveWanted) {
       return;
@@ -215,6 +234,7 @@ final class WitnessRequests {
     CompletableFuture<Boolean> done = nextSave;
     nextSave = new CompletableFuture<>();
     saveWanted = false;
+    awaited = false;
     marks.keySet().removeAll(plan.ended);
     commit
         .apply(
@@ -223,7 +243,7 @@ final class WitnessRequests {
                 receipts.keySet().stream().filter(w -> !plan.witnesses.contains(w)).toList(),
                 plan.witnesses.stream().filter(w -> !receipts.containsKey(w)).toList()))
         .thenAccept(saved -> {
-          loop.schedule(SAVE_PAUSE, this::submit);
+          pause = loop.schedule(awaited ? Duration.ZERO : SAVE_PAUSE, this::submit);
           done.complete(saved);
         });
   }

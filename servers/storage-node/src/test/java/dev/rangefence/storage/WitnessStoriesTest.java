@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +81,34 @@ final class WitnessStoriesTest {
 
     assertThat(world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged()).isEqualTo(written);
     assertThat(Duration.ofNanos(world.nowNanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aWriteThatAVoterLacksIsOnRecordBeforeItIsAcknowledged() {
+    storage.servers.keySet().stream()
+        .filter(node -> !node.equals(leader) && !node.equals(asker))
+        .forEach(storage::crash);
+    IntStream.rangeClosed(1, 3).forEach(this::write);
+    LogPosition written = write(4);
+
+    world.process("cache-1", Role.CACHE).crash();
+    List.copyOf(storage.processes.keySet()).forEach(storage::crash);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.start(asker);
+
+    assertThat(world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged()).isEqualTo(written);
+  }
+
+  @Test
+  void withAVoterAndTheControllersDownOnlyOneWriteWaitsForThem() {
+    storage.crash(asker);
+    SimStorage.CONTROLLERS.forEach(name -> storage.processes.get(name).pause());
+    write(1);
+    long start = world.nowNanos();
+
+    write(2);
+
+    assertThat(Duration.ofNanos(world.nowNanos() - start)).isLessThan(Duration.ofMillis(20));
   }
 
   @Test

@@ -47,6 +47,7 @@ final class Gate {
   private final Vitals vitals;
   private final ElectionPacer pacer;
   private final ForkCheck forks;
+  private final FollowerProgress progress;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
@@ -59,6 +60,7 @@ final class Gate {
       Vitals vitals,
       ElectionPacer pacer,
       ForkCheck forks,
+      FollowerProgress progress,
       NodeContext context) {
     this.group = group;
     this.node = node;
@@ -67,6 +69,7 @@ final class Gate {
     this.vitals = vitals;
     this.pacer = pacer;
     this.forks = forks;
+    this.progress = progress;
     this.context = context;
   }
 
@@ -214,6 +217,7 @@ final class Gate {
     } else if (request instanceof RequestVoteRequest) {
       context.workers().execute(() -> callback.complete(reply.response().message(), null));
     } else {
+      progress.answered(sender, request, reply.response().message());
       callback.complete(reply.response().message(), null);
     }
   }

@@ -60,6 +60,15 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public CompletableFuture<Void> onEveryVoter(LogPosition position) {
+    CompletableFuture<Void> reached = new CompletableFuture<>();
+    run()
+        .ifPresent(
+            run -> group.context().loop().execute(() -> run.progress.watch(position, reached)));
+    return reached.thenRunAsync(() -> {}, group.loop());
+  }
+
+  @Override
   public void locate(List<Member> peers) {
     supervisor.locate(peers);
   }

@@ -40,6 +40,7 @@ final class Run<C, R> {
   final Gate gate;
   final Admission admission;
   final Changes changes;
+  final FollowerProgress progress;
 
   private final Group<C, R> group;
   private final NodeContext context;
@@ -98,8 +99,9 @@ final class Run<C, R> {
     ForkCheck forks =
         new ForkCheck(
             log, shelf, () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()));
-    gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, context);
     changes = new Changes(node, context.loop(), roster, gossip, logStorage, driver::followed);
+    progress = new FollowerProgress(context.self().name(), changes::membership);
+    gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, progress, context);
     snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, context);
     scrubber =
         new Scrubber(

@@ -126,6 +126,10 @@ public final class FakeGroup {
     return raft.loop.clock().nanos();
   }
 
+  boolean isEveryVoterLive() {
+    return liveVoters().size() == voters.size();
+  }
+
   boolean mayApply(FakeReplica<?, ?> replica) {
     String node = replica.self.name();
     return membership().hasVoter(node) && !raft.isIsolated(node) && !lagging.contains(node);

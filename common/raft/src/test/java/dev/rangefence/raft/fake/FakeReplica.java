@@ -40,6 +40,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   private final Deque<CompletableFuture<Outcome<R>>> submitted = new ArrayDeque<>();
   private final List<Barrier> confirmed = new ArrayList<>();
   private Optional<Member> leaderHint = Optional.empty();
+  private CompletableFuture<Void> onEveryVoter = new CompletableFuture<>();
   private long seenNanos;
   private long position;
   private long skipThrough;
@@ -105,6 +106,13 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     return position == 0
         ? LogPosition.START
         : new LogPosition(group.log.get((int) position - 1).term(), position);
+  }
+
+  @Override
+  public CompletableFuture<Void> onEveryVoter(LogPosition entry) {
+    onEveryVoter = new CompletableFuture<>();
+    group.raft.later(this::wake);
+    return onEveryVoter;
   }
 
   @Override
@@ -234,6 +242,9 @@ final class FakeReplica<C, R> implements Replica<C, R> {
       if (barrier.index() <= position && confirmed.remove(barrier)) {
         barrier.result().complete(true);
       }
+    }
+    if (leading() && group.isEveryVoterLive()) {
+      onEveryVoter.complete(null);
     }
     long sinceSnapshot = position - (snapshot == null ? 0 : snapshot.index());
     if (leading() && equals(group.leader) && sinceSnapshot >= group.raft.snapshotEvery) {

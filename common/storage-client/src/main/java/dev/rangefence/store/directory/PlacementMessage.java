@@ -109,4 +109,8 @@ public sealed interface PlacementMessage {
 
   @Tag(24)
   record Witnessed(GroupMark mark) implements PlacementMessage {}
+
+  /** A storage leader waits for this mark to be committed, and is told {@link Witnessed}. */
+  @Tag(25)
+  record SaveMark(GroupMark mark) implements PlacementMessage {}
 }

@@ -164,8 +164,7 @@ final class Committer {
     long bytes = pipelineBytes - before;
     entriesInFlight++;
     submittedNanos = term.loop.clock().nanos();
-    term.replica
-        .submit(changes)
+    term.submit(changes)
         .thenAccept(outcome -> {
           entriesInFlight--;
           pipelineBytes -= bytes;

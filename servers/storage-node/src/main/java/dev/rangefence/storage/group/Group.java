@@ -162,10 +162,11 @@ public final class Group {
             .call(
                 leader.get(), new Deliver(delivery.step(), delivery.sender(), false), RELAY_TIMEOUT)
             .exceptionally(_ -> tryAgain);
-      } else if (!outside.witness().accept(delivery.sender())) {
+      } else if (leading == null || !outside.witness().accept(delivery.sender())) {
         return completedFuture(tryAgain);
       }
-      return replica()
+      return leading
+          .term()
           .submit(delivery.step())
           .thenApply(outcome ->
               outcome instanceof Outcome.Applied<Result>(Result result)

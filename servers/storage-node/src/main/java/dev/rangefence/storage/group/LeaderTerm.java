@@ -25,6 +25,7 @@ final class LeaderTerm {
   final Loop loop;
   final Replica<Command, Result> replica;
   final Outside outside;
+  private final AcknowledgementGate gate;
   private final int group;
   private final TabletMachine machine;
   private final Executor readers;
@@ -39,6 +40,7 @@ final class LeaderTerm {
       Outside outside) {
     this.group = group;
     this.outside = outside;
+    this.gate = new AcknowledgementGate(group, loop, replica, outside.placement());
     this.loop = loop;
     this.replica = replica;
     this.machine = machine;
@@ -61,13 +63,22 @@ final class LeaderTerm {
     return machine.tablets();
   }
 
+  /** Like {@link Replica#submit}, but an applied outcome comes only once it may be acted on. */
+  CompletableFuture<Outcome<Result>> submit(Command command) {
+    return replica
+        .submit(command)
+        .thenCompose(outcome ->
+            outcome instanceof Outcome.Applied
+                ? gate.pass().thenApply(_ -> outcome)
+                : CompletableFuture.completedFuture(outcome));
+  }
+
   /** Fails with a {@link StorageAdminException} unless the command is applied and accepted. */
   CompletableFuture<Void> commit(Command command) {
     if (over) {
       return deposed();
     }
-    return replica
-        .submit(command)
+    return submit(command)
         .thenAccept(outcome -> {
           switch (outcome) {
             case Outcome.Applied<Result>(Result result) when result.accepted() -> {}

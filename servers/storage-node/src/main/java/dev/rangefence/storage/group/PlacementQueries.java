@@ -13,6 +13,7 @@ import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
 import dev.rangefence.store.directory.PlacementMessage.FindGroup;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
+import dev.rangefence.store.directory.PlacementMessage.SaveMark;
 import dev.rangefence.store.directory.PlacementMessage.Witnessed;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -44,6 +45,13 @@ public final class PlacementQueries {
             reply instanceof Routes routes && !routes.groups().isEmpty()
                 ? routes.groups().getFirst().members()
                 : List.of());
+  }
+
+  /** Makes one attempt to have the mark committed, and says whether it was. */
+  CompletableFuture<Boolean> save(GroupMark mark, Duration timeout) {
+    return completedFuture(mark)
+        .thenComposeAsync(_ -> placement.call(new SaveMark(mark), timeout), loop)
+        .handle((reply, _) -> reply instanceof Witnessed);
   }
 
   /** The witnesses of one replica (G11). */

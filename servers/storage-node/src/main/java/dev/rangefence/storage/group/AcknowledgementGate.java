@@ -1,0 +1,123 @@
+package dev.rangefence.storage.group;
+
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.LogPosition;
+import dev.rangefence.raft.Replica;
+import dev.rangefence.store.directory.GroupMark;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Holds back a leader's acknowledgements until no single rollback could hide them (G11): until the
+ * entry is on every voter, or the controllers have committed its position.
+ *
+ * <p>An entry on two disks of three is lost unnoticed if one of the two is rolled back, the other
+ * is down, and all who knew of it have crashed. The third voter is nearly always a moment behind,
+ * so the controllers are asked only when it is not. If they do not answer either, the leader goes
+ * on without, and only live witnesses cover its entries until they do.
+ */
+final class AcknowledgementGate {
+  private static final Duration GRACE = Duration.ofMillis(5);
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
+
+  private record Held(GroupMark position, long sinceNanos, CompletableFuture<Void> released) {}
+
+  private final int group;
+  private final Loop loop;
+  private final Replica<?, ?> replica;
+  private final PlacementQueries placement;
+  private final Deque<Held> held = new ArrayDeque<>();
+  private boolean watching;
+  private boolean voterLags;
+  private boolean saving;
+  private boolean controllersSilent;
+
+  AcknowledgementGate(int group, Loop loop, Replica<?, ?> replica, PlacementQueries placement) {
+    this.group = group;
+    this.loop = loop;
+    this.replica = replica;
+    this.placement = placement;
+  }
+
+  /** Completes once all that the replica has applied may be acknowledged. */
+  CompletableFuture<Void> pass() {
+    Held entry =
+        new Held(Group.positionOf(group, replica), loop.clock().nanos(), new CompletableFuture<>());
+    held.add(entry);
+    advance();
+    return entry.released();
+  }
+
+  private void advance() {
+    if (held.isEmpty()) {
+      return;
+    }
+    if (!watching) {
+      watch(held.element().position());
+    } else if (voterLags) {
+      GroupMark newest = held.getLast().position();
+      save(newest);
+      if (controllersSilent) {
+        release(newest);
+      }
+    }
+  }
+
+  private void watch(GroupMark position) {
+    watching = true;
+    voterLags = false;
+    Timer grace =
+        loop.schedule(
+            GRACE,
+            () -> {
+              voterLags = true;
+              advance();
+            });
+    replica
+        .onEveryVoter(new LogPosition(position.term(), position.index()))
+        .thenRun(() -> {
+          grace.cancel();
+          watching = false;
+          release(position);
+          advance();
+        });
+  }
+
+  private void save(GroupMark position) {
+    if (saving) {
+      return;
+    }
+    saving = true;
+    placement
+        .save(position, PATIENCE)
+        .thenAcceptAsync(
+            saved -> {
+              if (saved) {
+                controllersSilent = false;
+                saving = false;
+                release(position);
+                advance();
+              } else {
+                loop.schedule(RETRY_PAUSE, this::retry);
+              }
+            },
+            loop);
+  }
+
+  private void retry() {
+    saving = false;
+    controllersSilent |=
+        !held.isEmpty() && loop.clock().nanos() - held.element().sinceNanos() >= PATIENCE.toNanos();
+    advance();
+  }
+
+  private void release(GroupMark through) {
+    while (!held.isEmpty() && through.reaches(held.element().position())) {
+      held.remove().released().complete(null);
+    }
+  }
+}
