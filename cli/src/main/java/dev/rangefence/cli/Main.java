@@ -8,6 +8,7 @@ import dev.rangefence.cli.admin.DrainCommand;
 import dev.rangefence.cli.admin.LocateCommand;
 import dev.rangefence.cli.admin.MoveCommand;
 import dev.rangefence.cli.admin.RangeCommand;
+import dev.rangefence.cli.admin.RecoverCommand;
 import dev.rangefence.cli.admin.SharderCommand;
 import dev.rangefence.cli.admin.StatusCommand;
 import dev.rangefence.cli.admin.TabletCommand;
@@ -53,6 +54,7 @@ public final class Main {
           DrainCommand.class,
           AcceptLossCommand.class,
           UndrainCommand.class,
+          RecoverCommand.class,
           ChurnCommand.class,
           RangeCommand.class,
           SharderCommand.class,

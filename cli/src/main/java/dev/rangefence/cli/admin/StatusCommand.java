@@ -52,7 +52,8 @@ public final class StatusCommand extends TargetedCommand {
       @Nullable Integer tablets,
       @Nullable Long moves,
       @Nullable Integer unsettled,
-      @Nullable Boolean sharder) {}
+      @Nullable Boolean sharder,
+      @Nullable String clusterId) {}
 
   @Override
   protected void run() throws IOException {
@@ -66,16 +67,18 @@ public final class StatusCommand extends TargetedCommand {
     }
     List<Node> nodes = status == null || target.isLocal() ? localNodes() : remoteNodes(status);
     Integer tablets = storage == null ? null : storage.tablets().size();
+    String clusterId = target.access().clusterId().orElse(null);
     Report report =
         status == null
-            ? new Report(nodes, null, tablets, null, null, null)
+            ? new Report(nodes, null, tablets, null, null, null, clusterId)
             : new Report(
                 nodes,
                 status.ranges(),
                 tablets,
                 status.moves(),
                 status.unsettledRanges(),
-                status.sharderOn());
+                status.sharderOn(),
+                clusterId);
     if (json) {
       Output.json(report);
     } else {
@@ -173,6 +176,9 @@ public final class StatusCommand extends TargetedCommand {
           report.tablets(),
           report.moves(),
           Boolean.TRUE.equals(report.sharder()) ? "on" : "off");
+    }
+    if (report.clusterId() != null) {
+      System.out.println("cluster id " + report.clusterId());
     }
   }
 }

@@ -41,7 +41,7 @@ record CacheWire(Address address) implements Wire {
   public byte[] handshake() {
     ByteBuf hello = Unpooled.buffer().writeByte(HELLO);
     Codec.of(Identity.class).write(Identity.client("fuzzer"), hello);
-    hello.writeBoolean(false); // No cluster id.
+    hello.writeBoolean(false).writeBoolean(true); // No cluster id yet: it takes the node's.
     Codec.of(String.class).write(CacheMessage.PROTOCOL.name(), hello);
     hello.writeInt(CacheMessage.PROTOCOL.version()).writeBoolean(false);
     ByteBuf out = new Preamble("fuzzer", Role.CLIENT, false).writeTo(Unpooled.buffer());

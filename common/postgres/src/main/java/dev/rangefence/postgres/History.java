@@ -51,7 +51,7 @@ final class History {
         return new Sighting.Unfit(
             Schema.UNFIT
                 + "its tables were made anew or are another cluster's. Restore this cluster's"
-                + " tables, or go on with these by 'rangefence recover'");
+                + " tables, or wipe the controllers' folders to go on with these");
       }
       CommitMark mark = new CommitMark(row.getLong(6), Session.numbers(row.getArray(7)));
       return new Instance(row.getLong(4), row.getLong(5), mark);

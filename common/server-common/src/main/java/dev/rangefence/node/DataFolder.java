@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,7 +77,7 @@ public final class DataFolder implements AutoCloseable {
     label.put("cluster", node.cluster());
     label.put("role", node.role().label());
     label.put("name", node.name());
-    Map<String, ConfigFile.Setting> found = readLabel();
+    Map<String, ConfigFile.Setting> found = readLabel(folder);
     found.forEach((what, setting) -> {
       String wanted = label.getOrDefault(what, setting.value());
       if (!wanted.equals(setting.value())) {
@@ -118,7 +119,12 @@ public final class DataFolder implements AutoCloseable {
     }
   }
 
-  private Map<String, ConfigFile.Setting> readLabel() {
+  /** The cluster id that {@code folder} is labelled with, if any. It takes no lock. */
+  public static Optional<ClusterId> clusterIdOf(Path folder) {
+    return Optional.ofNullable(idIn(readLabel(folder).get(CLUSTER_ID)));
+  }
+
+  private static Map<String, ConfigFile.Setting> readLabel(Path folder) {
     try {
       return ConfigFile.read(folder.resolve(LABEL));
     } catch (IllegalArgumentException unreadable) {

@@ -54,6 +54,9 @@ public interface Host {
   /** Adds a condition for this node to count as ready. */
   void addHealthCheck(String name, HealthCheck check);
 
+  /** Adds something to say about this node's health that does not keep it from being ready. */
+  void addHealthNote(String name, HealthCheck note);
+
   /** Names some live cache servers to whoever asks this node for a way in. It must not block. */
   void advertiseCacheServers(Supplier<List<Address>> cacheServers);
 

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Host} of real threads and sockets. Close it after its role. */
@@ -28,6 +29,7 @@ public final class NodeHost implements Host, AutoCloseable {
   private final List<Loops> threads = new CopyOnWriteArrayList<>();
   private final Loops own;
   private final Map<String, HealthCheck> checks = new ConcurrentSkipListMap<>();
+  private final Map<String, HealthCheck> notes = new ConcurrentSkipListMap<>();
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private volatile Supplier<List<Address>> cacheServers = List::of;
   private volatile boolean started;
@@ -39,6 +41,7 @@ public final class NodeHost implements Host, AutoCloseable {
     this.settings = settings;
     this.meters = meters;
     this.network = new NettyNetwork(settings.identity(), settings.security());
+    network.affiliation().stopAdopting();
     this.own = new Loops("host", 1);
     threads.add(own);
     Gauge.builder("rangefence.node.ready", () -> about().state() == About.State.UP ? 1 : 0)
@@ -118,6 +121,11 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
+  public void addHealthNote(String name, HealthCheck note) {
+    notes.put(name, note);
+  }
+
+  @Override
   public void advertiseCacheServers(Supplier<List<Address>> cacheServers) {
     this.cacheServers = cacheServers;
   }
@@ -144,19 +152,21 @@ public final class NodeHost implements Host, AutoCloseable {
   /** Runs the health checks, and describes the node. */
   public About.Answer about() {
     boolean checksAreIn = started;
-    List<String> problems =
-        checks.entrySet().stream()
-            .flatMap(c -> c.getValue().problem().map(why -> c.getKey() + ": " + why).stream())
-            .toList();
+    List<String> problems = lines(checks).toList();
     return new About.Answer(
         clusterName(),
         name(),
         identity().role(),
         ProcessHandle.current().pid(),
         state(checksAreIn && problems.isEmpty()),
-        some(problems),
+        some(Stream.concat(problems.stream(), lines(notes)).toList()),
         some(controllers()),
         some(cacheServers.get()));
+  }
+
+  private static Stream<String> lines(Map<String, HealthCheck> named) {
+    return named.entrySet().stream()
+        .flatMap(c -> c.getValue().problem().map(why -> c.getKey() + ": " + why).stream());
   }
 
   private About.State state(boolean ready) {

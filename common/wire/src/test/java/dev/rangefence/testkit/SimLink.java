@@ -74,7 +74,8 @@ final class SimLink<M> implements Link<M> {
     remote = dialer;
     dialer.remote = this;
     cluster = process.affiliation().id();
-    remoteCluster = dialer.cluster;
+    boolean adopts = dialer.cluster == null && dialer.process.affiliation().isAdopting();
+    remoteCluster = adopts ? cluster : dialer.cluster;
     dialer.remoteCluster = cluster;
     arrive(() -> {
       markOpen();

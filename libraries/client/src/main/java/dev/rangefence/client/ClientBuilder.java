@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
@@ -28,6 +29,7 @@ public final class ClientBuilder {
   private Copies copies = DEFAULT_COPIES;
   private long copyMemoryBytes =
       Math.min(DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  private @Nullable ClusterId clusterId;
   private @Nullable Loop loop;
   private @Nullable Network network;
 
@@ -50,6 +52,16 @@ public final class ClientBuilder {
    */
   public ClientBuilder cluster(String cluster) {
     identity = new Identity(cluster, identity.name(), Role.CLIENT);
+    return this;
+  }
+
+  /**
+   * Starts in the cluster with this id, which {@code rangefence status} shows, and not in the one
+   * that most seeds belong to. Either way, the client moves on only to a cluster that is later
+   * created in its place.
+   */
+  public ClientBuilder clusterId(String id) {
+    clusterId = ClusterId.parse(id);
     return this;
   }
 
@@ -115,6 +127,9 @@ public final class ClientBuilder {
             copyMemoryBytes,
             Runtime.getRuntime().maxMemory() / 4);
     Network links = network != null ? network : new NettyNetwork(identity, security);
+    if (clusterId != null) {
+      links.affiliation().start(clusterId, System.currentTimeMillis());
+    }
     if (loop != null) {
       return new RoutingClient(settings, links, loop, () -> {});
     }

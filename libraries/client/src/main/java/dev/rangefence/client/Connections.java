@@ -99,9 +99,14 @@ final class Connections {
     }
   }
 
-  void closeAll() {
+  /** Lets the next use of each closed connection's address open a new one at once. */
+  void forgetClosed() {
+    slots.values().removeIf(slot -> slot.connection.closed());
+  }
+
+  void closeAll(Closure why) {
     for (Slot slot : List.copyOf(slots.values())) {
-      slot.connection.close(Closure.lost(Failure.CLOSED.detail()));
+      slot.connection.close(why);
     }
   }
 }

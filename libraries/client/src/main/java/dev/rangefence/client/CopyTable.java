@@ -91,6 +91,11 @@ final class CopyTable {
     return recalled;
   }
 
+  /** Drops every copy, when they turn out to be another cluster's (I3). */
+  void clear() {
+    List.copyOf(slots).forEach(this::remove);
+  }
+
   @Nullable Copy find(Key key) {
     return index.find(key);
   }

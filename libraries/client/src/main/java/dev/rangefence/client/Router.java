@@ -2,6 +2,10 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
@@ -11,8 +15,11 @@ import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +33,14 @@ import org.jspecify.annotations.Nullable;
  * waiting. While attempts are parked, the router also asks one server after another, in case those
  * that it talks to are all dead or behind. The map is only ever a hint: servers check their own
  * right.
+ *
+ * <p>All of this belongs to one cluster. When the {@link ClusterTracker} moves on to a successor,
+ * the router starts afresh and has the client drop its copies (I3).
  */
 final class Router implements ConnectionListener {
   private static final int SEARCH_TICKS = 5;
 
-  /** A map that no server catches up with is from a cluster since wiped and made again. */
+  /** A map that no server catches up with is from before the whole cluster was restored. */
   private static final long MAX_AHEAD_NANOS = 2_000_000_000;
 
   private static final Duration MAP_QUIET = Duration.ofSeconds(1);
@@ -43,6 +53,11 @@ final class Router implements ConnectionListener {
   private final Connections connections;
   private final Consumer<List<Key>> recall;
 
+  private final Runnable onOtherCluster;
+  private final Network network;
+  private @Nullable ClusterTracker tracker;
+  private @Nullable ClusterId cluster;
+  private Timer clusterWatch = Timer.NONE;
   private RangeMap map = RangeMap.EMPTY;
   private @Nullable Connection source;
   private long sourceEpoch;
@@ -63,7 +78,10 @@ final class Router implements ConnectionListener {
       Loop loop,
       Ticker ticker,
       Retries retries,
-      Consumer<List<Key>> recall) {
+      Consumer<List<Key>> recall,
+      Runnable onOtherCluster) {
+    this.onOtherCluster = onOtherCluster;
+    this.network = network;
     this.seeds = seeds;
     this.candidates = seeds;
     this.loop = loop;
@@ -77,7 +95,50 @@ final class Router implements ConnectionListener {
   /** Starts at a seed of its own choice, so that many clients do not all follow one server. */
   void start(int randomChoice) {
     nextCandidate = randomChoice;
+    Affiliation affiliation = network.affiliation();
+    if (seeds.size() > 1) {
+      affiliation.stopAdopting(); // One of them may have been taken over by another cluster.
+    }
+    clusterWatch = affiliation.watch(() -> loop.execute(this::onClusterChanged));
+    cluster = affiliation.id();
+    List<Address> shuffled = new ArrayList<>(seeds);
+    Collections.rotate(shuffled, randomChoice);
+    tracker = new ClusterTracker(network, loop, shuffled, new Follower());
     search();
+  }
+
+  private void onClusterChanged() {
+    ClusterId former = cluster;
+    cluster = network.affiliation().id();
+    if (tracker == null || Objects.equals(former, cluster)) {
+      return;
+    }
+    if (former != null) {
+      map = RangeMap.EMPTY;
+      source = null;
+      sourceEpoch = 0;
+      unreachedEpoch = 0;
+      candidates = seeds;
+      connections.closeAll(Closure.lost("the cluster has been created anew"));
+      onOtherCluster.run();
+    }
+    connections.forgetClosed();
+    if (source == null) {
+      search();
+    }
+    retries.release();
+  }
+
+  private final class Follower implements ClusterTracker.Follower {
+    @Override
+    public List<Address> servers() {
+      return map.servers().stream().limit(ClusterTracker.SAMPLE).map(CacheServer::address).toList();
+    }
+
+    @Override
+    public void follow(@Nullable ClusterId from, ClusterId to) {
+      network.affiliation().change(from, to);
+    }
   }
 
   long epoch() {
@@ -152,6 +213,10 @@ final class Router implements ConnectionListener {
   }
 
   private Failure whyNoRoute(@Nullable Connection owner) {
+    Optional<String> strangers = tracker == null ? Optional.empty() : tracker.trouble();
+    if (strangers.isPresent()) {
+      return new Failure(Reason.DENIED, strangers.get());
+    }
     Failure problem = owner == null ? null : owner.problem();
     for (int i = 0; problem == null && map.epoch() == 0 && i < seeds.size(); i++) {
       problem = connections.problemAt(seeds.get(i));
@@ -286,6 +351,11 @@ final class Router implements ConnectionListener {
 
   void close() {
     quiet.cancel();
-    connections.closeAll();
+    clusterWatch.cancel();
+    if (tracker != null) {
+      tracker.close();
+      tracker = null;
+    }
+    connections.closeAll(Closure.lost(Failure.CLOSED.detail()));
   }
 }

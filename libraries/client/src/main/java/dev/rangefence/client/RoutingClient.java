@@ -48,7 +48,8 @@ final class RoutingClient implements RangefenceClient {
     this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
-    this.router = new Router(settings.seeds(), network, loop, ticker, retries, this::recall);
+    this.router =
+        new Router(settings.seeds(), network, loop, ticker, retries, this::recall, copies::clear);
     this.reads = new Reads(loop, router, retries, copies, counters);
     this.writes = new PendingWrite.Context(router, retries, counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();

@@ -126,7 +126,10 @@ public final class LinkedBuilder {
           CacheNode.start(
               host,
               settings,
-              store != null ? store : ReplicatedStore.opener(host.network(), host.controllers()));
+              () ->
+                  store != null
+                      ? store
+                      : ReplicatedStore.opener(host.network(), host.controllers()));
       host.markStarted();
       return new LinkedCache(host, node, client.build());
     } catch (RuntimeException e) {

@@ -3,6 +3,7 @@ package dev.rangefence.linked;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.CacheNode;
+import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.ClientStats;
@@ -54,7 +55,7 @@ public final class LinkedCache implements RangefenceClient {
   private final NodeHost host;
   private final CacheNode node;
   private final RangefenceClient remote;
-  private final LocalReads reads;
+  private volatile LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
 
   LinkedCache(NodeHost host, CacheNode node, RangefenceClient remote) {
@@ -106,7 +107,7 @@ public final class LinkedCache implements RangefenceClient {
     if (keys.size() > Limits.MAX_KEYS_PER_READ) {
       remote.getAll(keys); // Refuses in the client's own words.
     }
-    return reads.lend(keys, reader);
+    return reads().lend(keys, reader);
   }
 
   /** Hits in this process are copied, and answered at once on the calling thread. */
@@ -114,7 +115,7 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
     return keys.size() > Limits.MAX_KEYS_PER_READ
         ? remote.getAllAsync(keys, timeout)
-        : reads.copy(keys, timeout);
+        : reads().copy(keys, timeout);
   }
 
   @Override
@@ -190,6 +191,17 @@ public final class LinkedCache implements RangefenceClient {
     }
     remote.close();
     stopServer();
+  }
+
+  /** The server has a new cache once it has followed a cluster that was created anew. */
+  private LocalReads reads() {
+    LocalReads current = reads;
+    Shared cache = node.cache().shared();
+    if (!current.isOf(cache)) {
+      current = new LocalReads(cache, remote);
+      reads = current;
+    }
+    return current;
   }
 
   private void stopServer() {

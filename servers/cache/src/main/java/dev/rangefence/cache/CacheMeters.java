@@ -16,6 +16,7 @@ final class CacheMeters {
   static void register(Cache cache, CacheSettings settings, MeterRegistry meters) {
     for (Count count : Count.values()) {
       String name = PREFIX + count.name().toLowerCase(Locale.ROOT).replace('_', '.');
+      forget(name, meters);
       FunctionCounter.builder(name, cache, each -> each.count(count)).register(meters);
     }
     gauge("entries", cache, each -> each.shared().entries().count(), meters);
@@ -26,6 +27,12 @@ final class CacheMeters {
 
   private static void gauge(
       String name, Cache cache, ToDoubleFunction<Cache> value, MeterRegistry meters) {
+    forget(PREFIX + name, meters);
     Gauge.builder(PREFIX + name, cache, value).register(meters);
+  }
+
+  /** A registry keeps the first meter of a name, which would go on showing an earlier cache. */
+  private static void forget(String name, MeterRegistry meters) {
+    meters.find(name).meters().forEach(meters::remove);
   }
 }

@@ -3,35 +3,70 @@ package dev.rangefence.cache;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.owner.OwnerAgent;
-import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Cache} on real threads and sockets. */
 public final class CacheNode implements RunningNode {
   private static final int CLOSE_SECONDS = 5;
 
-  private final Cache cache;
-  private final Store.Opener stores;
+  private final Host host;
+  private final CacheSettings settings;
+  private final Supplier<Store.Opener> storage;
+  private final Loop leaseLoop;
+  private final List<Loop> loops;
+  private final ClusterMember member;
+  private volatile Store.Opener stores;
+  private @Nullable Store leaseStore;
 
-  private CacheNode(Cache cache, Store.Opener stores) {
-    this.cache = cache;
-    this.stores = stores;
+  private CacheNode(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
+    this.host = host;
+    this.settings = settings;
+    this.storage = storage;
+    this.stores = storage.get();
+    // The lease has a thread of its own, so that no amount of traffic can make it lapse.
+    this.leaseLoop = host.newLoop("lease");
+    this.loops = host.newLoops("cache", settings.loops());
+    this.member =
+        new ClusterMember(
+            host.network(), leaseLoop, host.controllers(), this::startLife, this::onJoin);
   }
 
-  /** Starts a cache server, which closes {@code stores} when it is closed itself. */
-  public static CacheNode start(Host host, CacheSettings settings, Store.Opener stores) {
-    // The lease has a thread of its own, so that no amount of traffic can make it lapse.
-    Loop leaseLoop = host.newLoop("lease");
-    Store leaseStore = stores.open(leaseLoop);
-    Ownership ownership =
+  /**
+   * Starts a cache server, which closes its stores when it is closed itself.
+   *
+   * @param storage asked again for each cluster that the server follows, unless it gave an {@link
+   *     ExternalStorage}, which is told instead
+   */
+  public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
+    CacheNode node = new CacheNode(host, settings, storage);
+    host.addHealthCheck("lease", node.member::trouble);
+    host.advertiseCacheServers(() ->
+        node.member.life().agent().map().servers().stream().map(CacheServer::address).toList());
+    return node;
+  }
+
+  private ClusterMember.Life startLife() {
+    if (leaseStore != null) {
+      leaseStore.close();
+      replaceStores();
+    }
+    Store store = stores.open(leaseLoop);
+    leaseStore = store;
+    if (store instanceof RestorableStore database) {
+      host.addHealthCheck("database", () -> database.gate().problem());
+    }
+    OwnerAgent agent =
         new OwnerAgent(
             host.name(),
             host.address(),
@@ -39,37 +74,39 @@ public final class CacheNode implements RunningNode {
             host.network(),
             host.server(),
             leaseLoop,
-            leaseStore);
-    List<Loop> loops = host.newLoops("cache", settings.loops());
-    Cache cache =
-        Cache.start(
-            settings, ownership, stores, loops, host.network(), host.server(), host.meters());
-    host.addHealthCheck(
-        "lease",
-        () ->
-            ownership.lease().isValid()
-                ? Optional.empty()
-                : Optional.of("no lease from the controllers"));
-    if (leaseStore instanceof RestorableStore database) {
-      host.addHealthCheck("database", () -> database.gate().problem());
-    }
-    host.advertiseCacheServers(
-        () -> ownership.map().servers().stream().map(CacheServer::address).toList());
-    return new CacheNode(cache, stores);
+            store);
+    return new ClusterMember.Life(
+        agent,
+        Cache.start(settings, agent, stores, loops, host.network(), host.server(), host.meters()));
   }
 
+  private void replaceStores() {
+    Store.Opener former = stores;
+    stores = former instanceof ExternalStorage ? former : storage.get();
+    if (!stores.equals(former)) {
+      former.close();
+    }
+  }
+
+  private void onJoin(ClusterId cluster) {
+    if (stores instanceof ExternalStorage database) {
+      database.belongTo(cluster);
+    }
+  }
+
+  /** The cache of the moment: there is a new one for each cluster that the server follows. */
   public Cache cache() {
-    return cache;
+    return member.life().cache();
   }
 
   @Override
   public CompletableFuture<?> drain() {
-    return cache.leave();
+    return cache().leave();
   }
 
   @Override
   public void close() {
-    cache.close().completeOnTimeout(null, CLOSE_SECONDS, SECONDS).join();
+    member.close().completeOnTimeout(null, CLOSE_SECONDS, SECONDS).join();
     stores.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.control.admin.AdminMessage;
@@ -9,10 +10,18 @@ import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.leader.Leader;
+import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
+import dev.rangefence.controller.state.Halt;
+import dev.rangefence.controller.state.WitnessState;
+import dev.rangefence.controller.witness.SoleFounder;
+import dev.rangefence.controller.witness.StorageSurvey;
+import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
@@ -24,6 +33,7 @@ import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.Store;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.System.Logger;
@@ -36,7 +46,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One controller. It always keeps a replica of the ledger, runs a {@link Leader} for as long as it
- * leads, and otherwise points callers to the one that does.
+ * leads, and otherwise points callers to the one that does. A {@link StorageWitness} decides when
+ * that leader may act (I4).
  */
 public final class Controller {
   /** The name of the controllers' Raft group. */
@@ -47,38 +58,68 @@ public final class Controller {
   /** An admin client that hears nothing for long takes the controller for stuck. */
   private static final Duration MAX_REPLY_WAIT = Duration.ofSeconds(1);
 
+  private static final Duration WATCH_PAUSE = Duration.ofMillis(100);
+
   private final Member self;
   private final Loop loop;
   private final Store store;
+  private final Affiliation affiliation;
+  private final StorageSurvey survey;
+  private final SoleFounder soleFounder;
+  private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
   private final ControllerMachine machine = new ControllerMachine(new Succession());
   private final Replica<Command, Long> replica;
   private @Nullable Leader leader;
+  private volatile @Nullable StorageWitness witness;
+
+  /** This process has seen a leader at work that storage vouched for, or has been one. */
+  private boolean sawVouchedLeader;
+
+  /** Where the controller meets storage. Both belong to the controller's loop. */
+  public record Storage(Store store, StorageSurvey survey) {}
 
   /**
    * Starts a controller. Call it on {@code loop}.
    *
    * @param founders the controllers of a new cluster; empty for one that is to be added
-   * @param store belongs to {@code loop}
+   * @param affiliation is given the id that the state has
    */
   public Controller(
       Consensus consensus,
       List<Member> founders,
       Server server,
+      Affiliation affiliation,
       Loop loop,
-      Store store,
+      Storage storage,
       ControllerSettings settings,
       MeterRegistry registry) {
     this.self = consensus.self();
     this.loop = loop;
-    this.store = store;
+    this.store = storage.store();
+    this.survey = storage.survey();
+    this.affiliation = affiliation;
+    this.soleFounder = new SoleFounder(survey, loop);
+    this.witnesses = founders.size() == 1 ? soleFounder : Witnesses.NONE;
+    affiliation.stopAdopting();
     this.settings = settings;
     this.meters = new ControllerMeters(registry);
-    this.replica = consensus.open(GROUP, founders, machine, loop);
+    this.replica = consensus.open(GROUP, founders, machine, loop, witnesses);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
     server.answer(AdminMessage.PROTOCOL, loop, this::answerAdmin);
     loop.every(Duration.ofSeconds(1), () -> meters.update(machine.ledger(), leader));
+    loop.every(WATCH_PAUSE, this::watchGroup);
+  }
+
+  /** What the controllers' other Raft group, placement, is to ask before it is founded. */
+  public Witnesses witnesses() {
+    return witnesses;
+  }
+
+  /** For any thread. */
+  public WitnessState witnessState() {
+    return machine.ledger().witnessState();
   }
 
   /**
@@ -101,15 +142,60 @@ public final class Controller {
 
   /** Why the cluster cannot count on this controller just now. For any thread. */
   public Optional<String> trouble() {
-    return Optional.ofNullable(replica.status().trouble())
-        .or(() -> Optional.of("no controller leads").filter(_ -> replica.leader().isEmpty()));
+    WitnessState witnessState = witnessState();
+    ClusterId onDisk = affiliation.id();
+    if (witnessState.cluster() != null
+        && onDisk != null
+        && !onDisk.equals(witnessState.cluster())) {
+      return Optional.of("its folder is labelled for another cluster than its log; wipe it");
+    }
+    return Optional.ofNullable(halt())
+        .map(Halt::advice)
+        .or(() -> Optional.ofNullable(replica.status().trouble()))
+        .or(() -> Optional.of("no controller leads").filter(_ -> replica.leader().isEmpty()))
+        .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor));
+  }
+
+  /**
+   * Whether all that is wrong is that there is no cluster yet, for want of storage. Such a
+   * controller counts as ready, since storage may be started only after it is. For any thread.
+   */
+  public boolean awaitsFirstStorage() {
+    boolean founding = witnesses.equals(soleFounder) || replica.leader().isPresent();
+    boolean unused =
+        witnessState().cluster() == null ? affiliation.id() == null : witnessState().storageIsNew();
+    return founding && unused && halt() == null;
+  }
+
+  private @Nullable Halt halt() {
+    return soleFounder.isHeldBack()
+            && replica.leader().isEmpty()
+            && witnessState().cluster() == null
+        ? Halt.STATE_LOST
+        : witnessState().halt();
+  }
+
+  /** Throws unless the state, and the leader's tables if it leads, are consistent. On the loop. */
+  public void checkInvariants() {
+    machine.ledger().checkInvariants();
+    if (leader != null) {
+      leader.checkInvariants();
+    }
+  }
+
+  private void watchGroup() {
+    WitnessState witnessState = witnessState();
+    ClusterId cluster = witnessState.cluster();
+    if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
+      sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
+    }
   }
 
   /** Lets another controller lead, if this one does. For any thread. */
   public CompletableFuture<Boolean> handOver() {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     loop.execute(() ->
-        (leader == null ? completedFuture(true) : leader.abdicate()).thenAccept(done::complete));
+        (witness == null ? completedFuture(true) : replica.handOver()).thenAccept(done::complete));
     return done;
   }
 
@@ -117,27 +203,63 @@ public final class Controller {
     if (leader != null) {
       return leader.accept(link);
     }
-    return (call, _) -> link.send(call, new LeaseMessage.NotLeader(leaderHint(), addresses()));
+    Halt halt = halt();
+    LeaseMessage refusal =
+        halt == null
+            ? new LeaseMessage.NotLeader(leaderHint(), addresses())
+            : new LeaseMessage.Halted(halt.advice());
+    return (call, _) -> link.send(call, refusal);
   }
 
   private CompletableFuture<AdminMessage> answerAdmin(Peer caller, AdminMessage request) {
-    boolean looks =
-        request instanceof AdminMessage.GetStatus
-            || request instanceof AdminMessage.Locate
-            || request instanceof AdminMessage.ListRanges;
+    boolean looks = request.onlyLooks();
     if (!caller.may(Right.ADMIN) && !(looks && caller.may(Right.READ))) {
       return completedFuture(
           new Refused("that needs the " + (looks ? "read" : "admin") + " right"));
     }
-    if (leader == null) {
-      return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
-    }
-    CompletableFuture<AdminMessage> reply =
-        request instanceof SetController change ? setController(change) : leader.handle(request);
+    CompletableFuture<AdminMessage> reply = carryOut(request);
     Timer timeout =
         loop.schedule(
             MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));
     return reply.whenComplete((_, _) -> timeout.cancel());
+  }
+
+  private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {
+    StorageWitness leading = witness;
+    Halt halt = halt();
+    if (request instanceof AdminMessage.Recover(boolean confirmed)
+        && (leading != null || (halt != null && leaderHint() == null))) {
+      return completedFuture(recover(confirmed, leading, halt));
+    } else if (leading == null) {
+      return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
+    } else if (request instanceof SetController change) {
+      return setController(change);
+    } else if (leader != null) {
+      return leader.handle(request);
+    }
+    return completedFuture(
+        halt == null
+            ? new NotYet(String.valueOf(leading.waitingFor()), false)
+            : new Refused(halt.advice()));
+  }
+
+  private AdminMessage recover(
+      boolean confirmed, @Nullable StorageWitness leading, @Nullable Halt halt) {
+    if (halt == null) {
+      String waitingFor = leading == null ? null : leading.waitingFor();
+      if (waitingFor != null) {
+        return new NotYet(waitingFor, false);
+      }
+      return confirmed
+          ? new Done()
+          : new Refused("the controllers agree with storage, so there is nothing to recover");
+    } else if (!halt.isRecoverable()) {
+      return new Refused(halt.advice());
+    } else if (!confirmed) {
+      return new AdminMessage.Unsound(halt == Halt.STATE_LOST);
+    }
+    soleFounder.allowRecovery();
+    return new NotYet(leading == null ? "waiting for an election" : leading.recover(), true);
   }
 
   private CompletableFuture<AdminMessage> setController(SetController change) {
@@ -162,16 +284,65 @@ public final class Controller {
     return voters().stream().map(Member::address).toList();
   }
 
-  /** Begins and ends this controller's reigns. */
-  private final class Succession implements ControllerMachine.Observer {
+  /** Starts and stops the witness with this replica's lead, and the leader with storage's word. */
+  private final class Succession implements ControllerMachine.Observer, StorageWitness.Listener {
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
-      leader = new Leader(self, settings, machine.ledger(), replica, loop, store, meters::moved);
+      witness =
+          new StorageWitness(
+              new LeaderTerm(replica, loop),
+              machine.ledger(),
+              settings,
+              affiliation,
+              survey,
+              store,
+              this);
+      // After an ordinary change of leaders, leases go on even while storage is down. A controller
+      // that has just started may be a copy whose original still runs, so it waits for storage.
+      if (sawVouchedLeader && witnessState().halt() == null) {
+        startLeader();
+      }
+    }
+
+    @Override
+    public boolean needsNewMap() {
+      return leader == null;
+    }
+
+    @Override
+    public void onAgreed(ClusterId cluster, long wallMillis) {
+      List<Address> some =
+          addresses().stream().limit(Affiliation.SignOfLife.MAX_CONTROLLERS).toList();
+      affiliation.note(cluster, new Affiliation.SignOfLife(wallMillis, some));
+    }
+
+    @Override
+    public void onVouched() {
+      sawVouchedLeader = true;
+      (leader == null ? startLeader() : leader).onVouched();
+    }
+
+    private Leader startLeader() {
+      StorageWitness looks = requireNonNull(witness);
+      leader =
+          new Leader(
+              self,
+              settings,
+              machine.ledger(),
+              replica,
+              loop,
+              store,
+              looks::afterNextLook,
+              meters::moved);
+      return leader;
     }
 
     @Override
     public void onApplied(Effects effects) {
+      if (witnessState().halt() != null) {
+        stopLeader();
+      }
       if (leader != null) {
         leader.onApplied(effects);
       }
@@ -179,8 +350,14 @@ public final class Controller {
 
     @Override
     public void onStepDown() {
+      LOG.log(Level.INFO, "this controller no longer leads");
+      stopLeader();
+      requireNonNull(witness).close();
+      witness = null;
+    }
+
+    private void stopLeader() {
       if (leader != null) {
-        LOG.log(Level.INFO, "this controller no longer leads");
         leader.close();
         leader = null;
       }

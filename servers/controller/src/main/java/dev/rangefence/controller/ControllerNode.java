@@ -1,6 +1,9 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.controller.witness.StorageNodeSurvey;
+import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
@@ -12,6 +15,7 @@ import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
+import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.io.IOException;
@@ -20,6 +24,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A controller process: the {@link Controller}, and beside it the placement of storage. */
@@ -42,13 +47,31 @@ public final class ControllerNode implements RunningNode {
     List<Member> founders = host.controllers().stream().map(Controller::memberAt).toList();
     this.loop = host.newLoop("controller");
     this.store = storage.open(loop);
+    Affiliation affiliation = host.network().affiliation();
+    StorageNodeSurvey nodes =
+        new StorageNodeSurvey(
+            affiliation,
+            loop.clock(),
+            placementSettings == null ? 1 : placementSettings.initialNodes());
+    StorageSurvey survey =
+        storage instanceof ExternalStorage database
+            ? StorageSurvey.of(database, store, loop)
+            : nodes;
     this.controller =
         CompletableFuture.supplyAsync(
                 () ->
                     new Controller(
-                        consensus, founders, host.server(), loop, store, settings, host.meters()),
+                        consensus,
+                        founders,
+                        host.server(),
+                        affiliation,
+                        loop,
+                        new Controller.Storage(store, survey),
+                        settings,
+                        host.meters()),
                 loop)
             .join();
+    nodes.follow(controller::witnessState);
     this.placement =
         placementSettings == null
             ? null
@@ -56,6 +79,8 @@ public final class ControllerNode implements RunningNode {
                 consensus,
                 founders,
                 controller::voters,
+                nodes,
+                controller.witnesses(),
                 host.network(),
                 host.server(),
                 host.newLoop("placement"),
@@ -84,12 +109,17 @@ public final class ControllerNode implements RunningNode {
     }
     ControllerNode node =
         new ControllerNode(host, openConsensus(host, folder), settings, placement, storage);
-    host.addHealthCheck("controller", node.controller::trouble);
+    BooleanSupplier unfounded = node.controller::awaitsFirstStorage;
+    host.addHealthCheck(
+        "controller", () -> node.controller.trouble().filter(_ -> !unfounded.getAsBoolean()));
+    host.addHealthNote(
+        "controller", () -> node.controller.trouble().filter(_ -> unfounded.getAsBoolean()));
     if (node.store instanceof RestorableStore database) {
       host.addHealthCheck("database", () -> database.gate().problem());
     }
     if (node.placement != null) {
-      host.addHealthCheck("placement", node.placement::trouble);
+      Placement own = node.placement;
+      host.addHealthCheck("placement", () -> own.trouble().filter(_ -> !unfounded.getAsBoolean()));
     }
     host.advertiseCacheServers(node::cacheServers);
     return node;

@@ -17,7 +17,7 @@ public record ControllerSettings(
   private static final Duration MIN_TERM = Duration.ofSeconds(2);
 
   /** An outage may last two terms and an election, and must stay under 30 s. */
-  private static final Duration MAX_TERM = Duration.ofSeconds(12);
+  public static final Duration MAX_TERM = Duration.ofSeconds(12);
 
   /** The most ranges that a cluster can have. */
   public static final int MAX_RANGES = 1 << 18;

@@ -14,6 +14,7 @@ import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeMessage;
@@ -54,6 +55,7 @@ public final class Placement implements AutoCloseable {
   private final Loop loop;
   private final Network network;
   private final PlacementSettings settings;
+  private final PlacementGate gate;
   private final Plan plan = new Plan(this::setLeading);
   private final Caller<NodeMessage> adminCalls;
   private final CompletableFuture<Replica<Decision, Boolean>> replica = new CompletableFuture<>();
@@ -61,8 +63,9 @@ public final class Placement implements AutoCloseable {
   private boolean changingMembers;
   private Timer follower = Timer.NONE;
 
-  private Placement(Network network, Loop loop, PlacementSettings settings) {
+  private Placement(Network network, Loop loop, PlacementGate gate, PlacementSettings settings) {
     this.loop = loop;
+    this.gate = gate;
     this.network = network;
     this.settings = settings;
     this.adminCalls = new Caller<>(network, NodeMessage.PROTOCOL, loop);
@@ -78,12 +81,14 @@ public final class Placement implements AutoCloseable {
       Consensus consensus,
       List<Member> founders,
       Supplier<List<Member>> controllers,
+      PlacementGate gate,
+      Witnesses witnesses,
       Network network,
       Server server,
       Loop loop,
       PlacementSettings settings) {
-    Placement placement = new Placement(network, loop, settings);
-    placement.replica.complete(consensus.open(GROUP, founders, placement.plan, loop));
+    Placement placement = new Placement(network, loop, gate, settings);
+    placement.replica.complete(consensus.open(GROUP, founders, placement.plan, loop, witnesses));
     server.answer(PlacementMessage.PROTOCOL, loop, placement::answer);
     loop.execute(() ->
         placement.follower =
@@ -119,6 +124,10 @@ public final class Placement implements AutoCloseable {
   }
 
   private CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
+    if (!gate.admits(caller, request)) {
+      // No leader is named, so that a node without an id reports to every controller in turn.
+      return completedFuture(new NotLeader(null, addresses()));
+    }
     PlacementLeader leader = this.leader;
     if (request instanceof Lookup(long position)) {
       return completedFuture(routesFrom(position));
@@ -204,7 +213,7 @@ public final class Placement implements AutoCloseable {
     if (leader != null) {
       leader.end();
     }
-    leader = leads ? new PlacementLeader(plan, replica(), loop, network, settings) : null;
+    leader = leads ? new PlacementLeader(plan, replica(), loop, network, gate, settings) : null;
   }
 
   private NotLeader notLeader() {

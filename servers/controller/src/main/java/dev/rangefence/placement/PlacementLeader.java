@@ -60,6 +60,7 @@ final class PlacementLeader {
   private final Loop loop;
   private final Caller<NodeMessage> nodes;
   private final int initialNodes;
+  private final PlacementGate gate;
   private final TransferBrake brake;
   private final Timer ticker;
   private final Set<Integer> busy = new TreeSet<>();
@@ -74,7 +75,9 @@ final class PlacementLeader {
       Replica<Decision, Boolean> replica,
       Loop loop,
       Network network,
+      PlacementGate gate,
       PlacementSettings settings) {
+    this.gate = gate;
     this.plan = plan;
     this.replica = replica;
     this.loop = loop;
@@ -255,7 +258,8 @@ final class PlacementLeader {
                     .formatted(group.id(), group.members()))
             .orElse(null);
     if (undecided == 0) {
-      GroupPlanner.steps(reports, initialNodes, busy).forEach(this::take);
+      GroupPlanner.steps(reports, gate.storageIsNew() ? initialNodes : Integer.MAX_VALUE, busy)
+          .forEach(this::take);
     }
     if (undecided == 0) {
       if (openTransfers == 0) {

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.raft.fake.FakeRaft;
 import dev.rangefence.store.MemoryStorage;
+import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -34,6 +38,8 @@ import java.util.stream.IntStream;
 final class ControlPlane {
   static final List<Long> WATCHED =
       Interval.ALL.divide(11).stream().map(part -> part.middle() + 1).toList();
+
+  private static final ClusterId CLUSTER = new ClusterId(1, 1);
 
   final SimWorld world;
   final FakeRaft raft;
@@ -68,8 +74,23 @@ final class ControlPlane {
     Consensus consensus = raft.start(member(name));
     List<Member> members = founders.contains(member(name)) ? founders : List.of();
     Wire wire = wire(process);
-    process.run(
-        () -> new Controller(consensus, members, process, process.loop(), wire, settings, meters));
+    process.run(() ->
+        new Controller(
+            consensus,
+            members,
+            process,
+            process.affiliation(),
+            process.loop(),
+            new Controller.Storage(wire, ours -> survey(wire)),
+            settings,
+            meters));
+  }
+
+  /** As on a database, which has its id from the start. */
+  private static CompletableFuture<StorageSurvey.Finding> survey(Store store) {
+    return store
+        .highestToken()
+        .thenApply(highest -> new StorageSurvey.Finding(CLUSTER, highest.isAbove(Token.NONE)));
   }
 
   void crashController(String name) {

@@ -7,6 +7,7 @@ import dev.rangefence.store.ForwardingStore;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.StoreUnavailable;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,13 @@ final class Wire extends ForwardingStore {
   Wire(Store store, Loop loop) {
     super(store);
     this.loop = loop;
+  }
+
+  @Override
+  public CompletableFuture<Token> highestToken() {
+    return cut
+        ? CompletableFuture.failedFuture(StoreUnavailable.unreachable("cut"))
+        : super.highestToken();
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.rangefence.storage;
 
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
@@ -34,6 +35,7 @@ public final class StorageNode implements RunningNode {
   private final ExecutorService readers;
   private final Consensus consensus;
   private final StorageServer server;
+  private final ClusterTracker tracker;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
     consensus =
@@ -65,6 +67,8 @@ public final class StorageNode implements RunningNode {
             host.controllers(),
             host.meters());
 
+    tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
+    host.addHealthCheck("cluster", tracker::trouble);
     host.addHealthCheck("replicas", server::trouble);
   }
 
@@ -91,6 +95,7 @@ public final class StorageNode implements RunningNode {
 
   @Override
   public void close() {
+    tracker.close();
     server.close();
     consensus.close();
     readers.close();

@@ -11,9 +11,11 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.placement.Placement;
+import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.placement.PlacementSettings;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.fake.FakeRaft;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.Group;
@@ -88,6 +90,8 @@ final class SimStorage {
             consensus,
             all,
             () -> all,
+            PlacementGate.OPEN,
+            Witnesses.NONE,
             process,
             process,
             process.loop(),

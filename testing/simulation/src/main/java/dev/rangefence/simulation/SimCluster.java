@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.cache.ClusterMember;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.link.ClusterQuery;
+import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.placement.Placement;
@@ -62,6 +67,11 @@ final class SimCluster {
   private final CacheSettings cacheSettings;
   private final double echoChance;
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
+  private final Map<String, Controller> runningControllers = new LinkedHashMap<>();
+
+  /** The cluster id in each node's folder. */
+  private final Map<String, ClusterId> labels = new LinkedHashMap<>();
+
   private final Map<String, SimCache> runningCaches = new LinkedHashMap<>();
 
   SimCluster(SimWorld world, Path disk, Tally tally) {
@@ -152,6 +162,18 @@ final class SimCluster {
     }
   }
 
+  /** Has the controllers and the cache servers check their own tables. */
+  void checkInvariants() {
+    runningControllers.forEach((name, controller) -> {
+      if (!process(name).crashed()) {
+        controller.checkInvariants();
+      }
+    });
+    runningCaches.values().stream()
+        .filter(cache -> !cache.process().crashed())
+        .forEach(cache -> cache.ownership().checkInvariants());
+  }
+
   boolean servesHit(Key key) {
     return runningCaches.values().stream().anyMatch(cache -> cache.hit(key) != null);
   }
@@ -169,29 +191,45 @@ final class SimCluster {
     cache.cache().shared().entries().close();
   }
 
+  private void keepLabel(SimProcess process) {
+    process.affiliation().keepOn(id -> labels.put(process.name(), id), labels.get(process.name()));
+  }
+
   private void startController(SimProcess process) {
+    keepLabel(process);
+    ClusterQuery.serve(process, process.loop(), process.affiliation());
     Consensus consensus = raft.start(member(process.name()));
     List<Member> founders = controllers.stream().map(SimCluster::member).toList();
+    PlacementSettings placement = PlacementSettings.defaults().withGoneAfter(Duration.ofSeconds(8));
+    StorageNodeSurvey survey =
+        new StorageNodeSurvey(process.affiliation(), process.clock(), placement.initialNodes());
     Controller controller =
         new Controller(
             consensus,
             founders,
             process,
+            process.affiliation(),
             process.loop(),
-            stores(process).open(process.loop()),
+            new Controller.Storage(stores(process).open(process.loop()), survey),
             controllerSettings,
             new CompositeMeterRegistry());
+    survey.follow(controller::witnessState);
+    runningControllers.put(process.name(), controller);
     Placement.start(
         consensus,
         founders,
         controller::voters,
+        survey,
+        controller.witnesses(),
         process,
         process,
         process.newLoop(),
-        PlacementSettings.defaults().withGoneAfter(Duration.ofSeconds(8)));
+        placement);
   }
 
   private void startStorage(SimProcess process) {
+    keepLabel(process);
+    ClusterTracker.forDisk(process, process.loop(), controllerAddresses());
     GroupContext context =
         new GroupContext(
             new WatchedConsensus(raft.start(member(process.name())), oracle),
@@ -210,8 +248,23 @@ final class SimCluster {
   }
 
   private void startCache(SimProcess process) {
-    Store.Opener stores = stores(process);
     List<Loop> loops = Stream.generate(process::newLoop).limit(cacheSettings.loops()).toList();
+    ClusterQuery.serve(process, process.loop(), process.affiliation());
+    ClusterMember member =
+        new ClusterMember(
+            process,
+            process.loop(),
+            controllerAddresses(),
+            () -> startLife(process, loops),
+            _ -> {});
+    SimCache earlier = runningCaches.put(process.name(), new SimCache(process, member));
+    if (earlier != null) {
+      retire(earlier);
+    }
+  }
+
+  private ClusterMember.Life startLife(SimProcess process, List<Loop> loops) {
+    Store.Opener stores = stores(process);
     OwnerAgent agent =
         new OwnerAgent(
             process.name(),
@@ -224,10 +277,7 @@ final class SimCluster {
     Cache cache =
         Cache.start(
             cacheSettings, agent, stores, loops, process, process, new CompositeMeterRegistry());
-    SimCache earlier = runningCaches.put(process.name(), new SimCache(process, agent, cache));
-    if (earlier != null) {
-      retire(earlier);
-    }
+    return new ClusterMember.Life(agent, cache);
   }
 
   private Store.Opener stores(SimProcess process) {

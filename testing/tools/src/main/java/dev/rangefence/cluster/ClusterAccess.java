@@ -5,7 +5,9 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
@@ -17,6 +19,7 @@ import dev.rangefence.node.About;
 import dev.rangefence.store.directory.StorageAdmin;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -31,6 +34,7 @@ public final class ClusterAccess implements AutoCloseable {
   private final Loops loops = new Loops("tool", 1);
   private final String cluster;
   private final Supplier<List<Address>> cacheServers;
+  private final Supplier<Optional<ClusterId>> idOnDisks;
   private final Security security;
   private final Network network;
   private final List<Address> nodes;
@@ -40,7 +44,7 @@ public final class ClusterAccess implements AutoCloseable {
 
   /** Connects lazily. {@code nodes} may be of any role but the gateway. */
   public ClusterAccess(List<Address> nodes, Security security) {
-    this("", nodes, List::of, security);
+    this("", nodes, List::of, Optional::empty, security);
   }
 
   /** A local cluster knows its cache servers, and so serves keys while its controllers are down. */
@@ -48,13 +52,25 @@ public final class ClusterAccess implements AutoCloseable {
       String cluster,
       List<Address> nodes,
       Supplier<List<Address>> cacheServers,
+      Supplier<Optional<ClusterId>> idOnDisks,
       Security security) {
+    this.idOnDisks = idOnDisks;
     this.cluster = cluster;
     this.cacheServers = cacheServers;
     this.security = security;
     this.nodes = nodes;
     this.network = new NettyNetwork(new Identity(cluster, "admin", Role.CLIENT), security);
     this.abouts = new Caller<>(network, About.PROTOCOL, loop());
+    followDisks();
+  }
+
+  /** A local cluster is the one on its folder's disks, whoever answers at its ports. */
+  void followDisks() {
+    Affiliation affiliation = network.affiliation();
+    idOnDisks
+        .get()
+        .filter(id -> !id.equals(affiliation.id()))
+        .ifPresent(id -> affiliation.change(affiliation.id(), id));
   }
 
   /** The loop on which this object's futures complete. */
@@ -64,6 +80,11 @@ public final class ClusterAccess implements AutoCloseable {
 
   public Network network() {
     return network;
+  }
+
+  /** The cluster's id, once a node or a local folder has told it. */
+  public Optional<String> clusterId() {
+    return Optional.ofNullable(network.affiliation().id()).map(ClusterId::toString);
   }
 
   public Security security() {
@@ -120,7 +141,9 @@ public final class ClusterAccess implements AutoCloseable {
   }
 
   private ClientBuilder clientBuilder(List<Address> seeds) {
-    return RangefenceClient.builder(seeds).security(security);
+    ClientBuilder builder = RangefenceClient.builder(seeds).security(security);
+    ClusterId id = network.affiliation().id();
+    return id == null ? builder : builder.clusterId(id.toString());
   }
 
   /** Asks all at once, so that a silent node costs no time. */

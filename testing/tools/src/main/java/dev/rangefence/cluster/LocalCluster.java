@@ -4,9 +4,11 @@ import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Faults;
 import dev.rangefence.net.Security;
+import dev.rangefence.node.DataFolder;
 import dev.rangefence.postgres.PostgresAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,8 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -261,13 +266,23 @@ public final class LocalCluster implements AutoCloseable {
           spec().tls() ? keyring().ofUser(Keyring.ADMIN).forClient() : Security.none();
       access = accessWith(security);
     }
+    access.followDisks();
     return access;
   }
 
   /** New connections with other credentials, which the caller closes. */
   public ClusterAccess accessWith(Security security) {
     return new ClusterAccess(
-        name(), addresses(Role.CONTROLLER), () -> addresses(Role.CACHE), security);
+        name(), addresses(Role.CONTROLLER), () -> addresses(Role.CACHE), this::idOnDisks, security);
+  }
+
+  /** The id that most of the nodes' folders have. */
+  private Optional<ClusterId> idOnDisks() {
+    List<ClusterId> ids =
+        nodes(Role.CONTROLLER, Role.STORAGE).stream()
+            .flatMap(node -> DataFolder.clusterIdOf(node.dataFolder()).stream())
+            .toList();
+    return ids.stream().max(Comparator.comparingInt(id -> Collections.frequency(ids, id)));
   }
 
   /** The certificates and users of a cluster that has TLS. Nodes see new users within seconds. */

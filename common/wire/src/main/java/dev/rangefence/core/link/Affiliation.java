@@ -29,7 +29,7 @@ public final class Affiliation {
   /**
    * The latest proof that a cluster was at work.
    *
-   * @param wallMillis a time, by a controller's clock, at which the controllers had a leader
+   * @param wallMillis a time, by a controller's clock, at which storage vouched for a leader
    */
   public record SignOfLife(
       long wallMillis, @AtMost(SignOfLife.MAX_CONTROLLERS) List<Address> controllers) {
@@ -49,13 +49,15 @@ public final class Affiliation {
     return new ClusterQuery.Member(id, signOfLife);
   }
 
-  /** Keeps {@code sign} if it is of this cluster and the newest yet, and says whether it was. */
-  public synchronized boolean note(ClusterId cluster, SignOfLife sign) {
-    boolean newer = cluster.equals(id) && sign.wallMillis() > signOfLife.wallMillis();
-    if (newer) {
+  /** Keeps {@code sign} if it is of this cluster, and the newest yet. */
+  public synchronized void note(ClusterId cluster, SignOfLife sign) {
+    if (cluster.equals(id) && sign.wallMillis() > signOfLife.wallMillis()) {
       signOfLife = sign;
     }
-    return newer;
+  }
+
+  public boolean isAdopting() {
+    return adopting;
   }
 
   public void stopAdopting() {
@@ -73,11 +75,6 @@ public final class Affiliation {
     stopAdopting();
   }
 
-  /** Belongs to {@code cluster} for good, whatever is created in its place. */
-  public void fix(ClusterId cluster) {
-    keepOn(unused -> {}, cluster);
-  }
-
   synchronized boolean isFixed() {
     return fixed;
   }
@@ -86,6 +83,14 @@ public final class Affiliation {
   public boolean join(ClusterId cluster) {
     change(null, cluster);
     return cluster.equals(id);
+  }
+
+  /**
+   * Joins {@code cluster} on a user's word that it is at work, so that no older one can succeed it.
+   */
+  public void start(ClusterId cluster, long wallMillis) {
+    join(cluster);
+    note(cluster, new SignOfLife(wallMillis, List.of()));
   }
 
   /** Replaces {@code from} by {@code to}. Does nothing if the id is no longer {@code from}. */

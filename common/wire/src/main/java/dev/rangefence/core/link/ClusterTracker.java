@@ -1,14 +1,11 @@
 package dev.rangefence.core.link;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,7 +41,7 @@ public final class ClusterTracker implements AutoCloseable {
   private static final int MAX_ANSWERS_WITHOUT_NEWS = 2;
 
   /** The most addresses of each kind that one count asks. */
-  private static final int SAMPLE = 5;
+  public static final int SAMPLE = 5;
 
   /** What the process does about a successor. */
   public interface Follower {
@@ -87,6 +84,13 @@ public final class ClusterTracker implements AutoCloseable {
     loop.execute(this::ask);
   }
 
+  /** For a process that keeps its id on disk, and so only ever joins one cluster. */
+  public static ClusterTracker forDisk(Network network, Loop loop, List<Address> controllers) {
+    network.affiliation().stopAdopting();
+    return new ClusterTracker(
+        network, loop, controllers, (from, to) -> network.affiliation().join(to));
+  }
+
   /** Why this process cannot work with what is at its addresses, if so. For any thread. */
   public Optional<String> trouble() {
     return Optional.ofNullable(trouble);
@@ -123,29 +127,34 @@ public final class ClusterTracker implements AutoCloseable {
   /** Takes the signs of life in {@code answers}, and picks whom to ask next. */
   private void hear(Map<Address, ClusterQuery.Member> answers) {
     ClusterId ours = affiliation.id();
-    List<Address> members = new ArrayList<>();
-    answers.forEach((address, answer) -> {
-      if (ours != null && ours.equals(answer.cluster())) {
-        affiliation.note(ours, answer.alive());
-        members.add(address);
+    Address newest = null;
+    long newestMillis = 0;
+    for (Map.Entry<Address, ClusterQuery.Member> answer : answers.entrySet()) {
+      Affiliation.SignOfLife sign = answer.getValue().alive();
+      if (ours != null && ours.equals(answer.getValue().cluster())) {
+        affiliation.note(ours, sign);
+        newest = sign.wallMillis() > newestMillis ? answer.getKey() : newest;
+        newestMillis = Math.max(newestMillis, sign.wallMillis());
       }
-    });
+    }
     answersWithoutNews++;
     if (affiliation.signOfLife().wallMillis() != newsMillis) {
       newsMillis = affiliation.signOfLife().wallMillis();
       newsNanos = loop.clock().nanos();
       answersWithoutNews = 0;
     }
-    members.removeIf(member -> requireNonNull(answers.get(member)).alive().wallMillis() == 0);
-    boolean calm = !members.isEmpty() && answersWithoutNews <= MAX_ANSWERS_WITHOUT_NEWS;
-    contact = calm ? members.get(0) : null;
+    contact = answersWithoutNews <= MAX_ANSWERS_WITHOUT_NEWS ? newest : null;
   }
 
   /** Acts on a count of all known addresses. */
   private void judge(Map<ClusterId, Integer> votes) {
     ClusterId ours = affiliation.id();
     int most = votes.values().stream().max(Integer::compare).orElse(0);
-    List<ClusterId> leading = votes.keySet().stream().filter(id -> votes.get(id) == most).toList();
+    List<ClusterId> leading =
+        votes.entrySet().stream()
+            .filter(vote -> vote.getValue() == most)
+            .map(Map.Entry::getKey)
+            .toList();
     if (leading.isEmpty() || leading.contains(ours)) {
       report(null);
     } else if (leading.size() > 1) {

@@ -59,7 +59,8 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
     if (mismatch != null) {
       return new TurnedAway(mismatch);
     }
-    Peer peer = new Peer(node.cluster(), hello.cluster(), caller.name(), caller.role(), rights);
+    ClusterId callers = hello.cluster() == null && hello.adopts() ? cluster : hello.cluster();
+    Peer peer = new Peer(node.cluster(), callers, caller.name(), caller.role(), rights);
     return new Admitted(peer, budgetOf(hello), cluster);
   }
 

@@ -18,11 +18,16 @@ sealed interface Control {
 
   Codec<Control> CODEC = Codec.of(Control.class);
 
-  /** The dialer's first frame. It sends no other until it is welcome. */
+  /**
+   * The dialer's first frame. It sends no other until it is welcome.
+   *
+   * @param adopts whether a dialer with no id will take the node's, or else hang up
+   */
   @Tag(1)
   record Hello(
       Identity caller,
       @Nullable ClusterId cluster,
+      boolean adopts,
       @AtMost(64) String protocol,
       int version,
       @Nullable Login login)

@@ -107,6 +107,7 @@ public final class DialedLink<M> extends NettyLink<M> {
         new Control.Hello(
             identity.get(),
             claimed,
+            affiliation.isAdopting(),
             protocol.name(),
             protocol.version(),
             Tls.of(security).login()));

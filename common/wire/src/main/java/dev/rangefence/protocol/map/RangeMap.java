@@ -1,6 +1,7 @@
 package dev.rangefence.protocol.map;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -80,6 +81,17 @@ public final class RangeMap {
       editor.put(span.interval(), known.find(span.owner()));
     }
     return new RangeMap(update.toEpoch(), known.change(List.of(), update.left()), editor.finish());
+  }
+
+  /** Throws unless the servers are in order, and every owner is one of them. */
+  public void checkInvariants() {
+    for (int i = 1; i < roster.ids.length; i++) {
+      Invariant.check(roster.ids[i - 1] < roster.ids[i], "servers are in the order of their ids");
+    }
+    owners.forEach(
+        Interval.ALL,
+        (run, owner) ->
+            Invariant.check(owner.equals(roster.find(owner.id())), "an owner is a listed server"));
   }
 
   /** The update that turns any older map into this one. */

@@ -166,6 +166,16 @@ public final class AdminClient implements AutoCloseable {
     return order(new SetController(address, false));
   }
 
+  /** Says how the controllers differ from storage. It is refused if they need no recovery. */
+  public CompletableFuture<AdminMessage.Unsound> diagnose() {
+    return ask(new AdminMessage.Recover(false), AdminMessage.Unsound.class);
+  }
+
+  /** Rebuilds the controllers from storage if they need it, which takes about 15 s (I6). */
+  public CompletableFuture<Void> recover() {
+    return order(new AdminMessage.Recover(true));
+  }
+
   @Override
   public void close() {
     caller.close();
@@ -219,7 +229,7 @@ public final class AdminClient implements AutoCloseable {
         case NotLeader(@Nullable Address leader, List<Address> controllers) -> {
           finder.learn(controllers);
           finder.missed(from, leader);
-          retry("no controller leads; most of " + controllers + " must be up");
+          retry("no controller leads; most of " + controllers + " must be up, with their data");
         }
         case NotYet(String reason, boolean underWay) -> {
           mayHaveEffect |= underWay;

@@ -15,11 +15,16 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface AdminMessage {
   Protocol<AdminMessage> PROTOCOL =
-      Protocol.of("admin", 1, AdminMessage.class, Role.values())
+      Protocol.of("admin", 2, AdminMessage.class, Role.values())
           .servedBy(Role.CONTROLLER)
           .openTo(Protocol.Audience.NEWCOMERS);
 
   int MAX_NAME_BYTES = 256;
+
+  /** Whether this is a request that changes nothing. */
+  default boolean onlyLooks() {
+    return this instanceof GetStatus || this instanceof Locate || this instanceof ListRanges;
+  }
 
   @Tag(1)
   record GetStatus() implements AdminMessage {}
@@ -59,6 +64,17 @@ public sealed interface AdminMessage {
   /** The database is refused, since it lacks at least so many acknowledged commits (H3). */
   @Tag(60)
   record Loss(long instance, long commits) implements AdminMessage {}
+
+  /**
+   * Asks whether the controllers need rebuilding from storage, and gets {@link Unsound} if so. If
+   * it is {@code confirmed} they are rebuilt, and it gets {@link Done} once they work.
+   */
+  @Tag(11)
+  record Recover(boolean confirmed) implements AdminMessage {}
+
+  /** The controllers are empty, or else older than storage. */
+  @Tag(39)
+  record Unsound(boolean empty) implements AdminMessage {}
 
   @Tag(32)
   record Done() implements AdminMessage {}

@@ -77,11 +77,21 @@ public sealed interface LeaseMessage {
    */
   @Tag(32)
   record Welcome(
-      long lease, Duration term, long number, List<Grant> grants, List<Address> controllers)
+      long lease,
+      Duration term,
+      long number,
+      List<Grant> grants,
+      List<Address> controllers,
+      boolean vouched)
       implements LeaseMessage {}
 
+  /**
+   * @param vouched whether storage has vouched for this leader. If not, it may have forgotten that
+   *     the lease was ended, and the term counts only for a lease that has not lapsed (I4).
+   */
   @Tag(33)
-  record Renewed(Duration term, List<Address> controllers) implements LeaseMessage {}
+  record Renewed(Duration term, List<Address> controllers, boolean vouched)
+      implements LeaseMessage {}
 
   /** The next committed change to the lease's ranges. Grants replace whatever they overlap. */
   @Tag(34)
@@ -109,6 +119,10 @@ public sealed interface LeaseMessage {
 
   @Tag(40)
   record NotLeader(@Nullable Address leader, List<Address> controllers) implements LeaseMessage {}
+
+  /** These controllers grant and renew nothing (I4). */
+  @Tag(42)
+  record Halted(String reason) implements LeaseMessage {}
 
   /** Another process is renewing a lease under the same name. */
   @Tag(41)

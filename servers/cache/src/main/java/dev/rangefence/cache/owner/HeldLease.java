@@ -40,7 +40,15 @@ final class HeldLease implements Lease {
     return Math.min(end.nanos() - clock.nanos(), byWallClock);
   }
 
-  void extend(Moment sent, Duration term) {
+  /**
+   * A leader that storage has not vouched for may have forgotten that this lease was ended. No
+   * leader can have ended one that has never lapsed, so only such a lease is extended on its word
+   * (I4).
+   */
+  void extend(Moment sent, Duration term, boolean vouched) {
+    if (!vouched && !isValid()) {
+      return;
+    }
     Duration usable = term.minus(term.dividedBy(DRIFT_MARGIN_DIVISOR));
     deadline = new Moment(sent.nanos() + usable.toNanos(), sent.wallMillis() + usable.toMillis());
   }

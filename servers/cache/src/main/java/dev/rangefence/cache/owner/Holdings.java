@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.PositionTable;
 import dev.rangefence.store.HolderId;
@@ -23,14 +24,16 @@ import org.jspecify.annotations.Nullable;
  * The ranges that this server has been granted, from grant to release.
  *
  * <pre>
- * grant --install--> serving --Release--> recalling --> tenure ends --> draining --> released
+ * grant --install, recorded--> serving --Release--> recalling --> tenure ends --> draining --> released
  * </pre>
  *
  * <p>While a lease lasts, the controller takes a range from it only after the server has confirmed
  * its release. So a position that was never released here is unbroken, however its range was split,
  * merged or given fresh tokens, and whatever changes were missed between sessions. A released
  * position comes back only under a new token, which voids the confirmation if it is still on its
- * way (L5). It then begins a new tenure, which serves only once that token is in (L6).
+ * way (L5). It then begins a new tenure, which serves only once that token is in (L6), and the
+ * controllers have recorded that. Storage then knows of every tenure that restored controllers
+ * could have forgotten (I5).
  *
  * <p>One loop changes this. The methods that say so may be called from any thread.
  */
@@ -44,6 +47,7 @@ final class Holdings implements GuardInstaller.Listener {
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
+  private Token highestGranted = Token.NONE;
   private final Tenures tenures = new Tenures();
   private volatile PositionTable<HeldRange> ranges = PositionTable.empty();
 
@@ -112,6 +116,49 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
+  /** Whether {@code grant} is older than one that this lease has had, and is not what it holds. */
+  boolean isPast(Grant grant) {
+    Claim claim = grant.claim();
+    HeldRange held = ranges.get(claim.interval().first());
+    boolean current =
+        held != null
+            && held.claim.token().equals(claim.token())
+            && held.claim.interval().contains(claim.interval());
+    return !current && !claim.token().isAbove(highestGranted);
+  }
+
+  void endLease() {
+    revoke(Interval.ALL);
+    highestGranted = Token.NONE;
+  }
+
+  /** Throws unless every tenure lies in a held range, under {@code lease}, in a phase that fits. */
+  void checkInvariants(Lease lease) {
+    ranges.forEach(
+        Interval.ALL,
+        (run, range) -> {
+          Invariant.check(run.equals(range.claim.interval()), "a range is held whole");
+          Invariant.check(!range.claim.token().isAbove(highestGranted), "a held token was granted");
+          Invariant.check(
+              range.install == null || range.stage == Stage.HELD,
+              "a range that is given up installs nothing");
+        });
+    tenures.forEach((run, tenure) -> {
+      Invariant.check(tenure.lease().equals(lease), "a tenure ends with its lease");
+      for (long position : List.of(run.first(), run.last())) {
+        HeldRange range = ranges.get(position);
+        Stage stage = range == null ? Stage.RELEASED : range.stage;
+        Invariant.check(
+            stage == Stage.HELD || stage == Stage.RECALLING,
+            "a tenure ends before its range is released (L6)");
+        Invariant.check(tenure.phaseAt(position) != Phase.ENDED, "an ended tenure is not listed");
+        Invariant.check(
+            stage == Stage.HELD || tenure.phaseAt(position) != Phase.SERVING,
+            "a range that is being recalled takes no writes (L6)");
+      }
+    });
+  }
+
   /** Starts a session: takes {@code grants} as all there is, and repeats what is unconfirmed. */
   void reset(List<Grant> grants, Lease lease) {
     IntervalMap<Boolean> granted = new IntervalMap<>();
@@ -137,13 +184,18 @@ final class Holdings implements GuardInstaller.Listener {
 
   private void accept(Grant grant, List<HeldRange> replaced, Lease lease) {
     Claim claim = grant.claim();
+    highestGranted = highestGranted.max(claim.token());
     HeldRange same =
         replaced.stream()
             .filter(old -> old.claim.token().equals(claim.token()))
             .findFirst()
             .orElse(null);
     if (same != null && same.claim.equals(claim)) {
+      boolean news = grant.fenced() && !same.controllerKnowsFenced;
       same.controllerKnowsFenced = grant.fenced();
+      if (news) {
+        serveIfFenced(same);
+      }
       return;
     }
     replaced.forEach(HeldRange::cancelInstall);
@@ -164,6 +216,8 @@ final class Holdings implements GuardInstaller.Listener {
       recall(range);
     } else if (!range.guardIn) {
       range.install = installer.install(claim, holder.get());
+    } else {
+      serveIfFenced(range);
     }
   }
 
@@ -173,9 +227,15 @@ final class Holdings implements GuardInstaller.Listener {
     if (range != null) {
       range.install = null;
       range.guardIn = true;
-      tenures.guarded(claim.interval(), loop.clock().nanos());
       confirm(range);
-      dataPath.get().writable(claim.interval());
+      serveIfFenced(range);
+    }
+  }
+
+  private void serveIfFenced(HeldRange range) {
+    if (range.guardIn && range.controllerKnowsFenced && range.stage == Stage.HELD) {
+      tenures.guarded(range.claim.interval(), loop.clock().nanos());
+      dataPath.get().writable(range.claim.interval());
     }
   }
 

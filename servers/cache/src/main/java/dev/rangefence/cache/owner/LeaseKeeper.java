@@ -11,6 +11,7 @@ import dev.rangefence.control.lease.LeaseMessage.Renew;
 import dev.rangefence.control.lease.LeaseMessage.Renewed;
 import dev.rangefence.control.lease.LeaseMessage.Welcome;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -23,6 +24,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>There is one session at a time, with one renewal outstanding. A reply counts only on the
  * session that asked, for the renewal that it answers, and from when that was sent: however long it
  * was held up, it proves no more than it did then. A lapse changes nothing here. Only the
- * controller ends a lease.
+ * controller ends a lease, unless it shows that it has forgotten what it granted (I5).
  *
  * <p>A leader that is slow to answer may be stuck, or only busy, and hanging up would make a busy
  * one busier. So the session waits on, while a scout greets the other controllers. Only a scout
@@ -53,17 +55,15 @@ final class LeaseKeeper {
   private static final int MAX_SCOUT_TICKS = 10;
   private static final int MAX_SESSION_TICKS = 30;
 
-  /** The pause doubles up to this, so that a thousand servers do not swamp an election. */
-  private static final long MAX_PAUSE_MILLIS = 320;
-
-  private static final long FIRST_PAUSE_MILLIS = 10;
-
   /** The rest of the agent. */
   interface Listener {
     Renew renewal();
 
     /** A {@link Welcome}, or whatever else the controller says that is not about the lease. */
     void onMessage(LeaseMessage message);
+
+    /** Whether the welcome takes back what an earlier one or a change had said (I5). */
+    boolean isOutOfDate(Welcome welcome);
 
     void onValidityChanged(boolean valid);
 
@@ -76,14 +76,18 @@ final class LeaseKeeper {
   private final Listener listener;
   private volatile CacheServer self;
   private volatile HeldLease lease;
+  private volatile Duration term = Duration.ZERO;
   private long nonce;
   private @Nullable Session session;
   private @Nullable Session scout;
   private Timer ticker = Timer.NONE;
-  private long pauseMillis = FIRST_PAUSE_MILLIS;
+
+  /** Spreads the attempts, so that a thousand servers do not swamp an election. */
+  private final Backoff backoff = new Backoff(Duration.ofMillis(15), Duration.ofMillis(480));
+
   private boolean wasValid;
   private boolean closed;
-  private String lastWarning = "";
+  private volatile String lastWarning = "";
 
   LeaseKeeper(
       CacheServer self, List<Address> controllers, Network network, Loop loop, Listener listener) {
@@ -115,6 +119,19 @@ final class LeaseKeeper {
   /** The name under which storage knows the current lease (G10). */
   HolderId holder() {
     return new HolderId(nonce);
+  }
+
+  /** Why there is no valid lease, if there is none. For any thread. */
+  Optional<String> trouble() {
+    String why = lastWarning;
+    return lease.isValid()
+        ? Optional.empty()
+        : Optional.of(why.isEmpty() ? "no lease from the controllers" : why);
+  }
+
+  /** The term of the latest renewal, or zero. For any thread. */
+  Duration term() {
+    return term;
   }
 
   /** Drops the message if there is no session, since the next one starts from whole state. */
@@ -156,9 +173,7 @@ final class LeaseKeeper {
       session.link.close();
       session = null;
       dropScout();
-      long jittered = pauseMillis / 2 + loop.random().nextLong(pauseMillis);
-      loop.schedule(Duration.ofMillis(jittered), this::connect);
-      pauseMillis = Math.min(2 * pauseMillis, MAX_PAUSE_MILLIS);
+      loop.schedule(backoff.nextNanos(loop.random()), this::connect);
     }
   }
 
@@ -245,6 +260,13 @@ final class LeaseKeeper {
     @Override
     public void onMessage(long answered, LeaseMessage message) {
       switch (message) {
+        case Welcome welcome when listener.isOutOfDate(welcome) -> {
+          LOG.log(
+              Level.WARNING,
+              "giving up lease " + self.id() + ": the controllers have gone back in time");
+          hangUp();
+          forgetLease();
+        }
         case Welcome welcome -> {
           if (session != null && equals(scout)) {
             session.link.close();
@@ -254,10 +276,11 @@ final class LeaseKeeper {
           welcomed = true;
           self = new CacheServer(welcome.lease(), self.name(), self.address());
           listener.onMessage(welcome);
-          extend(answered, welcome.term(), welcome.controllers());
+          extend(answered, welcome.term(), welcome.controllers(), welcome.vouched());
           renewNow();
         }
-        case Renewed renewed -> extend(answered, renewed.term(), renewed.controllers());
+        case Renewed renewed ->
+            extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());
         case NotLeader notLeader -> {
           finder.learn(notLeader.controllers());
           miss(notLeader.leader());
@@ -267,6 +290,10 @@ final class LeaseKeeper {
           hangUp();
           forgetLease();
         }
+        case LeaseMessage.Halted halted -> {
+          doubtLease(halted.reason());
+          miss(null);
+        }
         case NameTaken taken -> {
           warnOnce("waiting for the name " + self.name() + ", held at " + taken.holder());
           hangUp();
@@ -275,12 +302,15 @@ final class LeaseKeeper {
       }
     }
 
-    private void extend(long answered, Duration term, List<Address> controllers) {
+    private void extend(
+        long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        lease.extend(asked, term);
+        lease.extend(asked, granted, vouched);
+        term = granted;
+        lastWarning = vouched ? "" : "the controllers are waiting for storage";
         asked = null;
-        pauseMillis = FIRST_PAUSE_MILLIS;
+        backoff.reset();
         dropScout();
         finder.learn(controllers);
         noteValidity();
@@ -289,11 +319,25 @@ final class LeaseKeeper {
 
     @Override
     public void onClosed(Closure why) {
-      if (why.rejected()) {
+      if (why.kind() == Closure.Kind.OTHER_CLUSTER) {
+        doubtLease(why.reason());
+      } else if (why.rejected()) {
         warnOnce("the controller at " + address + " refuses this server: " + why.reason());
       }
       if (equals(session) || equals(scout)) {
         miss(null);
+      }
+    }
+
+    /**
+     * Stops serving until the lease is next renewed. The controllers that granted it may be gone
+     * for good, and a cluster that is created in their place would not wait for it (I3).
+     */
+    private void doubtLease(String reason) {
+      if (equals(session)) {
+        warnOnce("the controller at " + address + " renews no lease: " + reason);
+        lease.end();
+        noteValidity();
       }
     }
 

@@ -26,6 +26,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,22 @@ public final class OwnerAgent implements Ownership {
       }
       sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
     });
+  }
+
+  /** Why this server has no valid lease, if it has none. For any thread. */
+  public Optional<String> trouble() {
+    return keeper.trouble();
+  }
+
+  /** The term of the latest renewal, or zero. For any thread. */
+  public Duration leaseTerm() {
+    return keeper.term();
+  }
+
+  /** Throws unless ranges, tenures and the map are consistent. On the agent's loop. */
+  public void checkInvariants() {
+    holdings.checkInvariants(keeper.lease());
+    maps.map().checkInvariants();
   }
 
   private void sweep() {
@@ -208,7 +225,6 @@ public final class OwnerAgent implements Ownership {
     public void onMessage(LeaseMessage message) {
       switch (message) {
         case Welcome welcome -> {
-          Invariant.check(welcome.number() >= lastChange, "a confirmed leader is up to date (L3)");
           lastChange = welcome.number();
           holdings.reset(welcome.grants(), keeper.lease());
         }
@@ -249,6 +265,11 @@ public final class OwnerAgent implements Ownership {
     }
 
     @Override
+    public boolean isOutOfDate(Welcome welcome) {
+      return welcome.number() < lastChange || welcome.grants().stream().anyMatch(holdings::isPast);
+    }
+
+    @Override
     public void onValidityChanged(boolean valid) {
       dataPath().leaseChanged(valid);
     }
@@ -256,7 +277,7 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onLeaseEnded() {
       lastChange = 0;
-      holdings.revoke(Interval.ALL);
+      holdings.endLease();
       if (leaving) {
         stop();
       }

@@ -4,6 +4,7 @@ import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.protocol.map.PositionTable;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ final class Tenures {
 
   void advance(Interval interval, Phase from, Phase to) {
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
+  }
+
+  void forEach(BiConsumer<Interval, HeldTenure> action) {
+    table.forEach(Interval.ALL, action::accept);
   }
 
   /** Returns whether there was any tenure to end. */

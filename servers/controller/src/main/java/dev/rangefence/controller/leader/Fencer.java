@@ -15,8 +15,10 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Sees to it that every former owner is fenced (L7). The new owner normally does that. If it has
@@ -36,15 +38,18 @@ final class Fencer implements GuardInstaller.Listener {
   /** For each unfenced range, by its first position: what calls off the wait or the install. */
   private final Map<Long, Timer> pending = new TreeMap<>();
 
-  Fencer(LeaderTerm reign, ControllerState state, Leases leases, Store store) {
+  Fencer(
+      LeaderTerm reign,
+      ControllerState state,
+      Leases leases,
+      Store store,
+      BiConsumer<List<Claim>, Token> refresh) {
     this.state = state;
     this.leases = leases;
     this.reign = reign;
     this.installer = new GuardInstaller(reign.loop(), store, this);
     this.fenced = new Batch<>(reign.loop(), claims -> reign.commit(new Command.Fenced(claims)));
-    this.outranked =
-        new Batch<>(
-            reign.loop(), claims -> reign.commit(new Command.Refresh(claims, highestInStorage)));
+    this.outranked = new Batch<>(reign.loop(), claims -> refresh.accept(claims, highestInStorage));
     state.ranges().unfenced().forEach(range -> watch(range, PATIENCE));
   }
 

@@ -10,8 +10,10 @@ import dev.rangefence.raft.Replica;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
  * through here, and stops for good when the period ends. That keeps a decision of one reign, such
  * as an expiry, out of a later one, before which another leader may have renewed the lease (L3).
  */
-final class LeaderTerm {
+public final class LeaderTerm {
   private static final Logger LOG = System.getLogger(LeaderTerm.class.getName());
   private static final Duration RESUBMIT_PAUSE = Duration.ofMillis(100);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(500);
@@ -32,48 +34,66 @@ final class LeaderTerm {
   private final Replica<Command, Long> replica;
   private final Loop loop;
   private final List<Timer> timers = new ArrayList<>();
+  private final Queue<Runnable> held = new ArrayDeque<>();
+  private boolean holding;
+
   private boolean over;
   private int uncommitted;
   private int watchesWithoutCommit;
 
-  LeaderTerm(Replica<Command, Long> replica, Loop loop) {
+  public LeaderTerm(Replica<Command, Long> replica, Loop loop) {
     this.replica = replica;
     this.loop = loop;
     every(WATCH_PAUSE, this::watchCommits);
   }
 
-  Loop loop() {
+  public long raftTerm() {
+    return replica.status().term();
+  }
+
+  public Loop loop() {
     return loop;
   }
 
-  long nanos() {
+  public long nanos() {
     return loop.clock().nanos();
   }
 
   /** Whether {@code period} has passed since {@code nanos}. */
-  boolean passed(Duration period, long sinceNanos) {
+  public boolean passed(Duration period, long sinceNanos) {
     return nanos() - sinceNanos >= period.toNanos();
   }
 
-  void every(Duration pause, Runnable task) {
+  public void every(Duration pause, Runnable task) {
     timers.add(loop.every(pause, task));
   }
 
-  Timer after(Duration delay, Runnable task) {
+  public Timer after(Duration delay, Runnable task) {
     return loop.schedule(delay, whileLeading(task));
   }
 
   /** Runs {@code task} after the loop's current work. */
-  void soon(Runnable task) {
+  public void soon(Runnable task) {
     loop.execute(whileLeading(task));
   }
 
   /** Submits until the command is applied. If the reign ends first, the future never completes. */
-  CompletableFuture<Long> commit(Command command) {
+  public CompletableFuture<Long> commit(Command command) {
     CompletableFuture<Long> result = new CompletableFuture<>();
-    uncommitted++;
-    submit(command, result);
+    held.add(() -> {
+      uncommitted++;
+      submit(command, result);
+    });
+    setHolding(holding);
     return result;
+  }
+
+  /** While holding, commands are kept back, in order. */
+  void setHolding(boolean hold) {
+    holding = hold;
+    while (!holding && !held.isEmpty()) {
+      held.remove().run();
+    }
   }
 
   private void submit(Command command, CompletableFuture<Long> result) {
@@ -119,12 +139,12 @@ final class LeaderTerm {
   }
 
   /** Asks some other controller to take over. */
-  CompletableFuture<Boolean> abdicate(String why) {
+  public CompletableFuture<Boolean> abdicate(String why) {
     LOG.log(Level.INFO, "offering the lead to another controller, because " + why);
     return replica.handOver();
   }
 
-  void end() {
+  public void end() {
     over = true;
     timers.forEach(Timer::cancel);
   }

@@ -57,9 +57,13 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
       case Released released -> released.claims().forEach(leader.mover::onReleased);
       case Installed installed -> installed.claims().forEach(leader.fencer::installed);
-      case WantTokens want -> leader.reign.commit(new Command.Refresh(want.claims(), want.above()));
-      case LeaseMessage.Acknowledged report when leader.history != null ->
+      case WantTokens want -> leader.refresh(want.claims(), want.above());
+      case LeaseMessage.Acknowledged report -> {
+        // Servers repeat it after each ruling, so a leader that cannot rule yet may drop it.
+        if (leader.history != null) {
           leader.history.onAcknowledged(from, report);
+        }
+      }
       default -> link.close();
     }
   }
@@ -68,6 +72,10 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     CacheServer self = hello.self();
     if (self.id() != CacheServer.NOBODY) {
       resume(call, self.id(), hello.nonce());
+      return;
+    }
+    if (!leader.isVouched()) {
+      link.close();
       return;
     }
     ServerRecord namesake = leader.leases.newestNamed(self.name());
@@ -113,7 +121,12 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     link.send(
         call,
         new Welcome(
-            known.id(), holder.term(), holder.changes(), grants, leader.reign.controllers()));
+            known.id(),
+            holder.term(),
+            holder.changes(),
+            grants,
+            leader.reign.controllers(),
+            leader.isVouched()));
     if (leader.history != null) {
       leader.history.onWelcome(known);
     }
@@ -128,7 +141,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         () -> {
           if (!from.doomed) {
             Duration term = Duration.ofNanos(from.termNanos);
-            link.send(call, new Renewed(term, leader.reign.controllers()));
+            link.send(call, new Renewed(term, leader.reign.controllers(), leader.isVouched()));
             leader.mapFeed.catchUp(from);
           }
         },

@@ -6,6 +6,7 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.LeaseHolder;
+import dev.rangefence.core.internal.Invariant;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -108,6 +109,26 @@ final class Leases {
 
   List<ServerRecord> inState(State state) {
     return all().stream().filter(tenant -> stateOf(tenant) == state).toList();
+  }
+
+  /** Throws unless there is a record for each lease and no other, and none is due too late. */
+  void checkInvariants() {
+    List<Long> live = ledger.holders().stream().map(LeaseHolder::id).toList();
+    Invariant.check(
+        live.equals(List.copyOf(tenants.keySet())), "each lease is timed, and no other");
+    Invariant.check(
+        byName.values().stream().mapToInt(List::size).sum() == tenants.size(),
+        "only current leases are indexed");
+    for (ServerRecord tenant : all()) {
+      Invariant.check(
+          byName.getOrDefault(tenant.server.name(), List.of()).contains(tenant),
+          "a lease is indexed by its name");
+      Invariant.check(
+          timeLeft(tenant).toNanos() <= tenant.termNanos, "a lease has at most one term left (L2)");
+      Invariant.check(
+          tenant.deadlineNanos - tenant.heardNanos >= tenant.termNanos,
+          "a renewal is good for a term (L2)");
+    }
   }
 
   /** Starts a new term from now, and says whether it did. Nothing is promised until confirmed. */

@@ -50,14 +50,18 @@ final class Spreader {
   Spreader(Leader leader) {
     this.leader = leader;
     this.ranges = leader.ledger.ranges();
+  }
+
+  void start() {
     leader.reign.every(TICK, this::tick);
+    planSoon();
   }
 
   /**
    * Plans are spaced by their size, or a mass event would be surveyed once for each of its parts.
    */
   void planSoon() {
-    if (!planDue) {
+    if (!planDue && leader.isVouched()) {
       planDue = true;
       int size = leader.leases.all().size() + leader.mover.all().size();
       leader.reign.after(

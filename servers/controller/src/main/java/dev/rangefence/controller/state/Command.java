@@ -4,17 +4,19 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An entry in the controllers' log. Each checks its own preconditions as it is applied, and does
  * nothing where they fail, so one that commits late or twice does no harm.
  */
 public sealed interface Command {
-  /** Cuts a new cluster into ranges. */
+  /** How clusters began before {@link Reset}. It is only read, from their logs. */
   @Tag(1)
   record Begin(int ranges, boolean sharder) implements Command {}
 
@@ -57,6 +59,29 @@ public sealed interface Command {
   /** Yields a token that is granted to nobody. */
   @Tag(12)
   record TakeFloor() implements Command {}
+
+  /** Gives the cluster its id, unless it has one (I1). */
+  @Tag(13)
+  record Identify(ClusterId cluster, boolean storageIsNew) implements Command {}
+
+  /**
+   * Starts afresh with no leases, ranges that nobody owns, and tokens above {@code above}. It
+   * founds a cluster (I2), and ends a recovery (I6).
+   */
+  @Tag(14)
+  record Reset(int ranges, boolean sharder, Token above) implements Command {}
+
+  @Tag(15)
+  record SetHalt(@Nullable Halt halt) implements Command {}
+
+  /**
+   * Records that storage has vouched for the leader of Raft term {@code term}, and skips the tokens
+   * up to {@code above}, which a forgotten leader may have issued (I5).
+   *
+   * @param newMap whether to skip map epochs as well, which makes everybody fetch a whole map
+   */
+  @Tag(16)
+  record Vouch(long term, Token above, boolean newMap) implements Command {}
 
   /** Names the instance of the database that the cluster uses from now on (H2). */
   @Tag(30)

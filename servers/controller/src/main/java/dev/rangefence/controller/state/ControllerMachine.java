@@ -23,7 +23,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   record Version1(Image image) implements Stored {}
 
   @Tag(2)
-  record Version2(Image image, Instance database) implements Stored {}
+  record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
@@ -72,7 +72,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Stored stored = new Version2(ledger.image(), ledger.database());
+    Stored stored = new Version2(ledger.image(), ledger.database(), ledger.witnessState());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -82,7 +82,8 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     ledger =
         switch (STORED.decode(bytes)) {
           case Version1(Image image) -> new ControllerState(image);
-          case Version2(Image image, Instance database) -> new ControllerState(image, database);
+          case Version2(Image image, Instance database, WitnessState witnessState) ->
+              new ControllerState(image, database, witnessState);
         };
   }
 

@@ -8,8 +8,10 @@ import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command.Handover;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
+import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.util.ArrayList;
@@ -46,6 +48,9 @@ public final class ControllerState {
     static final Image EMPTY = new Image(Token.NONE, 0, 0, 0, 0, 0, false, List.of(), List.of());
   }
 
+  /** Epochs that follow a skip start at its token times this, above any that were forgotten. */
+  private static final long EPOCHS_PER_TOKEN = 1 << 12;
+
   private final Map<Long, LeaseHolder> holders = new TreeMap<>();
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
@@ -56,13 +61,15 @@ public final class ControllerState {
   private int targetRanges;
   private boolean sharderOn;
   private Instance database;
+  private volatile WitnessState witnessState;
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
-    this(image, Instance.NONE);
+    this(image, Instance.NONE, WitnessState.NONE);
   }
 
-  ControllerState(Image image, Instance database) {
+  ControllerState(Image image, Instance database, WitnessState witnessState) {
+    this.witnessState = witnessState;
     this.database = database;
     lastToken = image.lastToken();
     lastLease = image.lastLease();
@@ -72,9 +79,13 @@ public final class ControllerState {
     sharderOn = image.sharderOn();
     image.holders().forEach(holder -> holders.put(holder.id(), holder));
     image.ranges().forEach(ranges::add);
-    List<CacheServer> servers = image.holders().stream().map(LeaseHolder::server).toList();
-    List<MapUpdate.Span> spans = image.ranges().stream().map(ControllerState::shown).toList();
-    maps.apply(new MapUpdate(0, image.epoch(), servers, spans, List.of()));
+    publishWholeMap(image.epoch());
+  }
+
+  private void publishWholeMap(long epoch) {
+    List<CacheServer> servers = holders.values().stream().map(LeaseHolder::server).toList();
+    List<MapUpdate.Span> spans = ranges.all().stream().map(ControllerState::shown).toList();
+    maps.apply(new MapUpdate(0, epoch, servers, spans, List.of()));
   }
 
   Image image() {
@@ -88,6 +99,49 @@ public final class ControllerState {
         sharderOn,
         List.copyOf(holders.values()),
         List.copyOf(ranges.all()));
+  }
+
+  /** Any thread may read it. */
+  public WitnessState witnessState() {
+    return witnessState;
+  }
+
+  /** No higher token has been issued. */
+  public Token lastToken() {
+    return lastToken;
+  }
+
+  /** The lowest token whose skip takes the map past {@code epoch}. */
+  public static Token tokenAbove(long epoch) {
+    return new Token(epoch / EPOCHS_PER_TOKEN + 1);
+  }
+
+  /** Whether there are ranges yet. */
+  public boolean hasBegun() {
+    return targetRanges > 0;
+  }
+
+  /** Throws unless the ranges, the leases and the map agree. It visits every range. */
+  public void checkInvariants() {
+    ranges.checkInvariants();
+    RangeMap map = maps.map();
+    map.checkInvariants();
+    Invariant.check(hasBegun() == (ranges.size() > 0), "a cluster that has begun has ranges");
+    for (Range range : ranges.all()) {
+      Invariant.check(!range.token().isAbove(lastToken), "a range's token was issued (G1)");
+      Invariant.check(
+          range.owner() == NOBODY || holder(range.owner()) != null,
+          "an ended lease owns nothing (L3)");
+      Invariant.check(
+          Objects.equals(map.ownerAt(range.first()), server(range.shownOwner())),
+          "the map names the last owner that is fenced in (L7)");
+    }
+    for (LeaseHolder holder : holders.values()) {
+      Invariant.check(holder.id() <= lastLease, "a lease's id was issued");
+      Invariant.check(
+          !holder.ended() || ranges.names(holder.id()), "an ended lease is kept only for the map");
+    }
+    Invariant.check(map.servers().size() == holders.size(), "the map lists the known servers");
   }
 
   public RangeTable ranges() {
@@ -145,7 +199,17 @@ public final class ControllerState {
   Effects apply(Command command) {
     effects = new Effects();
     switch (command) {
-      case Command.Begin begin -> begin(begin);
+      case Command.Begin(int count, boolean sharder) -> begin(count, sharder);
+      case Command.Identify identify -> identify(identify);
+      case Command.Reset reset -> reset(reset);
+      case Command.SetHalt(Halt halt) ->
+          witnessState =
+              new WitnessState(
+                  witnessState.cluster(),
+                  witnessState.storageIsNew(),
+                  witnessState.vouchedTerm(),
+                  halt);
+      case Command.Vouch vouch -> vouch(vouch);
       case Command.Join join -> effects.result = join(join);
       case Command.Expire expire -> expire(expire.lease());
       case Command.Retire retire -> retire(retire.lease());
@@ -172,10 +236,42 @@ public final class ControllerState {
     database = new Instance(instance.id(), instance.lineage(), database.mark().max(mark));
   }
 
-  private void begin(Command.Begin begin) {
+  private void identify(Command.Identify identify) {
+    if (witnessState.cluster() == null) {
+      witnessState =
+          new WitnessState(identify.cluster(), identify.storageIsNew(), 0, witnessState.halt());
+    }
+  }
+
+  /** No leader serves while this applies, so it has no effects to pass on. */
+  private void reset(Command.Reset reset) {
+    if (reset.above().isAbove(lastToken)) {
+      List.copyOf(ranges.all()).forEach(ranges::remove);
+      holders.clear();
+      targetRanges = 0;
+      begin(reset.ranges(), reset.sharder());
+      witnessState =
+          new WitnessState(witnessState.cluster(), false, witnessState.vouchedTerm(), null);
+      skip(reset.above(), true);
+    }
+  }
+
+  private void vouch(Command.Vouch vouch) {
+    witnessState = new WitnessState(witnessState.cluster(), false, vouch.term(), null);
+    skip(vouch.above(), vouch.newMap());
+  }
+
+  private void skip(Token above, boolean newMap) {
+    lastToken = lastToken.max(above);
+    if (newMap) {
+      publishWholeMap(Math.max(epoch() + 1, lastToken.value() * EPOCHS_PER_TOKEN));
+    }
+  }
+
+  private void begin(int count, boolean sharder) {
     if (targetRanges == 0) {
-      targetRanges = begin.ranges();
-      sharderOn = begin.sharder();
+      targetRanges = count;
+      sharderOn = sharder;
       for (Interval interval : Interval.ALL.divide(targetRanges)) {
         add(new Range(interval, NOBODY, Token.NONE, 0, NOBODY, Token.NONE));
       }

@@ -82,6 +82,29 @@ public final class RangeTable {
         .toList();
   }
 
+  /** Throws unless the ranges cover every position once, and the indexes agree with them. */
+  void checkInvariants() {
+    long next = Long.MIN_VALUE;
+    Map<Long, Integer> shown = new TreeMap<>();
+    for (Range range : all.values()) {
+      Invariant.check(range.first() == next, "each range starts where the last one ends");
+      next = range.interval().last() + 1;
+      Invariant.check(!range.shownToken().isAbove(range.token()), "a range's tokens rise (G1)");
+      Invariant.check(
+          range.isFenced() != unfenced.containsKey(range.first()), "unfenced ranges are indexed");
+      Portion owners = portions.get(range.owner());
+      Invariant.check(
+          owners != null && range.equals(owners.owned.get(range.first())),
+          "a range is indexed by its owner");
+      shown.merge(range.shownOwner(), 1, Integer::sum);
+    }
+    Invariant.check(next == Long.MIN_VALUE, "the last range ends at the last position");
+    int owned = portions.values().stream().mapToInt(portion -> portion.owned.size()).sum();
+    Invariant.check(owned == all.size(), "only current ranges are indexed");
+    portions.forEach((lease, portion) ->
+        Invariant.check(portion.shown == shown.getOrDefault(lease, 0), "shown ranges are counted"));
+  }
+
   void add(Range range) {
     Invariant.check(all.put(range.first(), range) == null, "ranges do not overlap");
     if (!range.isFenced()) {

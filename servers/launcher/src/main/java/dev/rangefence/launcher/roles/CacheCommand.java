@@ -42,6 +42,6 @@ public final class CacheCommand extends MemberCommand {
     store.check();
     CacheSettings settings = new CacheSettings(memoryBytes, threads, handoverBytes);
     HeapLimit.aimFor(settings.heapBytes());
-    return process -> CacheNode.start(process.host(), settings, store.open(process.host()));
+    return process -> CacheNode.start(process.host(), settings, () -> store.open(process.host()));
   }
 }

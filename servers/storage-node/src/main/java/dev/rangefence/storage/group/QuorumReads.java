@@ -126,12 +126,12 @@ final class QuorumReads {
         () -> {
           List<Tablet> owned =
               term.tablets().all().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+          // A tablet that has lost its floor knows no token. It must answer all the same, since
+          // it gets a floor only from controllers that storage has vouched for.
           Reply reply =
-              owned.stream().anyMatch(Tablet::isFloorLost)
-                  ? new Later()
-                  : new HighestToken(
-                      owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
-                      owned.stream().map(Tablet::bounds).toList());
+              new HighestToken(
+                  owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
+                  owned.stream().map(Tablet::bounds).toList());
           return _ -> reply;
         });
   }

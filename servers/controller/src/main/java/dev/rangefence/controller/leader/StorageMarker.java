@@ -1,0 +1,75 @@
+package dev.rangefence.controller.leader;
+
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.Store;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a token that nobody holds into storage whenever the leader or the voters have changed (I4).
+ * Every copy of the controllers from before the change is then older than storage, even while no
+ * range moves. So a former leader that still has a majority, of twins or of former voters, halts at
+ * its next look.
+ *
+ * <p>The token guards a single position. Should a key hash to it, its owner takes a fresh token.
+ */
+final class StorageMarker implements GuardInstaller.Listener {
+  private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
+  private static final Interval POSITION = Interval.at(Long.MAX_VALUE);
+
+  private final LeaderTerm reign;
+  private final ControllerState ledger;
+  private final GuardInstaller installer;
+  private List<Address> marked = List.of();
+  private GuardInstaller.@Nullable Install install;
+
+  StorageMarker(LeaderTerm reign, ControllerState ledger, Store store) {
+    this.reign = reign;
+    this.ledger = ledger;
+    this.installer = new GuardInstaller(reign.loop(), store, this);
+  }
+
+  /** Call it before this leader has issued a token: the last one is then the end of its skip. */
+  void start() {
+    marked = reign.controllers();
+    mark(ledger.lastToken());
+    reign.every(CHECK_PAUSE, this::checkVoters);
+  }
+
+  void close() {
+    if (install != null) {
+      install.cancel();
+    }
+  }
+
+  private void checkVoters() {
+    if (!reign.controllers().equals(marked)) {
+      marked = reign.controllers();
+      reign.commit(new Command.TakeFloor()).thenAccept(token -> mark(new Token(token)));
+    }
+  }
+
+  private void mark(Token token) {
+    close();
+    install = installer.install(new Claim(POSITION, token), HolderId.NOBODY);
+  }
+
+  @Override
+  public void installed(Claim claim) {
+    install = null;
+  }
+
+  /** A higher token does as well. */
+  @Override
+  public void outranked(Claim claim, Token above) {
+    install = null;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.rangefence.controller.state;
+
+/** Why the controllers have stopped: storage shows that their state is not its history's (I4). */
+public enum Halt {
+  /** Storage is in use, and the controllers know nothing. */
+  STATE_LOST(
+      "these controllers are empty, but storage holds a cluster's data. If other controllers of"
+          + " that cluster still work, point this one at them. Otherwise run 'rangefence recover'"),
+
+  /** Storage has a token that the controllers have not issued. */
+  STATE_OLD(
+      "these controllers are older than storage, as after a restore from a copy. If other"
+          + " controllers of the cluster still work, wipe this one. Otherwise run 'rangefence"
+          + " recover'"),
+
+  /** Storage has another id, or none. */
+  OTHER_STORAGE(
+      "storage is empty or another cluster's, and not the one that these controllers ran on. Bring"
+          + " that one back, or wipe the controllers' folders to start again with what is there");
+
+  private final String advice;
+
+  Halt(String advice) {
+    this.advice = advice;
+  }
+
+  /** What is wrong and what to do, for an operator. */
+  public String advice() {
+    return advice;
+  }
+
+  /** Whether rebuilding the controllers from storage would end it. */
+  public boolean isRecoverable() {
+    return this != OTHER_STORAGE;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.rangefence.controller.witness;
+
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.LeaderTerm;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.Store;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.Sighting;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes sure that nothing is left of the leases that lost controllers granted (I6).
+ *
+ * <p>First it raises every guard to a fence above all of storage's tokens. That stops the writes of
+ * former owners, and halts any former controller that still runs, at its next look at storage. Then
+ * it waits for the longest term that a lease can have: a former owner may be cut off, and serves
+ * hits until its lease runs out. Those hits stay right, since nobody can write meanwhile.
+ */
+final class Recovery implements GuardInstaller.Listener {
+  /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
+  private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1500);
+
+  private final LeaderTerm term;
+  private final Store store;
+  private final Token fence;
+  private final CompletableFuture<Void> done = new CompletableFuture<>();
+  private GuardInstaller.@Nullable Install install;
+  private String progress = "waiting for storage to fence every former owner";
+
+  Recovery(LeaderTerm term, Store store, Token fence) {
+    this.term = term;
+    this.store = store;
+    this.fence = fence;
+  }
+
+  /** Fails if some other controller has outranked the fence. It can then be tried again. */
+  CompletableFuture<Void> outlastEarlierLeases() {
+    if (store instanceof RestorableStore database) {
+      // Nobody has ruled on the database yet. That is done once the controllers work again.
+      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), term::soon);
+    } else {
+      fence();
+    }
+    return done;
+  }
+
+  String progress() {
+    return progress;
+  }
+
+  void cancel() {
+    if (install != null) {
+      install.cancel();
+    }
+  }
+
+  private void fenceThrough(RestorableStore database, Sighting seen) {
+    if (seen instanceof Sighting.Instance instance) {
+      database.gate().follow(new Ruling.Open(instance.id(), CommitMark.NONE));
+      fence();
+    } else {
+      done.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
+    }
+  }
+
+  private void fence() {
+    install =
+        new GuardInstaller(term.loop(), store, this)
+            .install(new Claim(Interval.ALL, fence), HolderId.NOBODY);
+  }
+
+  @Override
+  public void installed(Claim claim) {
+    progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
+    term.after(WAIT, () -> done.complete(null));
+  }
+
+  @Override
+  public void outranked(Claim claim, Token above) {
+    done.completeExceptionally(
+        new IllegalStateException("other controllers are still issuing tokens"));
+  }
+
+  /** A database that has restarted since the look takes nothing until it is looked at again. */
+  @Override
+  public void unanswered(long position) {
+    cancel();
+    done.completeExceptionally(new IllegalStateException("storage does not answer"));
+  }
+}

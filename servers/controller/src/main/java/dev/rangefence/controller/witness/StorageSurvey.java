@@ -1,0 +1,46 @@
+package dev.rangefence.controller.witness;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Token;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.ExternalStorage;
+import dev.rangefence.store.Store;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out whose storage the controllers have before them. It works before they have an id. */
+@FunctionalInterface
+public interface StorageSurvey {
+  /**
+   * @param cluster the id that storage has, if any
+   * @param used whether it has ever served a cluster. Known only to a survey without an id.
+   */
+  record Finding(@Nullable ClusterId cluster, boolean used) {}
+
+  /**
+   * Call it on the controller's loop. The future completes on any thread, and fails, with a message
+   * for an operator, while storage gives no clear answer.
+   *
+   * @param ours the id in the controllers' state
+   */
+  CompletableFuture<Finding> survey(@Nullable ClusterId ours);
+
+  /** For a database, which {@code store} must have been opened on. */
+  static StorageSurvey of(ExternalStorage database, Store store, Loop loop) {
+    return ours ->
+        database
+            .clusterId()
+            .thenComposeAsync(
+                theirs -> {
+                  database.belongTo(ours == null ? theirs : ours);
+                  return ours == null
+                      ? store
+                          .highestToken()
+                          .thenApply(highest -> new Finding(theirs, highest.isAbove(Token.NONE)))
+                      : completedFuture(new Finding(theirs, true));
+                },
+                loop);
+  }
+}

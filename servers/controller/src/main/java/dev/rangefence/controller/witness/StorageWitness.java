@@ -1,0 +1,263 @@
+package dev.rangefence.controller.witness;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.LeaderTerm;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.Halt;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.Causes;
+import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Store;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has storage vouch for one leader, before it acts and then once a second (I4).
+ *
+ * <pre>
+ * no id --storage unused, or 'recover'--> identified --no token in storage--> begun
+ * begun --storage has no token above the last one issued--> vouched for
+ * any   --storage has one, or is another cluster's--> halted --'recover', or it is put right--> begun
+ * </pre>
+ *
+ * <p>Controllers cannot tell a restart from a restore, but storage can. A server serves a range
+ * only after the controllers have recorded that its guard is in (I5). So if a forgotten grant was
+ * ever used, its token was in storage before this leader took over, and the first look finds it.
+ * Tokens that were forgotten and never used are skipped.
+ *
+ * <p>A halt is written to the log, so that every controller reports it. It lasts only as long as
+ * its cause: no token is issued meanwhile, so waiting cannot hide it.
+ */
+public final class StorageWitness {
+  private static final Logger LOG = System.getLogger(StorageWitness.class.getName());
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration LOOK_PAUSE = Duration.ofSeconds(1);
+
+  /** Longer than an election in storage. The next leader may have a better link to it. */
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /**
+   * A new cluster starts at a random token, so that a version from an earlier cluster matches one
+   * of this cluster's with odds below 1 in 10^11 (I2). That leaves three quarters of all tokens.
+   */
+  private static final long FIRST_TOKENS = 1L << 37;
+
+  private static final int MIN_SKIP = 1 << 16;
+
+  /** The controller that this witness speaks to. */
+  public interface Listener {
+    /** The leader may now act. After a halt, this comes again. */
+    void onVouched();
+
+    /** A look that began at {@code wallMillis} found the cluster at work (I3). */
+    void onAgreed(ClusterId cluster, long wallMillis);
+
+    /** Whether the next leader may have forgotten map epochs that are still in use. */
+    boolean needsNewMap();
+  }
+
+  private final LeaderTerm term;
+  private final ControllerState state;
+  private final ControllerSettings settings;
+  private final Affiliation affiliation;
+  private final StorageSurvey survey;
+  private final Store store;
+  private final Listener listener;
+  private final List<Runnable> afterNextLook = new ArrayList<>();
+  private @Nullable Recovery recovery;
+  private boolean recoveryWanted;
+  private boolean vouched;
+  private boolean looking;
+  private long lookedNanos;
+  private long waitingSinceNanos;
+  private volatile @Nullable String waitingFor = "storage has yet to answer";
+
+  /** {@code term} must be its own: the witness outlasts the leaders that it vouches for. */
+  public StorageWitness(
+      LeaderTerm term,
+      ControllerState state,
+      ControllerSettings settings,
+      Affiliation affiliation,
+      StorageSurvey survey,
+      Store store,
+      Listener listener) {
+    this.term = term;
+    this.state = state;
+    this.settings = settings;
+    this.affiliation = affiliation;
+    this.survey = survey;
+    this.store = store;
+    this.listener = listener;
+    this.waitingSinceNanos = term.nanos();
+    term.every(TICK, this::tick);
+    term.soon(this::tick);
+  }
+
+  /** What keeps storage from vouching, or null once it has. For any thread. */
+  public @Nullable String waitingFor() {
+    return waitingFor;
+  }
+
+  /** Runs {@code task} if a look that starts after this call finds nothing wrong. */
+  public void afterNextLook(Runnable task) {
+    afterNextLook.add(task);
+  }
+
+  /** Starts a recovery unless one is under way, and says how far it has got. */
+  public String recover() {
+    recoveryWanted = true;
+    return recovery != null
+        ? recovery.progress()
+        : Objects.requireNonNullElse(waitingFor, "starting");
+  }
+
+  public void close() {
+    term.end();
+    if (recovery != null) {
+      recovery.cancel();
+    }
+  }
+
+  private void tick() {
+    boolean settled = vouched || (state.witnessState().halt() != null && !recoveryWanted);
+    if (!looking
+        && (!settled || !afterNextLook.isEmpty() || term.passed(LOOK_PAUSE, lookedNanos))) {
+      look();
+    }
+    if (settled || recoveryWanted || state.witnessState().cluster() == null || !state.hasBegun()) {
+      waitingSinceNanos = term.nanos();
+    } else if (term.passed(PATIENCE, waitingSinceNanos)) {
+      waitingSinceNanos = term.nanos();
+      term.abdicate("storage does not answer this controller");
+    }
+  }
+
+  private void look() {
+    looking = true;
+    lookedNanos = term.nanos();
+    List<Runnable> waiting = List.copyOf(afterNextLook);
+    afterNextLook.clear();
+    long wallMillis = term.loop().clock().wallMillis();
+    ClusterId ours = state.witnessState().cluster();
+    survey
+        .survey(ours)
+        .thenComposeAsync(
+            found -> ours == null ? identify(found) : examine(ours, found), term::soon)
+        .whenCompleteAsync(
+            (_, failure) -> {
+              looking = false;
+              if (failure != null) {
+                afterNextLook.addAll(waiting);
+                waitingFor = vouched ? null : Causes.unwrap(failure).getMessage();
+              } else if (vouched && ours != null) {
+                listener.onAgreed(ours, wallMillis);
+                waiting.forEach(Runnable::run);
+              }
+            },
+            term::soon);
+  }
+
+  /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
+  private CompletableFuture<Void> identify(StorageSurvey.Finding found) {
+    ClusterId onDisk = affiliation.id();
+    boolean servedBefore =
+        state.ranges().all().stream().anyMatch(range -> range.shownToken().isAbove(Token.NONE));
+    if ((onDisk != null && !onDisk.equals(found.cluster())) || (servedBefore && !found.used())) {
+      return halt(Halt.OTHER_STORAGE);
+    } else if (found.used() && !state.hasBegun() && !recoveryWanted) {
+      return halt(Halt.STATE_LOST);
+    }
+    Loop loop = term.loop();
+    ClusterId id =
+        found.cluster() != null
+            ? found.cluster()
+            : ClusterId.draw(loop.random(), loop.clock().wallMillis());
+    LOG.log(Level.INFO, "the cluster's id is " + id);
+    return commit(new Command.Identify(id, !found.used()));
+  }
+
+  private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
+    return ours.equals(found.cluster())
+        ? store.highestToken().thenComposeAsync(this::judge, term::soon)
+        : halt(Halt.OTHER_STORAGE);
+  }
+
+  private CompletableFuture<Void> judge(Token highest) {
+    if (isBehind(highest)) {
+      return recoveryWanted
+          ? rebuild(highest)
+          : halt(state.hasBegun() ? Halt.STATE_OLD : Halt.STATE_LOST);
+    } else if (!state.hasBegun()) {
+      return commit(new Command.Reset(settings.ranges(), settings.sharder(), firstToken()));
+    } else if (vouched) {
+      return completedFuture(null);
+    }
+    return term.commit(
+            new Command.Vouch(term.raftTerm(), skipFrom(state.lastToken()), listener.needsNewMap()))
+        .thenRun(() -> {
+          vouched = true;
+          recoveryWanted = false;
+          waitingFor = null;
+          listener.onVouched();
+        });
+  }
+
+  private CompletableFuture<Void> commit(Command command) {
+    return term.commit(command).thenAccept(_ -> {});
+  }
+
+  private boolean isBehind(Token highestInStorage) {
+    return highestInStorage.isAbove(state.lastToken());
+  }
+
+  private Token firstToken() {
+    return skipFrom(new Token(term.loop().random().nextLong(FIRST_TOKENS)));
+  }
+
+  /** The skip is random in part, so that two restores of one copy do not go on alike. */
+  private Token skipFrom(Token token) {
+    long forgotten = MIN_SKIP + 4L * Math.max(settings.ranges(), state.ranges().size());
+    return new Token(token.value() + forgotten + term.loop().random().nextInt(MIN_SKIP));
+  }
+
+  private CompletableFuture<Void> halt(Halt cause) {
+    vouched = false;
+    recoveryWanted = false;
+    waitingFor = cause.advice();
+    if (state.witnessState().halt() == cause) {
+      return completedFuture(null);
+    }
+    return term.commit(new Command.SetHalt(cause))
+        .thenRun(() -> LOG.log(Level.ERROR, cause.advice()));
+  }
+
+  private CompletableFuture<Void> rebuild(Token highest) {
+    Token fence = skipFrom(highest);
+    Recovery running = new Recovery(term, store, fence);
+    recovery = running;
+    boolean begun = state.hasBegun();
+    Command reset =
+        new Command.Reset(
+            begun ? state.targetRanges() : settings.ranges(),
+            begun ? state.sharderOn() : settings.sharder(),
+            fence);
+    return running
+        .outlastEarlierLeases()
+        .thenCompose(_ -> term.commit(reset))
+        .thenRun(() ->
+            LOG.log(
+                Level.WARNING, "the controllers were rebuilt from storage, above token " + fence))
+        .whenComplete((_, _) -> recovery = null);
+  }
+}

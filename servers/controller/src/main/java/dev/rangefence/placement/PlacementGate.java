@@ -1,0 +1,27 @@
+package dev.rangefence.placement;
+
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.store.directory.PlacementMessage;
+
+/** What placement must ask of the controllers beside it. It calls from its own loop. */
+public interface PlacementGate {
+  /** For placement that runs alone. */
+  PlacementGate OPEN =
+      new PlacementGate() {
+        @Override
+        public boolean admits(Peer caller, PlacementMessage request) {
+          return true;
+        }
+
+        @Override
+        public boolean storageIsNew() {
+          return true;
+        }
+      };
+
+  /** Whether the caller is known to belong to this cluster (I1). */
+  boolean admits(Peer caller, PlacementMessage request);
+
+  /** Whether an empty plan means a new cluster. If not, empty tablets would hide lost data. */
+  boolean storageIsNew();
+}
