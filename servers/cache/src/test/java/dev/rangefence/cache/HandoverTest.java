@@ -29,6 +29,26 @@ final class HandoverTest extends Story {
   }
 
   @Test
+  void aCopyThatOutrunsStoragesChecksIsStillCheckedWhole() {
+    Node roomy = node("c", 16 << 20);
+    String[] keys = IntStream.range(0, 40_000).mapToObj(i -> "{t}" + i).toArray(String[]::new);
+    for (int first = 0; first < keys.length; first += 1000) {
+      Draft draft = new Draft();
+      IntStream.range(first, first + 1000).forEach(i -> draft.put(keys[i], "v"));
+      committed(client.write(draft.done()));
+    }
+    move(a, roomy);
+    Runnable letChecksReturn = roomy.stores().reads.shut();
+    prefetch(a, roomy);
+    world.runFor(Duration.ofSeconds(1));
+
+    letChecksReturn.run();
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(roomy.cache().count(Count.HANDOVER_CHECKS)).isEqualTo(keys.length);
+  }
+
+  @Test
   void whatWasWrittenAfterTheCopyIsNotServedFromIt() {
     committed(client.put("changed", "old"));
     committed(client.put("deleted", "old"));

@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
+import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
@@ -10,7 +11,9 @@ import dev.rangefence.protocol.CacheStats.Count;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -43,6 +46,9 @@ final class Hints {
   /** Hints that arrived after their guard, which no sweep will come for. */
   private final Queue<Key> late = new ArrayDeque<>();
 
+  /** By slice, where late hints lie that the queue had no room for. They get a sweep after all. */
+  private final Map<Integer, Interval> overflow = new TreeMap<>();
+
   private int lateChecks;
 
   Hints(Shard shard) {
@@ -58,16 +64,33 @@ final class Hints {
         int uses = Math.clamp(hint.uses(), 0, Entry.MAX_USES);
         long sinceNanos = nowNanos - hint.ageNanos();
         shard.partition().put(hint.key(), hint.version(), value, sinceNanos, HANDED_OVER, uses);
-        if (shard.unbrokenTenureAt(hint.key().position()) != null && late.size() < MAX_LATE) {
-          late.add(hint.key());
+        if (shard.unbrokenTenureAt(hint.key().position()) != null) {
+          noteLate(hint.key());
         }
       }
     }
     checkLate();
   }
 
+  private void noteLate(Key key) {
+    long position = key.position();
+    if (late.size() < MAX_LATE) {
+      late.add(key);
+    } else {
+      overflow.merge(
+          Slices.of(position),
+          new Interval(position, position),
+          (part, _) ->
+              new Interval(Math.min(part.first(), position), Math.max(part.last(), position)));
+    }
+  }
+
   /** Keys gather while checks are out, so a copy never waits for storage, nor floods it. */
   private void checkLate() {
+    if (late.isEmpty()) {
+      overflow.values().forEach(this::check);
+      overflow.clear();
+    }
     if (lateChecks < CONCURRENT_LATE_CHECKS && !late.isEmpty()) {
       List<Key> keys = new ArrayList<>();
       while (keys.size() < KEYS_PER_CHECK && !late.isEmpty()) {
