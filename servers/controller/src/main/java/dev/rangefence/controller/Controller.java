@@ -45,7 +45,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One controller. It always keeps a replica of the ledger, runs a {@link Leader} for as long as it
+ * One controller. It always keeps a replica of the state, runs a {@link Leader} for as long as it
  * leads, and otherwise points callers to the one that does. A {@link StorageWitness} decides when
  * that leader may act (I4).
  */
@@ -108,7 +108,7 @@ public final class Controller {
     this.replica = consensus.open(GROUP, founders, machine, loop, witnesses);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
     server.answer(AdminMessage.PROTOCOL, loop, this::answerAdmin);
-    loop.every(Duration.ofSeconds(1), () -> meters.update(machine.ledger(), leader));
+    loop.every(Duration.ofSeconds(1), () -> meters.update(machine.state(), leader));
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
 
@@ -119,7 +119,7 @@ public final class Controller {
 
   /** For any thread. */
   public WitnessState witnessState() {
-    return machine.ledger().witnessState();
+    return machine.state().witnessState();
   }
 
   /**
@@ -137,7 +137,7 @@ public final class Controller {
 
   /** This replica's range map. For any thread. */
   public RangeMap map() {
-    return machine.ledger().maps().map();
+    return machine.state().maps().map();
   }
 
   /** Why the cluster cannot count on this controller just now. For any thread. */
@@ -177,7 +177,7 @@ public final class Controller {
 
   /** Throws unless the state, and the leader's tables if it leads, are consistent. On the loop. */
   public void checkInvariants() {
-    machine.ledger().checkInvariants();
+    machine.state().checkInvariants();
     if (leader != null) {
       leader.checkInvariants();
     }
@@ -292,7 +292,7 @@ public final class Controller {
       witness =
           new StorageWitness(
               new LeaderTerm(replica, loop),
-              machine.ledger(),
+              machine.state(),
               settings,
               affiliation,
               survey,
@@ -329,7 +329,7 @@ public final class Controller {
           new Leader(
               self,
               settings,
-              machine.ledger(),
+              machine.state(),
               replica,
               loop,
               store,

@@ -36,15 +36,15 @@ final class ControllerMeters {
             .register(registry);
   }
 
-  void update(ControllerState ledger, @Nullable Leader leader) {
+  void update(ControllerState state, @Nullable Leader leader) {
     figures =
         new Figures(
             leader != null,
-            ledger.holders().size(),
-            ledger.ranges().size(),
+            state.holders().size(),
+            state.ranges().size(),
             leader == null ? 0 : leader.unsettledRanges(),
-            ledger.moves(),
-            ledger.expiredLeases());
+            state.moves(),
+            state.expiredLeases());
   }
 
   void moved(long nanos) {

@@ -38,7 +38,7 @@ final class Tenures {
   }
 
   void forEach(BiConsumer<Interval, HeldTenure> action) {
-    table.forEach(Interval.ALL, action::accept);
+    table.forEach(Interval.ALL, action);
   }
 
   /** Returns whether there was any tenure to end. */

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 
 /**
- * Carries out admin requests. Each is compared with the ledger: if that is as asked, the request is
+ * Carries out admin requests. Each is compared with the state: if that is as asked, the request is
  * done, and otherwise one step is taken towards it. So a client may ask again, also of a new
  * leader.
  */
@@ -39,7 +39,7 @@ final class AdminRequests {
   AdminRequests(Leader leader, LongConsumer movedInNanos) {
     this.movedInNanos = movedInNanos;
     this.leader = leader;
-    this.ranges = leader.ledger.ranges();
+    this.ranges = leader.state.ranges();
   }
 
   CompletableFuture<AdminMessage> handle(AdminMessage request) {
@@ -55,10 +55,10 @@ final class AdminRequests {
       case AdminMessage.Merge merge -> merge(merge.position());
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
       case AdminMessage.SetSharder sharder ->
-          leader.reign.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+          leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
       case AdminMessage.TakeFloor _ ->
           leader
-              .reign
+              .leaderTerm
               .commit(new Command.TakeFloor())
               .thenApply(token -> new AdminMessage.Floor(new Token(token)));
       case AdminMessage.AcceptLoss accept ->
@@ -95,19 +95,19 @@ final class AdminRequests {
     Range range = ranges.at(position);
     Move move = leader.mover.of(range);
     if (move == null && range.isFenced() && range.owner() == target.id()) {
-      leader.pins.pin(range);
+      leader.pinned.pin(range);
       return reply(located(position));
     }
     if (move == null || move.to != target.id()) {
-      State state = leader.leases.stateOf(target);
-      if (state == State.DRAINING || state == State.UNFIT) {
+      State health = leader.leases.stateOf(target);
+      if (health == State.DRAINING || health == State.UNFIT) {
         return reply(new Refused(name + " " + whyItTakesNothing(target)));
       }
-      if (state == State.SILENT || !leader.mover.isAtRest(range)) {
-        String why = state == State.SILENT ? name + " is silent" : "the range is already moving";
+      if (health == State.SILENT || !leader.mover.isAtRest(range)) {
+        String why = health == State.SILENT ? name + " is silent" : "the range is already moving";
         return reply(new NotYet(why, false));
       }
-      leader.pins.pin(range);
+      leader.pinned.pin(range);
       move = startTimed(range, target);
     }
     return move.done.thenApply(arrived ->
@@ -116,21 +116,21 @@ final class AdminRequests {
 
   /** A slow move outlasts the request that started it, so it is timed here. */
   private Move startTimed(Range range, ServerRecord target) {
-    long startNanos = leader.reign.nanos();
+    long startNanos = leader.leaderTerm.nanos();
     Move move = leader.mover.start(range, target, PATIENCE);
     move.done.thenAccept(arrived -> {
       if (arrived) {
-        movedInNanos.accept(leader.reign.nanos() - startNanos);
+        movedInNanos.accept(leader.leaderTerm.nanos() - startNanos);
       }
     });
     return move;
   }
 
-  private String whyItTakesNothing(ServerRecord tenant) {
-    if (tenant.leaving) {
+  private String whyItTakesNothing(ServerRecord server) {
+    if (server.leaving) {
       return "is stopping";
     }
-    return leader.leases.isDrained(tenant)
+    return leader.leases.isDrained(server)
         ? "is drained; restart it or undo its drain first"
         : "is unfit: storage or its clients have lately been out of its reach. It takes ranges"
             + " again by itself once that has passed";
@@ -138,7 +138,7 @@ final class AdminRequests {
 
   private CompletableFuture<AdminMessage> split(long position) {
     Range range = ranges.at(position);
-    leader.pins.pin(range);
+    leader.pinned.pin(range);
     if (range.first() == position) {
       return reply(new Done());
     }
@@ -148,7 +148,7 @@ final class AdminRequests {
     if (!leader.mover.isAtRest(range)) {
       return reply(new NotYet("the range is moving", false));
     }
-    return leader.reign.commit(new Command.Split(position)).thenCompose(_ -> split(position));
+    return leader.leaderTerm.commit(new Command.Split(position)).thenCompose(_ -> split(position));
   }
 
   private CompletableFuture<AdminMessage> merge(long position) {
@@ -166,25 +166,28 @@ final class AdminRequests {
     if (low.owner() != high.owner()) {
       return reply(new Refused("the two ranges have different owners; move one of them first"));
     }
-    return leader.reign.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
+    return leader.leaderTerm.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
   }
 
   private CompletableFuture<AdminMessage> drain(String name, boolean drained) {
-    ServerRecord tenant = leader.leases.newestNamed(name);
-    if (tenant == null) {
+    ServerRecord server = leader.leases.newestNamed(name);
+    if (server == null) {
       return unknown(name);
     }
-    if (!drained && tenant.leaving) {
+    if (!drained && server.leaving) {
       return reply(new Refused(name + " is stopping"));
     }
     if (!drained) {
-      leader.fitness.pardon(tenant);
-      return leader.reign.commit(new Command.Drain(tenant.id(), false)).thenApply(_ -> new Done());
+      leader.fitness.pardon(server);
+      return leader
+          .leaderTerm
+          .commit(new Command.Drain(server.id(), false))
+          .thenApply(_ -> new Done());
     }
-    if (leader.leases.isDrained(tenant)) {
-      int left = ranges.ownedBy(tenant.id()).size();
+    if (leader.leases.isDrained(server)) {
+      int left = ranges.ownedBy(server.id()).size();
       return reply(
-          ranges.names(tenant.id())
+          ranges.names(server.id())
               ? new NotYet(name + " still has " + left + " ranges", true)
               : new Done());
     }
@@ -192,15 +195,15 @@ final class AdminRequests {
       // Two drains at once would each count on the other's server, and leave none.
       return reply(new NotYet("another drain is being recorded", false));
     }
-    if (leader.leases.inState(State.UP).stream().allMatch(tenant::equals)) {
+    if (leader.leases.inState(State.UP).stream().allMatch(server::equals)) {
       String why = "no other cache server is up to take the ranges of " + name;
-      boolean hope = leader.leases.inState(State.SILENT).stream().anyMatch(t -> !t.equals(tenant));
+      boolean hope = leader.leases.inState(State.SILENT).stream().anyMatch(t -> !t.equals(server));
       return reply(hope ? new NotYet(why, false) : new Refused(why));
     }
     committingDrain = true;
     return leader
-        .reign
-        .commit(new Command.Drain(tenant.id(), true))
+        .leaderTerm
+        .commit(new Command.Drain(server.id(), true))
         .whenComplete((_, _) -> committingDrain = false)
         .thenRun(leader.spreader::planSoon)
         .thenApply(_ -> new NotYet(name + " is being drained", true));

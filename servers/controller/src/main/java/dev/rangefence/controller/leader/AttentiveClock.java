@@ -12,19 +12,19 @@ final class AttentiveClock {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
-  private final LeaderTerm reign;
+  private final LeaderTerm leaderTerm;
   private long atTickNanos;
   private long tickedNanos;
 
-  AttentiveClock(LeaderTerm reign) {
-    this.reign = reign;
-    this.tickedNanos = reign.nanos();
-    reign.every(TICK, this::tick);
+  AttentiveClock(LeaderTerm leaderTerm) {
+    this.leaderTerm = leaderTerm;
+    this.tickedNanos = leaderTerm.nanos();
+    leaderTerm.every(TICK, this::tick);
   }
 
   /** Starts at zero. */
   long nanos() {
-    return atTickNanos + Math.min(reign.nanos() - tickedNanos, MAX_STEP_NANOS);
+    return atTickNanos + Math.min(leaderTerm.nanos() - tickedNanos, MAX_STEP_NANOS);
   }
 
   boolean passed(Duration period, long sinceNanos) {
@@ -32,7 +32,7 @@ final class AttentiveClock {
   }
 
   private void tick() {
-    long now = reign.nanos();
+    long now = leaderTerm.nanos();
     atTickNanos += Math.min(now - tickedNanos, MAX_STEP_NANOS);
     tickedNanos = now;
   }

@@ -27,7 +27,7 @@ import java.util.function.BiConsumer;
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private final LeaderTerm reign;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final GuardInstaller installer;
@@ -39,17 +39,19 @@ final class Fencer implements GuardInstaller.Listener {
   private final Map<Long, Timer> pending = new TreeMap<>();
 
   Fencer(
-      LeaderTerm reign,
+      LeaderTerm leaderTerm,
       ControllerState state,
       Leases leases,
       Store store,
       BiConsumer<List<Claim>, Token> refresh) {
     this.state = state;
     this.leases = leases;
-    this.reign = reign;
-    this.installer = new GuardInstaller(reign.loop(), store, this);
-    this.fenced = new Batch<>(reign.loop(), claims -> reign.commit(new Command.Fenced(claims)));
-    this.outranked = new Batch<>(reign.loop(), claims -> refresh.accept(claims, highestInStorage));
+    this.leaderTerm = leaderTerm;
+    this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
+    this.fenced =
+        new Batch<>(leaderTerm.loop(), claims -> leaderTerm.commit(new Command.Fenced(claims)));
+    this.outranked =
+        new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
     state.ranges().unfenced().forEach(range -> watch(range, PATIENCE));
   }
 
@@ -73,7 +75,7 @@ final class Fencer implements GuardInstaller.Listener {
     HolderId holder = owner == null ? HolderId.NOBODY : new HolderId(owner.nonce());
     Runnable install =
         () -> pending.put(range.first(), installer.install(range.claim(), holder)::cancel);
-    pending.put(range.first(), reign.after(patience, install));
+    pending.put(range.first(), leaderTerm.after(patience, install));
   }
 
   @Override

@@ -42,57 +42,57 @@ final class Fitness {
     long banEndNanos;
   }
 
-  private final LeaderTerm reign;
+  private final LeaderTerm leaderTerm;
   private final Leases leases;
   private final Store store;
 
-  Fitness(LeaderTerm reign, Leases leases, Store store) {
-    this.reign = reign;
+  Fitness(LeaderTerm leaderTerm, Leases leases, Store store) {
+    this.leaderTerm = leaderTerm;
     this.leases = leases;
     this.store = store;
-    reign.every(CHECK_PAUSE, this::check);
+    leaderTerm.every(CHECK_PAUSE, this::check);
   }
 
   /** Forgets the case against a server, on an operator's word. */
-  void pardon(ServerRecord tenant) {
-    tenant.evidence = new Evidence();
-    tenant.unfit = false;
+  void pardon(ServerRecord server) {
+    server.evidence = new Evidence();
+    server.unfit = false;
   }
 
   private void check() {
     List<ServerRecord> present = leases.all().stream().filter(leases::isPresent).toList();
     Map<Long, Float> complaints = new TreeMap<>();
-    for (ServerRecord tenant : present) {
-      for (Complaint complaint : tenant.report.complaints()) {
+    for (ServerRecord server : present) {
+      for (Complaint complaint : server.report.complaints()) {
         complaints.merge(complaint.server(), complaint.load(), Float::sum);
       }
     }
     long suspects = present.stream().filter(t -> t.unfit || t.storageTroubleAt != null).count();
     long shunned = present.stream().filter(t -> t.unfit || isShunned(t, complaints)).count();
-    for (ServerRecord tenant : leases.all()) {
-      Evidence against = tenant.evidence;
-      boolean here = leases.isPresent(tenant);
-      checkStorage(tenant, against, here && 3 * suspects <= 2L * present.size());
-      boolean complained = here && isShunned(tenant, complaints);
-      checkClients(tenant, against, complained && 3 * shunned <= 2L * present.size());
-      if (tenant.unfit && reign.nanos() - against.banEndNanos >= 0) {
-        tenant.unfit = false;
+    for (ServerRecord server : leases.all()) {
+      Evidence against = server.evidence;
+      boolean here = leases.isPresent(server);
+      checkStorage(server, against, here && 3 * suspects <= 2L * present.size());
+      boolean complained = here && isShunned(server, complaints);
+      checkClients(server, against, complained && 3 * shunned <= 2L * present.size());
+      if (server.unfit && leaderTerm.nanos() - against.banEndNanos >= 0) {
+        server.unfit = false;
       }
     }
   }
 
-  private static boolean isShunned(ServerRecord tenant, Map<Long, Float> complaints) {
-    return complaints.getOrDefault(tenant.id(), 0f) > tenant.report.total();
+  private static boolean isShunned(ServerRecord server, Map<Long, Float> complaints) {
+    return complaints.getOrDefault(server.id(), 0f) > server.report.total();
   }
 
-  private void checkStorage(ServerRecord tenant, Evidence against, boolean credible) {
-    Long position = tenant.storageTroubleAt;
+  private void checkStorage(ServerRecord server, Evidence against, boolean credible) {
+    Long position = server.storageTroubleAt;
     if (position == null || !credible) {
       against.probesPassed = 0;
       return;
     }
     if (against.probesPassed >= PROBES_TO_CONVICT) {
-      ban(tenant, against, STORAGE_BAN, "it cannot reach storage");
+      ban(server, against, STORAGE_BAN, "it cannot reach storage");
     }
     if (!against.probing) {
       against.probing = true;
@@ -104,22 +104,22 @@ final class Fitness {
     }
   }
 
-  private void checkClients(ServerRecord tenant, Evidence against, boolean shunned) {
-    against.complaintChecks = shunned && !tenant.unfit ? against.complaintChecks + 1 : 0;
+  private void checkClients(ServerRecord server, Evidence against, boolean shunned) {
+    against.complaintChecks = shunned && !server.unfit ? against.complaintChecks + 1 : 0;
     if (against.complaintChecks >= COMPLAINTS_TO_CONVICT) {
       long factor = 1L << Math.min(against.clientBans++, MAX_BAN_DOUBLINGS);
-      ban(tenant, against, FIRST_CLIENT_BAN.multipliedBy(factor), "its clients cannot reach it");
+      ban(server, against, FIRST_CLIENT_BAN.multipliedBy(factor), "its clients cannot reach it");
     }
   }
 
-  private void ban(ServerRecord tenant, Evidence against, Duration period, String why) {
-    long endNanos = reign.nanos() + period.toNanos();
-    if (!tenant.unfit) {
-      LOG.log(Level.WARNING, "moving the ranges of " + tenant.server.name() + ": " + why);
+  private void ban(ServerRecord server, Evidence against, Duration period, String why) {
+    long endNanos = leaderTerm.nanos() + period.toNanos();
+    if (!server.unfit) {
+      LOG.log(Level.WARNING, "moving the ranges of " + server.name() + ": " + why);
     }
-    if (!tenant.unfit || endNanos - against.banEndNanos > 0) {
+    if (!server.unfit || endNanos - against.banEndNanos > 0) {
       against.banEndNanos = endNanos;
     }
-    tenant.unfit = true;
+    server.unfit = true;
   }
 }

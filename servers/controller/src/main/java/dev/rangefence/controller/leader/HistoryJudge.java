@@ -214,7 +214,7 @@ final class HistoryJudge {
   private List<String> unanswered() {
     return leases.all().stream()
         .filter(server -> !answered.contains(server.id()))
-        .map(server -> server.server.name())
+        .map(server -> server.name())
         .toList();
   }
 }

@@ -28,22 +28,22 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The leading controller, for one reign. It joins the parts, each of which reads the ledger, acts
- * through the log, and hears of every applied command in order. One loop runs them all.
+ * The leading controller, for one leader term. It joins the parts, each of which reads the state,
+ * acts through the log, and hears of every applied command in order. One loop runs them all.
  */
 public final class Leader {
 
   final Member self;
   final ControllerSettings settings;
-  final ControllerState ledger;
-  final LeaderTerm reign;
+  final ControllerState state;
+  final LeaderTerm leaderTerm;
   final Leases leases;
   final MapFeed mapFeed;
   final Fencer fencer;
   final Mover mover;
   final Fitness fitness;
   final Loads loads;
-  final PinnedRanges pins;
+  final PinnedRanges pinned;
   final Spreader spreader;
   final Reports reports;
 
@@ -56,20 +56,20 @@ public final class Leader {
   private final StorageMarker marker;
   private boolean renumbering;
 
-  private final AdminRequests desk;
+  private final AdminRequests adminRequests;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
 
   /**
    * Starts to lead. Until {@link #onVouched}, it only renews leases that have never lapsed (I4).
    *
-   * @param ledger must hold all that earlier leaders committed (L3)
+   * @param state must hold all that earlier leaders committed (L3)
    * @param afterNextLook runs a task once storage has vouched anew
    * @param movedInNanos hears how long each move took that an operator asked for
    */
   public Leader(
       Member self,
       ControllerSettings settings,
-      ControllerState ledger,
+      ControllerState state,
       Replica<Command, Long> replica,
       Loop loop,
       Store store,
@@ -79,31 +79,31 @@ public final class Leader {
     this.afterNextLook = afterNextLook;
     this.self = self;
     this.settings = settings;
-    this.ledger = ledger;
-    this.reign = new LeaderTerm(replica, loop);
-    reign.setHolding(true);
-    this.leases = new Leases(reign, ledger);
-    this.mapFeed = new MapFeed(reign, ledger, leases);
-    this.fencer = new Fencer(reign, ledger, leases, store, this::refresh);
-    this.marker = new StorageMarker(reign, ledger, store);
-    this.mover = new Mover(reign, ledger, leases);
-    this.fitness = new Fitness(reign, leases, store);
-    this.loads = new Loads(ledger);
-    this.pins = new PinnedRanges(reign);
+    this.state = state;
+    this.leaderTerm = new LeaderTerm(replica, loop);
+    leaderTerm.setHolding(true);
+    this.leases = new Leases(leaderTerm, state);
+    this.mapFeed = new MapFeed(leaderTerm, state, leases);
+    this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
+    this.marker = new StorageMarker(leaderTerm, state, store);
+    this.mover = new Mover(leaderTerm, state, leases);
+    this.fitness = new Fitness(leaderTerm, leases, store);
+    this.loads = new Loads(state);
+    this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
     this.reports = new Reports(this);
 
-    this.desk = new AdminRequests(this, movedInNanos);
+    this.adminRequests = new AdminRequests(this, movedInNanos);
   }
 
   /** Storage has vouched for this leader, which may now change things. */
   public void onVouched() {
     vouched = true;
-    reign.setHolding(false);
+    leaderTerm.setHolding(false);
     if (store instanceof RestorableStore database) {
-      history = new HistoryJudge(reign, ledger, leases, database);
+      history = new HistoryJudge(leaderTerm, state, leases, database);
     }
-    reign.every(Sharder.ROUND, new Sharder(this)::round);
+    leaderTerm.every(Sharder.ROUND, new Sharder(this)::round);
 
     spreader.start();
     marker.start();
@@ -120,10 +120,10 @@ public final class Leader {
    */
   void refresh(List<Claim> claims, Token above) {
     Command command = new Command.Refresh(claims, above);
-    if (above.isAbove(ledger.lastToken())) {
-      afterNextLook.accept(() -> reign.commit(command));
+    if (above.isAbove(state.lastToken())) {
+      afterNextLook.accept(() -> leaderTerm.commit(command));
     } else {
-      reign.commit(command);
+      leaderTerm.commit(command);
     }
   }
 
@@ -138,13 +138,13 @@ public final class Leader {
     CompletableFuture<AdminMessage> reply = new CompletableFuture<>();
     if (!vouched && !request.onlyLooks()) {
       reply.complete(new NotYet("the controllers are waiting for storage", false));
-    } else if (desk.startsMove(request)) {
+    } else if (adminRequests.startsMove(request)) {
       // Its commits confirm as much, and whatever comes before them is safe under any leader.
-      desk.handle(request).thenAccept(reply::complete);
+      adminRequests.handle(request).thenAccept(reply::complete);
     } else {
-      reign.confirm(
-          () -> desk.handle(request).thenAccept(reply::complete),
-          () -> reply.complete(new AdminMessage.NotLeader(null, reign.controllers())));
+      leaderTerm.confirm(
+          () -> adminRequests.handle(request).thenAccept(reply::complete),
+          () -> reply.complete(new AdminMessage.NotLeader(null, leaderTerm.controllers())));
     }
     return reply;
   }
@@ -155,10 +155,10 @@ public final class Leader {
     fencer.onApplied(effects);
     mover.onApplied(effects);
     for (long lease : effects.remapped) {
-      ServerRecord tenant = leases.get(lease);
-      if (tenant != null) {
-        mapFeed.push(tenant);
-        leases.retireIfEmpty(tenant);
+      ServerRecord server = leases.get(lease);
+      if (server != null) {
+        mapFeed.push(server);
+        leases.retireIfEmpty(server);
       }
     }
     if (effects.added.stream().anyMatch(range -> range.owner() == CacheServer.NOBODY)) {
@@ -176,9 +176,9 @@ public final class Leader {
     return reports.unsettled();
   }
 
-  /** Ends the reign. Closing the sessions sends the servers to look for the next leader. */
+  /** Ends the leader term. Closing the sessions sends the servers to look for the next leader. */
   public void close() {
-    reign.end();
+    leaderTerm.end();
     fencer.close();
     marker.close();
     if (history != null) {
@@ -187,29 +187,30 @@ public final class Leader {
     List.copyOf(links).forEach(Link::close);
   }
 
-  void onRenewal(ServerRecord tenant, Renew renew) {
-    tenant.renewing = true;
-    tenant.mapEpoch = Math.max(tenant.mapEpoch, renew.mapEpoch());
-    tenant.storageTroubleAt = renew.storageTroubleAt();
-    if (renew.mapEpoch() > ledger.epoch() && vouched && !renumbering) {
+  void onRenewal(ServerRecord server, Renew renew) {
+    server.renewing = true;
+    server.mapEpoch = Math.max(server.mapEpoch, renew.mapEpoch());
+    server.storageTroubleAt = renew.storageTroubleAt();
+    if (renew.mapEpoch() > state.epoch() && vouched && !renumbering) {
       // The server has maps that the controllers have forgotten. Skip their epochs (I5).
       renumbering = true;
       Command skip =
-          new Command.Vouch(reign.raftTerm(), ControllerState.tokenAbove(renew.mapEpoch()), true);
-      afterNextLook.accept(() -> reign.commit(skip).thenRun(() -> renumbering = false));
+          new Command.Vouch(
+              leaderTerm.raftTerm(), ControllerState.tokenAbove(renew.mapEpoch()), true);
+      afterNextLook.accept(() -> leaderTerm.commit(skip).thenRun(() -> renumbering = false));
     }
     if (renew.load() != null) {
-      loads.onReport(tenant, renew.load());
+      loads.onReport(server, renew.load());
     }
-    if (renew.leaving() && !tenant.leaving) {
-      tenant.leaving = true;
-      reign.commit(new Command.Drain(tenant.id(), true)).thenRun(spreader::planSoon);
+    if (renew.leaving() && !server.leaving) {
+      server.leaving = true;
+      leaderTerm.commit(new Command.Drain(server.id(), true)).thenRun(spreader::planSoon);
     }
   }
 
   /** Whether the sharder may move or merge {@code range}. */
   boolean isSharders(Range range) {
-    return mover.isAtRest(range) && !pins.holds(range);
+    return mover.isAtRest(range) && !pinned.holds(range);
   }
 
   void forget(Link<LeaseMessage> link) {

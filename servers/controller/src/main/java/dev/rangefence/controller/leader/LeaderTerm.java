@@ -18,8 +18,9 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One unbroken period of leadership. Everything that the leader does to the log or on a timer goes
- * through here, and stops for good when the period ends. That keeps a decision of one reign, such
- * as an expiry, out of a later one, before which another leader may have renewed the lease (L3).
+ * through here, and stops for good when the period ends. That keeps a decision of one leader term,
+ * such as an expiry, out of a later one, before which another leader may have renewed the lease
+ * (L3).
  */
 public final class LeaderTerm {
   private static final Logger LOG = System.getLogger(LeaderTerm.class.getName());
@@ -77,7 +78,10 @@ public final class LeaderTerm {
     loop.execute(whileLeading(task));
   }
 
-  /** Submits until the command is applied. If the reign ends first, the future never completes. */
+  /**
+   * Submits until the command is applied. If the leader term ends first, the future never
+   * completes.
+   */
   public CompletableFuture<Long> commit(Command command) {
     CompletableFuture<Long> result = new CompletableFuture<>();
     held.add(() -> {

@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A term is counted from the moment that its request is read, and promised only after a majority
  * has confirmed, since that moment, that this controller leads (L2). The welcome is read off the
- * ledger in the same step that subscribes the link to later changes, so none is missed (L5).
+ * state in the same step that subscribes the link to later changes, so none is missed (L5).
  */
 final class LeaseSession implements Receiver<LeaseMessage> {
   private final Leader leader;
   private final Link<LeaseMessage> link;
-  private @Nullable ServerRecord tenant;
+  private @Nullable ServerRecord server;
   private boolean closed;
 
   LeaseSession(Leader leader, Link<LeaseMessage> link) {
@@ -43,7 +43,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
 
   @Override
   public void onMessage(long call, LeaseMessage message) {
-    ServerRecord from = tenant;
+    ServerRecord from = server;
     if (from == null) {
       if (message instanceof Hello hello) {
         onHello(call, hello);
@@ -82,12 +82,12 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     if (namesake != null
         && leader.leases.isPresent(namesake)
         && holder(namesake.id(), hello.nonce()) == null) {
-      link.send(call, new NameTaken(namesake.server.address()));
+      link.send(call, new NameTaken(namesake.address()));
       return;
     }
     Duration term = leader.settings.leaseTerm();
     leader
-        .reign
+        .leaderTerm
         .commit(new Command.Join(self.name(), self.address(), hello.nonce(), term))
         .thenAccept(lease -> resume(call, lease, hello.nonce()));
   }
@@ -95,9 +95,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   private void resume(long call, long lease, long nonce) {
     ServerRecord known = leader.leases.get(lease);
     if (known == null || holder(lease, nonce) == null) {
-      leader.reign.confirm(() -> link.send(call, new LeaseEnded()), link::close);
+      leader.leaderTerm.confirm(() -> link.send(call, new LeaseEnded()), link::close);
     } else if (leader.leases.renew(known)) {
-      leader.reign.confirm(() -> welcome(call, known, nonce), link::close);
+      leader.leaderTerm.confirm(() -> welcome(call, known, nonce), link::close);
     } else {
       link.close();
     }
@@ -112,12 +112,12 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     if (known.link != null) {
       known.link.close();
     }
-    tenant = known;
+    server = known;
     known.link = link;
     known.renewing = false;
     known.mapEpoch = 0;
     List<Grant> grants =
-        leader.ledger.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
+        leader.state.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
     link.send(
         call,
         new Welcome(
@@ -125,7 +125,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             holder.term(),
             holder.changes(),
             grants,
-            leader.reign.controllers(),
+            leader.leaderTerm.controllers(),
             leader.isVouched()));
     if (leader.history != null) {
       leader.history.onWelcome(known);
@@ -137,11 +137,11 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       return;
     }
     leader.onRenewal(from, renew);
-    leader.reign.confirmWithOthers(
+    leader.leaderTerm.confirmWithOthers(
         () -> {
           if (!from.doomed) {
             Duration term = Duration.ofNanos(from.termNanos);
-            link.send(call, new Renewed(term, leader.reign.controllers(), leader.isVouched()));
+            link.send(call, new Renewed(term, leader.leaderTerm.controllers(), leader.isVouched()));
             leader.mapFeed.catchUp(from);
           }
         },
@@ -149,7 +149,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   }
 
   private @Nullable LeaseHolder holder(long lease, long nonce) {
-    LeaseHolder holder = leader.ledger.holder(lease);
+    LeaseHolder holder = leader.state.holder(lease);
     return holder != null && holder.nonce() == nonce ? holder : null;
   }
 
@@ -157,8 +157,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   public void onClosed(Closure why) {
     closed = true;
     leader.forget(link);
-    if (tenant != null && link.equals(tenant.link)) {
-      tenant.link = null;
+    if (server != null && link.equals(server.link)) {
+      server.link = null;
     }
   }
 }

@@ -43,32 +43,32 @@ final class Leases {
   /** Three missed renewals. */
   private static final Duration SILENCE = Duration.ofMillis(1500);
 
-  private final LeaderTerm reign;
-  private final ControllerState ledger;
+  private final LeaderTerm leaderTerm;
+  private final ControllerState state;
   private final AttentiveClock clock;
-  private final NavigableMap<Long, ServerRecord> tenants = new TreeMap<>();
+  private final NavigableMap<Long, ServerRecord> servers = new TreeMap<>();
   private final Map<String, List<ServerRecord>> byName = new HashMap<>();
   private long anyHeardNanos;
   private long lastJoinNanos;
   private boolean abdicated;
 
-  Leases(LeaderTerm reign, ControllerState ledger) {
-    this.reign = reign;
-    this.ledger = ledger;
-    this.clock = new AttentiveClock(reign);
-    ledger.holders().forEach(this::admit);
+  Leases(LeaderTerm leaderTerm, ControllerState state) {
+    this.leaderTerm = leaderTerm;
+    this.state = state;
+    this.clock = new AttentiveClock(leaderTerm);
+    state.holders().forEach(this::admit);
     this.anyHeardNanos = clock.nanos();
     this.lastJoinNanos = clock.nanos();
-    reign.every(CHECK_PAUSE, this::check);
+    leaderTerm.every(CHECK_PAUSE, this::check);
   }
 
   @Nullable ServerRecord get(long lease) {
-    return tenants.get(lease);
+    return servers.get(lease);
   }
 
   /** Oldest first. */
   Collection<ServerRecord> all() {
-    return tenants.values();
+    return servers.values();
   }
 
   /** A restarted server shares its name with its former lease until that runs out. */
@@ -81,133 +81,133 @@ final class Leases {
     return !clock.passed(period, lastJoinNanos);
   }
 
-  Duration timeLeft(ServerRecord tenant) {
-    return Duration.ofNanos(Math.max(0, tenant.deadlineNanos - clock.nanos()));
+  Duration timeLeft(ServerRecord server) {
+    return Duration.ofNanos(Math.max(0, server.deadlineNanos - clock.nanos()));
   }
 
-  boolean isPresent(ServerRecord tenant) {
-    return tenant.link != null
-        && tenant.renewing
-        && !tenant.doomed
-        && !clock.passed(SILENCE, tenant.heardNanos);
+  boolean isPresent(ServerRecord server) {
+    return server.link != null
+        && server.renewing
+        && !server.doomed
+        && !clock.passed(SILENCE, server.heardNanos);
   }
 
-  boolean isDrained(ServerRecord tenant) {
-    LeaseHolder holder = ledger.holder(tenant.id());
-    return tenant.leaving || holder == null || holder.drained();
+  boolean isDrained(ServerRecord server) {
+    LeaseHolder holder = state.holder(server.id());
+    return server.leaving || holder == null || holder.drained();
   }
 
-  State stateOf(ServerRecord tenant) {
-    if (!isPresent(tenant)) {
+  State stateOf(ServerRecord server) {
+    if (!isPresent(server)) {
       return State.SILENT;
     }
-    if (isDrained(tenant)) {
+    if (isDrained(server)) {
       return State.DRAINING;
     }
-    return tenant.unfit ? State.UNFIT : State.UP;
+    return server.unfit ? State.UNFIT : State.UP;
   }
 
-  List<ServerRecord> inState(State state) {
-    return all().stream().filter(tenant -> stateOf(tenant) == state).toList();
+  List<ServerRecord> inState(State wanted) {
+    return all().stream().filter(server -> stateOf(server) == wanted).toList();
   }
 
   /** Throws unless there is a record for each lease and no other, and none is due too late. */
   void checkInvariants() {
-    List<Long> live = ledger.holders().stream().map(LeaseHolder::id).toList();
+    List<Long> live = state.holders().stream().map(LeaseHolder::id).toList();
     Invariant.check(
-        live.equals(List.copyOf(tenants.keySet())), "each lease is timed, and no other");
+        live.equals(List.copyOf(servers.keySet())), "each lease is timed, and no other");
     Invariant.check(
-        byName.values().stream().mapToInt(List::size).sum() == tenants.size(),
+        byName.values().stream().mapToInt(List::size).sum() == servers.size(),
         "only current leases are indexed");
-    for (ServerRecord tenant : all()) {
+    for (ServerRecord server : all()) {
       Invariant.check(
-          byName.getOrDefault(tenant.server.name(), List.of()).contains(tenant),
+          byName.getOrDefault(server.name(), List.of()).contains(server),
           "a lease is indexed by its name");
       Invariant.check(
-          timeLeft(tenant).toNanos() <= tenant.termNanos, "a lease has at most one term left (L2)");
+          timeLeft(server).toNanos() <= server.termNanos, "a lease has at most one term left (L2)");
       Invariant.check(
-          tenant.deadlineNanos - tenant.heardNanos >= tenant.termNanos,
+          server.deadlineNanos - server.heardNanos >= server.termNanos,
           "a renewal is good for a term (L2)");
     }
   }
 
   /** Starts a new term from now, and says whether it did. Nothing is promised until confirmed. */
-  boolean renew(ServerRecord tenant) {
-    if (tenant.doomed) {
+  boolean renew(ServerRecord server) {
+    if (server.doomed) {
       return false;
     }
     long now = clock.nanos();
     // A newcomer says nothing about the others, and must not keep a crashed forerunner's ranges.
-    if (clock.passed(SILENCE, anyHeardNanos) && tenant.joinedNanos - anyHeardNanos <= 0) {
+    if (clock.passed(SILENCE, anyHeardNanos) && server.joinedNanos - anyHeardNanos <= 0) {
       all().forEach(this::reprieve);
     }
     anyHeardNanos = now;
-    tenant.heardNanos = now;
-    tenant.deadlineNanos = now + tenant.termNanos;
-    tenant.reprieved = false;
+    server.heardNanos = now;
+    server.deadlineNanos = now + server.termNanos;
+    server.reprieved = false;
     return true;
   }
 
   /** Stops renewing a lease, which then runs out. */
-  void doom(ServerRecord tenant, String why) {
-    if (!tenant.doomed) {
-      tenant.doomed = true;
-      LOG.log(Level.WARNING, "lease " + tenant.id() + " of " + tenant.server.name() + " " + why);
+  void doom(ServerRecord server, String why) {
+    if (!server.doomed) {
+      server.doomed = true;
+      LOG.log(Level.WARNING, "lease " + server.id() + " of " + server.name() + " " + why);
     }
   }
 
   /** Ends the lease of a server that is leaving, once nothing names it. */
-  void retireIfEmpty(ServerRecord tenant) {
-    LeaseHolder holder = tenant.leaving && !tenant.ending ? ledger.holder(tenant.id()) : null;
-    if (holder != null && holder.drained() && !ledger.ranges().names(tenant.id())) {
-      tenant.ending = true;
-      reign.commit(new Command.Retire(tenant.id())).thenRun(() -> tenant.ending = false);
+  void retireIfEmpty(ServerRecord server) {
+    LeaseHolder holder = server.leaving && !server.ending ? state.holder(server.id()) : null;
+    if (holder != null && holder.drained() && !state.ranges().names(server.id())) {
+      server.ending = true;
+      leaderTerm.commit(new Command.Retire(server.id())).thenRun(() -> server.ending = false);
     }
   }
 
   void onApplied(Effects effects) {
-    effects.joined.forEach(server -> admit(Objects.requireNonNull(ledger.holder(server.id()))));
+    effects.joined.forEach(server -> admit(Objects.requireNonNull(state.holder(server.id()))));
     effects.assigned.forEach(
         (lease, assigned) -> Objects.requireNonNull(get(lease)).send(assigned));
     for (long lease : effects.ended) {
-      ServerRecord tenant = Objects.requireNonNull(tenants.remove(lease));
-      List<ServerRecord> namesakes = Objects.requireNonNull(byName.get(tenant.server.name()));
-      namesakes.remove(tenant);
-      byName.remove(tenant.server.name(), List.of());
-      tenant.doomed = true;
-      tenant.send(new LeaseEnded());
+      ServerRecord server = Objects.requireNonNull(servers.remove(lease));
+      List<ServerRecord> namesakes = Objects.requireNonNull(byName.get(server.name()));
+      namesakes.remove(server);
+      byName.remove(server.name(), List.of());
+      server.doomed = true;
+      server.send(new LeaseEnded());
     }
   }
 
   private void admit(LeaseHolder holder) {
     lastJoinNanos = clock.nanos();
-    ServerRecord tenant = new ServerRecord(holder.server(), holder.term().toNanos(), clock.nanos());
-    tenants.put(holder.id(), tenant);
-    byName.computeIfAbsent(holder.server().name(), _ -> new ArrayList<>()).add(tenant);
+    ServerRecord server = new ServerRecord(holder.server(), holder.term().toNanos(), clock.nanos());
+    servers.put(holder.id(), server);
+    byName.computeIfAbsent(holder.server().name(), _ -> new ArrayList<>()).add(server);
   }
 
-  private void reprieve(ServerRecord tenant) {
-    if (!tenant.doomed && !tenant.reprieved) {
-      tenant.reprieved = true;
-      tenant.deadlineNanos = clock.nanos() + tenant.termNanos;
+  private void reprieve(ServerRecord server) {
+    if (!server.doomed && !server.reprieved) {
+      server.reprieved = true;
+      server.deadlineNanos = clock.nanos() + server.termNanos;
     }
   }
 
   private void check() {
     boolean deaf = clock.passed(SILENCE, anyHeardNanos);
     long now = clock.nanos();
-    for (ServerRecord tenant : all()) {
-      if (now - tenant.deadlineNanos >= 0 && !tenant.ending && (tenant.doomed || !deaf)) {
-        doom(tenant, "has run out");
-        tenant.ending = true;
-        reign.commit(new Command.Expire(tenant.id()));
+    for (ServerRecord server : all()) {
+      if (now - server.deadlineNanos >= 0 && !server.ending && (server.doomed || !deaf)) {
+        doom(server, "has run out");
+        server.ending = true;
+        leaderTerm.commit(new Command.Expire(server.id()));
       }
-      retireIfEmpty(tenant);
+      retireIfEmpty(server);
     }
     // Servers that crash close their sessions. Open but silent ones point at this machine's links.
-    if (deaf && !abdicated && all().stream().filter(tenant -> tenant.link != null).count() > 1) {
+    if (deaf && !abdicated && all().stream().filter(server -> server.link != null).count() > 1) {
       abdicated = true;
-      reign.abdicate("this controller hears no cache server");
+      leaderTerm.abdicate("this controller hears no cache server");
     }
   }
 }

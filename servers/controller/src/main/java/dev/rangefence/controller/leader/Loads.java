@@ -17,11 +17,11 @@ final class Loads {
   /** Below this many operations a second a range counts as idle, and is forgotten. */
   private static final float IDLE = 0.1f;
 
-  private final ControllerState ledger;
+  private final ControllerState state;
   private final Map<Long, RangeLoad> byFirst = new HashMap<>();
 
-  Loads(ControllerState ledger) {
-    this.ledger = ledger;
+  Loads(ControllerState state) {
+    this.state = state;
   }
 
   float of(Range range) {
@@ -40,19 +40,19 @@ final class Loads {
         : range.interval().middle();
   }
 
-  void onReport(ServerRecord tenant, LoadReport report) {
+  void onReport(ServerRecord server, LoadReport report) {
     Map<Long, RangeLoad> latest = new HashMap<>();
-    report.ranges().forEach(load -> latest.put(ledger.ranges().at(load.median()).first(), load));
-    tenant.report = report;
-    tenant.load = 0;
-    for (Range range : ledger.ranges().ownedBy(tenant.id())) {
+    report.ranges().forEach(load -> latest.put(state.ranges().at(load.median()).first(), load));
+    server.report = report;
+    server.load = 0;
+    for (Range range : state.ranges().ownedBy(server.id())) {
       RangeLoad old = byFirst.get(range.first());
       RangeLoad now = latest.get(range.first());
       RangeLoad newest = now == null ? old : now;
       if (newest != null) {
         float smoothed = SMOOTHING * loadOf(now) + (1 - SMOOTHING) * loadOf(old);
         set(range, newest.median(), smoothed);
-        tenant.load += smoothed;
+        server.load += smoothed;
       }
     }
   }

@@ -27,55 +27,55 @@ final class MapFeed {
   private static final int REFERRALS_PER_RENEWAL = 4;
   private static final int MAX_SOURCES = 1024;
 
-  private final ControllerState ledger;
+  private final ControllerState state;
   private final Leases leases;
   private final Deque<ServerRecord> sources = new ArrayDeque<>();
   private int budget = CHANGES_PER_PERIOD;
 
-  MapFeed(LeaderTerm reign, ControllerState ledger, Leases leases) {
-    this.ledger = ledger;
+  MapFeed(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.state = state;
     this.leases = leases;
-    reign.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
+    leaderTerm.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
   }
 
   /** For a server that has just gained or lost a range. */
-  void push(ServerRecord tenant) {
-    if (budget > 0 && tenant.renewing && tenant.mapEpoch < ledger.epoch()) {
-      send(tenant, ledger.maps().since(tenant.mapEpoch));
+  void push(ServerRecord server) {
+    if (budget > 0 && server.renewing && server.mapEpoch < state.epoch()) {
+      send(server, state.maps().since(server.mapEpoch));
     }
   }
 
   /** For a server that has just renewed. */
-  void catchUp(ServerRecord tenant) {
-    push(tenant);
-    if (tenant.mapEpoch < ledger.epoch()) {
-      MapUpdate changes = ledger.maps().changesSince(tenant.mapEpoch, FEW_CHANGES);
+  void catchUp(ServerRecord server) {
+    push(server);
+    if (server.mapEpoch < state.epoch()) {
+      MapUpdate changes = state.maps().changesSince(server.mapEpoch, FEW_CHANGES);
       if (changes == null) {
-        refer(tenant);
+        refer(server);
         return;
       }
-      send(tenant, changes);
+      send(server, changes);
     }
     for (int i = 0; i < REFERRALS_PER_RENEWAL; i++) {
-      sources.addFirst(tenant);
+      sources.addFirst(server);
       if (sources.size() > MAX_SOURCES) {
         sources.removeLast();
       }
     }
   }
 
-  private void send(ServerRecord tenant, MapUpdate update) {
+  private void send(ServerRecord server, MapUpdate update) {
     budget -= update.size();
-    tenant.mapEpoch = update.toEpoch();
-    tenant.send(new MapChanged(update));
+    server.mapEpoch = update.toEpoch();
+    server.send(new MapChanged(update));
   }
 
-  private void refer(ServerRecord tenant) {
+  private void refer(ServerRecord server) {
     ServerRecord source = sources.peekFirst();
-    if (source != null && source.mapEpoch > tenant.mapEpoch) {
+    if (source != null && source.mapEpoch > server.mapEpoch) {
       sources.removeFirst();
       if (leases.isPresent(source)) {
-        tenant.send(new MapAt(source.server.address()));
+        server.send(new MapAt(source.address()));
       }
     }
   }

@@ -70,18 +70,19 @@ final class Mover {
     }
   }
 
-  private final LeaderTerm reign;
-  private final ControllerState ledger;
+  private final LeaderTerm leaderTerm;
+  private final ControllerState state;
   private final Leases leases;
   private final Batch<Handover> handovers;
   private final Map<Long, Move> moves = new TreeMap<>();
 
-  Mover(LeaderTerm reign, ControllerState ledger, Leases leases) {
-    this.reign = reign;
-    this.ledger = ledger;
+  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leaderTerm = leaderTerm;
+    this.state = state;
     this.leases = leases;
-    this.handovers = new Batch<>(reign.loop(), all -> reign.commit(new Command.Transfer(all)));
-    reign.every(CHECK_PAUSE, () -> List.copyOf(moves.values()).forEach(this::check));
+    this.handovers =
+        new Batch<>(leaderTerm.loop(), all -> leaderTerm.commit(new Command.Transfer(all)));
+    leaderTerm.every(CHECK_PAUSE, () -> List.copyOf(moves.values()).forEach(this::check));
   }
 
   Collection<Move> all() {
@@ -103,7 +104,7 @@ final class Mover {
    * @param patience how long the target may spend on its prefetch before the move goes on
    */
   Move start(Range range, @Nullable ServerRecord target, Duration patience) {
-    long deadlineNanos = reign.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
+    long deadlineNanos = leaderTerm.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
     Move move = new Move(range, target == null ? NOBODY : target.id(), deadlineNanos);
     moves.put(range.first(), move);
     ServerRecord owner = leases.get(range.owner());
@@ -138,7 +139,7 @@ final class Mover {
     for (Range old : effects.removed) {
       Move move = of(old);
       if (move != null) {
-        follow(move, ledger.ranges().at(old.first()));
+        follow(move, state.ranges().at(old.first()));
       }
     }
   }
@@ -180,7 +181,7 @@ final class Mover {
   }
 
   private void check(Move move) {
-    if (move.stage == Stage.PREFETCHING && reign.nanos() - move.prefetchDeadlineNanos >= 0) {
+    if (move.stage == Stage.PREFETCHING && leaderTerm.nanos() - move.prefetchDeadlineNanos >= 0) {
       finish(move, false);
     }
     ServerRecord owner = leases.get(move.from);
@@ -194,6 +195,6 @@ final class Mover {
 
   private void finish(Move move, boolean arrived) {
     moves.remove(move.interval.first());
-    reign.soon(() -> move.done.complete(arrived));
+    leaderTerm.soon(() -> move.done.complete(arrived));
   }
 }

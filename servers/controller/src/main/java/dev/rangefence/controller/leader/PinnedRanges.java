@@ -9,24 +9,24 @@ import java.util.SequencedMap;
 final class PinnedRanges {
   private static final Duration PERIOD = Duration.ofMinutes(2);
 
-  private final LeaderTerm reign;
+  private final LeaderTerm leaderTerm;
 
   /** When each was pinned, by its first position, oldest first. */
   private final SequencedMap<Long, Long> pinnedNanos = new LinkedHashMap<>();
 
-  PinnedRanges(LeaderTerm reign) {
-    this.reign = reign;
+  PinnedRanges(LeaderTerm leaderTerm) {
+    this.leaderTerm = leaderTerm;
   }
 
   void pin(Range range) {
-    pinnedNanos.putLast(range.first(), reign.nanos());
-    while (reign.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
+    pinnedNanos.putLast(range.first(), leaderTerm.nanos());
+    while (leaderTerm.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
       pinnedNanos.pollFirstEntry();
     }
   }
 
   boolean holds(Range range) {
     Long since = pinnedNanos.get(range.first());
-    return since != null && !reign.passed(PERIOD, since);
+    return since != null && !leaderTerm.passed(PERIOD, since);
   }
 }

@@ -20,15 +20,15 @@ final class Reports {
   private static final int MAX_HOT_KEYS = 16;
 
   private final Leader leader;
-  private final ControllerState ledger;
+  private final ControllerState state;
 
   Reports(Leader leader) {
     this.leader = leader;
-    this.ledger = leader.ledger;
+    this.state = leader.state;
   }
 
   RangeInfo describe(Range range) {
-    CacheServer owner = ledger.server(range.shownOwner());
+    CacheServer owner = state.server(range.shownOwner());
     return new RangeInfo(
         range.interval(),
         owner == null ? null : owner.name(),
@@ -39,39 +39,39 @@ final class Reports {
 
   ClusterStatus status() {
     SequencedMap<String, ServerRecord> newest = new LinkedHashMap<>();
-    leader.leases.all().forEach(tenant -> newest.putLast(tenant.server.name(), tenant));
+    leader.leases.all().forEach(server -> newest.putLast(server.name(), server));
     return new ClusterStatus(
         leader.self.address(),
-        leader.reign.controllers(),
+        leader.leaderTerm.controllers(),
         newest.values().stream().map(this::describe).toList(),
-        ledger.ranges().size(),
+        state.ranges().size(),
         unsettled(),
-        ledger.moves(),
-        ledger.expiredLeases(),
-        ledger.epoch(),
-        ledger.sharderOn(),
+        state.moves(),
+        state.expiredLeases(),
+        state.epoch(),
+        state.sharderOn(),
         hotKeys());
   }
 
-  private ClusterStatus.Server describe(ServerRecord tenant) {
+  private ClusterStatus.Server describe(ServerRecord server) {
     return new ClusterStatus.Server(
-        tenant.server.name(),
-        tenant.server.address(),
-        leader.leases.stateOf(tenant),
-        ledger.ranges().ownedBy(tenant.id()).size(),
-        tenant.report.total(),
-        leader.leases.timeLeft(tenant));
+        server.name(),
+        server.address(),
+        leader.leases.stateOf(server),
+        state.ranges().ownedBy(server.id()).size(),
+        server.report.total(),
+        leader.leases.timeLeft(server));
   }
 
   /** It is asked most when the leader is busiest, so it does not visit a lost server's ranges. */
   int unsettled() {
-    RangeTable ranges = ledger.ranges();
+    RangeTable ranges = state.ranges();
     Set<Long> present = new HashSet<>();
     int settled = 0;
-    for (ServerRecord tenant : leader.leases.all()) {
-      if (leader.leases.isPresent(tenant)) {
-        present.add(tenant.id());
-        settled += ranges.ownedBy(tenant.id()).size();
+    for (ServerRecord server : leader.leases.all()) {
+      if (leader.leases.isPresent(server)) {
+        present.add(server.id());
+        settled += ranges.ownedBy(server.id()).size();
       }
     }
     for (Range range : ranges.unfenced()) {
@@ -86,9 +86,9 @@ final class Reports {
   private List<HotKey> hotKeys() {
     return leader.leases.all().stream()
         .filter(leader.leases::isPresent)
-        .flatMap(tenant ->
-            tenant.report.hot().stream()
-                .map(hot -> new HotKey(hot.position(), tenant.server.name(), hot.load())))
+        .flatMap(server ->
+            server.report.hot().stream()
+                .map(hot -> new HotKey(hot.position(), server.name(), hot.load())))
         .sorted(Comparator.comparingDouble(HotKey::load).reversed())
         .limit(MAX_HOT_KEYS)
         .toList();

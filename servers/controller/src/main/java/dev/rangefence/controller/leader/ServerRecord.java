@@ -2,11 +2,12 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LoadReport;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.protocol.map.CacheServer;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader knows of one lease's server beyond the ledger. A new leader starts afresh. */
+/** What the leader knows of one lease's server beyond the state. A new leader starts afresh. */
 final class ServerRecord {
   final CacheServer server;
   final long termNanos;
@@ -55,6 +56,14 @@ final class ServerRecord {
 
   long id() {
     return server.id();
+  }
+
+  String name() {
+    return server.name();
+  }
+
+  Address address() {
+    return server.address();
   }
 
   /** Drops the message if there is no session. */

@@ -44,39 +44,39 @@ final class Sharder {
 
   Sharder(Leader leader) {
     this.leader = leader;
-    this.ranges = leader.ledger.ranges();
+    this.ranges = leader.state.ranges();
   }
 
-  static boolean isAboveMean(ServerRecord tenant, double meanLoad) {
-    return tenant.load > Math.max(meanLoad, BUSY / 2);
+  static boolean isAboveMean(ServerRecord server, double meanLoad) {
+    return server.load > Math.max(meanLoad, BUSY / 2);
   }
 
   void round() {
     List<ServerRecord> servers = leader.leases.inState(State.UP);
-    if (!leader.ledger.sharderOn() || servers.isEmpty()) {
+    if (!leader.state.sharderOn() || servers.isEmpty()) {
       return;
     }
-    double mean = servers.stream().mapToDouble(tenant -> tenant.load).average().orElse(0);
-    List<ServerRecord> busy = servers.stream().filter(tenant -> tenant.load >= BUSY).toList();
+    double mean = servers.stream().mapToDouble(server -> server.load).average().orElse(0);
+    List<ServerRecord> busy = servers.stream().filter(server -> server.load >= BUSY).toList();
     List<ServerRecord> overloaded =
         busy.stream()
-            .filter(tenant -> servers.size() > 1 && !isolateHotKeys(tenant, mean))
-            .filter(tenant -> tenant.load > OVERLOADED * mean)
-            .sorted(Comparator.<ServerRecord>comparingDouble(tenant -> tenant.load).reversed())
+            .filter(server -> servers.size() > 1 && !isolateHotKeys(server, mean))
+            .filter(server -> server.load > OVERLOADED * mean)
+            .sorted(Comparator.<ServerRecord>comparingDouble(server -> server.load).reversed())
             .limit(MAX_SERVERS_RELIEVED)
             .toList();
     // Servers report at different moments, so a sudden rise looks like an imbalance for one round.
     overloaded.stream()
         .filter(overloadedBefore::contains)
-        .forEach(tenant -> relieve(tenant, servers, mean));
+        .forEach(server -> relieve(server, servers, mean));
     overloadedBefore = overloaded;
     mergeCold(COLD_RANGE * Math.max(mean, BUSY));
   }
 
   /** Returns whether it split anything, in which case the server's loads are out of date. */
-  private boolean isolateHotKeys(ServerRecord tenant, double mean) {
+  private boolean isolateHotKeys(ServerRecord server, double mean) {
     boolean split = false;
-    for (PositionLoad hot : tenant.report.hot()) {
+    for (PositionLoad hot : server.report.hot()) {
       Range range = ranges.at(hot.position());
       if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
         split |= split(range, hot.position());
@@ -86,9 +86,9 @@ final class Sharder {
     return split;
   }
 
-  private void relieve(ServerRecord tenant, List<ServerRecord> servers, double mean) {
+  private void relieve(ServerRecord server, List<ServerRecord> servers, double mean) {
     List<Range> busiestFirst =
-        ranges.ownedBy(tenant.id()).stream()
+        ranges.ownedBy(server.id()).stream()
             .filter(range -> leader.isSharders(range))
             .filter(range -> leader.loads.of(range) >= WORTH_MOVING * mean)
             .sorted(Comparator.comparingDouble(leader.loads::of).reversed())
@@ -98,15 +98,15 @@ final class Sharder {
       ServerRecord idlest =
           servers.stream().min(Comparator.comparingDouble(t -> t.load)).orElseThrow();
       float load = leader.loads.of(range);
-      double room = Math.min(tenant.load - mean, OVERLOADED * mean - idlest.load);
+      double room = Math.min(server.load - mean, OVERLOADED * mean - idlest.load);
       if (load <= room && moved < MAX_MOVES_PER_SERVER) {
         leader.mover.start(range, idlest, PATIENCE);
-        tenant.load -= load;
+        server.load -= load;
         idlest.load += load;
         moved++;
       }
     }
-    if (moved < MAX_MOVES_PER_SERVER && tenant.load > OVERLOADED * mean) {
+    if (moved < MAX_MOVES_PER_SERVER && server.load > OVERLOADED * mean) {
       busiestFirst.stream()
           .filter(range -> leader.mover.isAtRest(range))
           .filter(range -> leader.loads.of(range) > 2 * COLD_RANGE * mean)
@@ -118,17 +118,17 @@ final class Sharder {
     boolean possible =
         range.interval().contains(position)
             && position != range.first()
-            && ranges.size() < 2 * leader.ledger.targetRanges() + 64;
+            && ranges.size() < 2 * leader.state.targetRanges() + 64;
     if (possible) {
-      leader.reign.commit(new Command.Split(position));
+      leader.leaderTerm.commit(new Command.Split(position));
     }
     return possible;
   }
 
   /** Neighbours on two servers are brought together first, and merged in the next round. */
   private void mergeCold(double coldLoad) {
-    int wanted = Math.min(ranges.size() - leader.ledger.targetRanges(), MAX_MERGES);
-    double maxShare = 1.5 / leader.ledger.targetRanges();
+    int wanted = Math.min(ranges.size() - leader.state.targetRanges(), MAX_MERGES);
+    double maxShare = 1.5 / leader.state.targetRanges();
     Range low = null;
     for (Range high : ranges.from(mergeCursor, MAX_RANGES_SEARCHED)) {
       if (wanted <= 0) {
@@ -153,7 +153,7 @@ final class Sharder {
     boolean lowIsLarger = low.interval().share() >= high.interval().share();
     ServerRecord host = leader.leases.get((lowIsLarger ? low : high).owner());
     if (low.owner() == high.owner()) {
-      leader.reign.commit(new Command.Merge(high.first()));
+      leader.leaderTerm.commit(new Command.Merge(high.first()));
     } else if (host != null && leader.leases.stateOf(host) == State.UP) {
       leader.mover.start(lowIsLarger ? high : low, host, PATIENCE);
     }

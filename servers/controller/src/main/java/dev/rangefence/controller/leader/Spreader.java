@@ -49,11 +49,11 @@ final class Spreader {
 
   Spreader(Leader leader) {
     this.leader = leader;
-    this.ranges = leader.ledger.ranges();
+    this.ranges = leader.state.ranges();
   }
 
   void start() {
-    leader.reign.every(TICK, this::tick);
+    leader.leaderTerm.every(TICK, this::tick);
     planSoon();
   }
 
@@ -64,7 +64,7 @@ final class Spreader {
     if (!planDue && leader.isVouched()) {
       planDue = true;
       int size = leader.leases.all().size() + leader.mover.all().size();
-      leader.reign.after(
+      leader.leaderTerm.after(
           PAUSE_PER_ITEM.multipliedBy(size),
           () -> {
             planDue = false;
@@ -85,12 +85,12 @@ final class Spreader {
 
   /** A server as it will be once the moves under way are done. */
   private static final class Outlook {
-    final ServerRecord tenant;
+    final ServerRecord server;
     double share;
     int moves;
 
-    Outlook(ServerRecord tenant, double share) {
-      this.tenant = tenant;
+    Outlook(ServerRecord server, double share) {
+      this.server = server;
       this.share = share;
     }
   }
@@ -101,11 +101,11 @@ final class Spreader {
     private final NavigableSet<Outlook> takers =
         new TreeSet<>(
             Comparator.<Outlook>comparingDouble(outlook -> outlook.share)
-                .thenComparingLong(outlook -> outlook.tenant.id()));
+                .thenComparingLong(outlook -> outlook.server.id()));
 
     Plan() {
-      for (ServerRecord tenant : leader.leases.all()) {
-        outlooks.put(tenant.id(), new Outlook(tenant, ranges.shareOf(tenant.id())));
+      for (ServerRecord server : leader.leases.all()) {
+        outlooks.put(server.id(), new Outlook(server, ranges.shareOf(server.id())));
       }
       for (Move move : leader.mover.all()) {
         boolean granted = ranges.at(move.interval.first()).owner() == move.to;
@@ -116,25 +116,25 @@ final class Spreader {
     void carryOut() {
       List<ServerRecord> up = leader.leases.inState(State.UP);
       List<ServerRecord> sound =
-          up.stream().filter(tenant -> tenant.storageTroubleAt == null).toList();
+          up.stream().filter(server -> server.storageTroubleAt == null).toList();
       List<ServerRecord> best = sound.isEmpty() ? up : sound;
       enlist(best.isEmpty() ? leader.leases.inState(State.UNFIT) : best);
       placeVacant();
       for (Outlook outlook : outlooks.values()) {
-        ServerRecord tenant = outlook.tenant;
-        if (leader.leases.isDrained(tenant) || (tenant.unfit && !sound.isEmpty())) {
+        ServerRecord server = outlook.server;
+        if (leader.leases.isDrained(server) || (server.unfit && !sound.isEmpty())) {
           evacuate(outlook);
         }
       }
       // Evening out can wait until a failure, or an overload of this controller, is over.
       boolean calm = leader.leases.all().stream().allMatch(leader.leases::isPresent);
-      if (leader.ledger.sharderOn() && sound.size() > 1 && calm) {
+      if (leader.state.sharderOn() && sound.size() > 1 && calm) {
         evenOut();
       }
     }
 
-    private void enlist(List<ServerRecord> tenants) {
-      tenants.forEach(tenant -> takers.add(outlooks.get(tenant.id())));
+    private void enlist(List<ServerRecord> servers) {
+      servers.forEach(server -> takers.add(outlooks.get(server.id())));
     }
 
     private void placeVacant() {
@@ -158,11 +158,11 @@ final class Spreader {
      * gives up many at once, since they are out of service until they have moved.
      */
     private void evacuate(Outlook source) {
-      if (takers.isEmpty() && !source.tenant.leaving) {
+      if (takers.isEmpty() && !source.server.leaving) {
         return;
       }
-      int maxMoves = source.tenant.unfit ? MAX_MOVES_PER_UNFIT_SERVER : MAX_MOVES_PER_SERVER;
-      for (Range range : ranges.ownedBy(source.tenant.id())) {
+      int maxMoves = source.server.unfit ? MAX_MOVES_PER_UNFIT_SERVER : MAX_MOVES_PER_SERVER;
+      for (Range range : ranges.ownedBy(source.server.id())) {
         if (source.moves >= maxMoves && !takers.isEmpty()) {
           return;
         }
@@ -174,10 +174,10 @@ final class Spreader {
 
     private void evenOut() {
       double meanShare = takers.stream().mapToDouble(outlook -> outlook.share).average().orElse(0);
-      double meanLoad = takers.stream().mapToDouble(o -> o.tenant.load).average().orElse(0);
+      double meanLoad = takers.stream().mapToDouble(o -> o.server.load).average().orElse(0);
       // The sharder takes ranges from busy servers, so giving them more would undo its work.
       takers.removeIf(
-          outlook -> outlook.share < meanShare && Sharder.isAboveMean(outlook.tenant, meanLoad));
+          outlook -> outlook.share < meanShare && Sharder.isAboveMean(outlook.server, meanLoad));
       evening |=
           takers.first().share < (1 - UNEVEN) * meanShare
               || takers.last().share > (1 + UNEVEN) * meanShare;
@@ -187,7 +187,7 @@ final class Spreader {
         if (allowance == 0 || Math.max(most.moves, least.moves) >= MAX_MOVES_PER_SERVER) {
           return;
         }
-        Range range = spare(most.tenant, (most.share - least.share) * 2 / 3);
+        Range range = spare(most.server, (most.share - least.share) * 2 / 3);
         if (range == null) {
           evening = false;
         } else {
@@ -197,9 +197,9 @@ final class Spreader {
       }
     }
 
-    private @Nullable Range spare(ServerRecord tenant, double maxShare) {
-      Collection<Range> owned = ranges.ownedBy(tenant.id());
-      double maxLoad = 4.0 * tenant.load / Math.max(1, owned.size());
+    private @Nullable Range spare(ServerRecord server, double maxShare) {
+      Collection<Range> owned = ranges.ownedBy(server.id());
+      double maxLoad = 4.0 * server.load / Math.max(1, owned.size());
       return owned.stream()
           .filter(range -> leader.isSharders(range) && leader.loads.of(range) <= maxLoad + 1)
           .filter(range -> range.interval().share() < maxShare)
@@ -210,7 +210,7 @@ final class Spreader {
 
     private void move(Range range, @Nullable Outlook target) {
       Move move =
-          leader.mover.start(range, target == null ? null : target.tenant, Sharder.PATIENCE);
+          leader.mover.start(range, target == null ? null : target.server, Sharder.PATIENCE);
       count(move, range.interval().share());
       move.done.thenAccept(arrived -> {
         if (arrived) {

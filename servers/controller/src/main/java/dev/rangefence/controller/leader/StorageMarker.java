@@ -25,23 +25,23 @@ final class StorageMarker implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
   private static final Interval POSITION = Interval.at(Long.MAX_VALUE);
 
-  private final LeaderTerm reign;
-  private final ControllerState ledger;
+  private final LeaderTerm leaderTerm;
+  private final ControllerState state;
   private final GuardInstaller installer;
   private List<Address> marked = List.of();
   private GuardInstaller.@Nullable Install install;
 
-  StorageMarker(LeaderTerm reign, ControllerState ledger, Store store) {
-    this.reign = reign;
-    this.ledger = ledger;
-    this.installer = new GuardInstaller(reign.loop(), store, this);
+  StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
+    this.leaderTerm = leaderTerm;
+    this.state = state;
+    this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
   }
 
   /** Call it before this leader has issued a token: the last one is then the end of its skip. */
   void start() {
-    marked = reign.controllers();
-    mark(ledger.lastToken());
-    reign.every(CHECK_PAUSE, this::checkVoters);
+    marked = leaderTerm.controllers();
+    mark(state.lastToken());
+    leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
   void close() {
@@ -51,9 +51,9 @@ final class StorageMarker implements GuardInstaller.Listener {
   }
 
   private void checkVoters() {
-    if (!reign.controllers().equals(marked)) {
-      marked = reign.controllers();
-      reign.commit(new Command.TakeFloor()).thenAccept(token -> mark(new Token(token)));
+    if (!leaderTerm.controllers().equals(marked)) {
+      marked = leaderTerm.controllers();
+      leaderTerm.commit(new Command.TakeFloor()).thenAccept(token -> mark(new Token(token)));
     }
   }
 

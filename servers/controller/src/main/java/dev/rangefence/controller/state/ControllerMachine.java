@@ -28,7 +28,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
-  /** Hears of leadership, and of each command while the ledger is exactly as that left it. */
+  /** Hears of leadership, and of each command while the state is exactly as that left it. */
   public interface Observer {
     void onLead();
 
@@ -38,15 +38,15 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   }
 
   private final Observer observer;
-  private volatile ControllerState ledger = new ControllerState(Image.EMPTY);
+  private volatile ControllerState state = new ControllerState(Image.EMPTY);
 
   public ControllerMachine(Observer observer) {
     this.observer = observer;
   }
 
-  /** The current ledger. It is never replaced while this replica leads. */
-  public ControllerState ledger() {
-    return ledger;
+  /** The current state. It is never replaced while this replica leads. */
+  public ControllerState state() {
+    return state;
   }
 
   @Override
@@ -56,14 +56,14 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public void open(Path folder) {
-    ledger = new ControllerState(Image.EMPTY);
+    state = new ControllerState(Image.EMPTY);
   }
 
   @Override
   public List<Long> apply(List<Entry<Command>> entries) {
     List<Long> results = new ArrayList<>(entries.size());
     for (Entry<Command> entry : entries) {
-      Effects effects = ledger.apply(entry.command());
+      Effects effects = state.apply(entry.command());
       results.add(effects.result);
       observer.onApplied(effects);
     }
@@ -72,14 +72,14 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Stored stored = new Version2(ledger.image(), ledger.database(), ledger.witnessState());
+    Stored stored = new Version2(state.image(), state.database(), state.witnessState());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
   @Override
   public void restore(Path folder) throws IOException {
     byte[] bytes = Files.readAllBytes(folder.resolve(SNAPSHOT_FILE));
-    ledger =
+    state =
         switch (STORED.decode(bytes)) {
           case Version1(Image image) -> new ControllerState(image);
           case Version2(Image image, Instance database, WitnessState witnessState) ->

@@ -10,7 +10,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** What one command did, for the leader to pass on. The ledger fills it in. */
+/** What one command did, for the leader to pass on. The state fills it in. */
 public final class Effects {
   /** A lease's id or a token, for the commands that yield one. */
   public long result;

@@ -28,15 +28,15 @@ final class Recovery implements GuardInstaller.Listener {
   /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
   private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1500);
 
-  private final LeaderTerm term;
+  private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
   private String progress = "waiting for storage to fence every former owner";
 
-  Recovery(LeaderTerm term, Store store, Token fence) {
-    this.term = term;
+  Recovery(LeaderTerm leaderTerm, Store store, Token fence) {
+    this.leaderTerm = leaderTerm;
     this.store = store;
     this.fence = fence;
   }
@@ -45,7 +45,7 @@ final class Recovery implements GuardInstaller.Listener {
   CompletableFuture<Void> outlastEarlierLeases() {
     if (store instanceof RestorableStore database) {
       // Nobody has ruled on the database yet. That is done once the controllers work again.
-      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), term::soon);
+      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), leaderTerm::soon);
     } else {
       fence();
     }
@@ -73,14 +73,14 @@ final class Recovery implements GuardInstaller.Listener {
 
   private void fence() {
     install =
-        new GuardInstaller(term.loop(), store, this)
+        new GuardInstaller(leaderTerm.loop(), store, this)
             .install(new Claim(Interval.ALL, fence), HolderId.NOBODY);
   }
 
   @Override
   public void installed(Claim claim) {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
-    term.after(WAIT, () -> done.complete(null));
+    leaderTerm.after(WAIT, () -> done.complete(null));
   }
 
   @Override

@@ -67,7 +67,7 @@ public final class StorageWitness {
     boolean needsNewMap();
   }
 
-  private final LeaderTerm term;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final ControllerSettings settings;
   private final Affiliation affiliation;
@@ -85,23 +85,23 @@ public final class StorageWitness {
 
   /** {@code term} must be its own: the witness outlasts the leaders that it vouches for. */
   public StorageWitness(
-      LeaderTerm term,
+      LeaderTerm leaderTerm,
       ControllerState state,
       ControllerSettings settings,
       Affiliation affiliation,
       StorageSurvey survey,
       Store store,
       Listener listener) {
-    this.term = term;
+    this.leaderTerm = leaderTerm;
     this.state = state;
     this.settings = settings;
     this.affiliation = affiliation;
     this.survey = survey;
     this.store = store;
     this.listener = listener;
-    this.waitingSinceNanos = term.nanos();
-    term.every(TICK, this::tick);
-    term.soon(this::tick);
+    this.waitingSinceNanos = leaderTerm.nanos();
+    leaderTerm.every(TICK, this::tick);
+    leaderTerm.soon(this::tick);
   }
 
   /** What keeps storage from vouching, or null once it has. For any thread. */
@@ -123,7 +123,7 @@ public final class StorageWitness {
   }
 
   public void close() {
-    term.end();
+    leaderTerm.end();
     if (recovery != null) {
       recovery.cancel();
     }
@@ -132,28 +132,28 @@ public final class StorageWitness {
   private void tick() {
     boolean settled = vouched || (state.witnessState().halt() != null && !recoveryWanted);
     if (!looking
-        && (!settled || !afterNextLook.isEmpty() || term.passed(LOOK_PAUSE, lookedNanos))) {
+        && (!settled || !afterNextLook.isEmpty() || leaderTerm.passed(LOOK_PAUSE, lookedNanos))) {
       look();
     }
     if (settled || recoveryWanted || state.witnessState().cluster() == null || !state.hasBegun()) {
-      waitingSinceNanos = term.nanos();
-    } else if (term.passed(PATIENCE, waitingSinceNanos)) {
-      waitingSinceNanos = term.nanos();
-      term.abdicate("storage does not answer this controller");
+      waitingSinceNanos = leaderTerm.nanos();
+    } else if (leaderTerm.passed(PATIENCE, waitingSinceNanos)) {
+      waitingSinceNanos = leaderTerm.nanos();
+      leaderTerm.abdicate("storage does not answer this controller");
     }
   }
 
   private void look() {
     looking = true;
-    lookedNanos = term.nanos();
+    lookedNanos = leaderTerm.nanos();
     List<Runnable> waiting = List.copyOf(afterNextLook);
     afterNextLook.clear();
-    long wallMillis = term.loop().clock().wallMillis();
+    long wallMillis = leaderTerm.loop().clock().wallMillis();
     ClusterId ours = state.witnessState().cluster();
     survey
         .survey(ours)
         .thenComposeAsync(
-            found -> ours == null ? identify(found) : examine(ours, found), term::soon)
+            found -> ours == null ? identify(found) : examine(ours, found), leaderTerm::soon)
         .whenCompleteAsync(
             (_, failure) -> {
               looking = false;
@@ -165,7 +165,7 @@ public final class StorageWitness {
                 waiting.forEach(Runnable::run);
               }
             },
-            term::soon);
+            leaderTerm::soon);
   }
 
   /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
@@ -178,7 +178,7 @@ public final class StorageWitness {
     } else if (found.used() && !state.hasBegun() && !recoveryWanted) {
       return halt(Halt.STATE_LOST);
     }
-    Loop loop = term.loop();
+    Loop loop = leaderTerm.loop();
     ClusterId id =
         found.cluster() != null
             ? found.cluster()
@@ -189,7 +189,7 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
     return ours.equals(found.cluster())
-        ? store.highestToken().thenComposeAsync(this::judge, term::soon)
+        ? store.highestToken().thenComposeAsync(this::judge, leaderTerm::soon)
         : halt(Halt.OTHER_STORAGE);
   }
 
@@ -203,8 +203,10 @@ public final class StorageWitness {
     } else if (vouched) {
       return completedFuture(null);
     }
-    return term.commit(
-            new Command.Vouch(term.raftTerm(), skipFrom(state.lastToken()), listener.needsNewMap()))
+    return leaderTerm
+        .commit(
+            new Command.Vouch(
+                leaderTerm.raftTerm(), skipFrom(state.lastToken()), listener.needsNewMap()))
         .thenRun(() -> {
           vouched = true;
           recoveryWanted = false;
@@ -214,7 +216,7 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> commit(Command command) {
-    return term.commit(command).thenAccept(_ -> {});
+    return leaderTerm.commit(command).thenAccept(_ -> {});
   }
 
   private boolean isBehind(Token highestInStorage) {
@@ -222,13 +224,13 @@ public final class StorageWitness {
   }
 
   private Token firstToken() {
-    return skipFrom(new Token(term.loop().random().nextLong(FIRST_TOKENS)));
+    return skipFrom(new Token(leaderTerm.loop().random().nextLong(FIRST_TOKENS)));
   }
 
   /** The skip is random in part, so that two restores of one copy do not go on alike. */
   private Token skipFrom(Token token) {
     long forgotten = MIN_SKIP + 4L * Math.max(settings.ranges(), state.ranges().size());
-    return new Token(token.value() + forgotten + term.loop().random().nextInt(MIN_SKIP));
+    return new Token(token.value() + forgotten + leaderTerm.loop().random().nextInt(MIN_SKIP));
   }
 
   private CompletableFuture<Void> halt(Halt cause) {
@@ -238,13 +240,14 @@ public final class StorageWitness {
     if (state.witnessState().halt() == cause) {
       return completedFuture(null);
     }
-    return term.commit(new Command.SetHalt(cause))
+    return leaderTerm
+        .commit(new Command.SetHalt(cause))
         .thenRun(() -> LOG.log(Level.ERROR, cause.advice()));
   }
 
   private CompletableFuture<Void> rebuild(Token highest) {
     Token fence = skipFrom(highest);
-    Recovery running = new Recovery(term, store, fence);
+    Recovery running = new Recovery(leaderTerm, store, fence);
     recovery = running;
     boolean begun = state.hasBegun();
     Command reset =
@@ -254,7 +257,7 @@ public final class StorageWitness {
             fence);
     return running
         .outlastEarlierLeases()
-        .thenCompose(_ -> term.commit(reset))
+        .thenCompose(_ -> leaderTerm.commit(reset))
         .thenRun(() ->
             LOG.log(
                 Level.WARNING, "the controllers were rebuilt from storage, above token " + fence))
