@@ -16,8 +16,10 @@ import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,6 +65,10 @@ final class WitnessRequests {
 
   private final Map<Integer, Long> lastAskedNanos = new TreeMap<>();
   private final Map<Asker, Asked> asked = new HashMap<>();
+
+  /** The replies to witnesses that are put off, until their pause ends or a question comes. */
+  private final Set<CompletableFuture<Void>> held = new LinkedHashSet<>();
+
   private final List<Waiting> waiting = new ArrayList<>();
   private CompletableFuture<Boolean> nextSave = new CompletableFuture<>();
   private boolean saveWanted;
@@ -101,9 +107,20 @@ final class WitnessRequests {
     answerWaiting();
     Supplier<List<GroupMark>> news = () -> askedSince(receipt.nanos());
     // A new process acts on nothing before this commit shows that it has been told every promise.
-    return report.enrolled() && plan.witnesses.contains(witness)
-        ? completedFuture(promises(true, news))
-        : afterSaving(() -> promises(true, news));
+    if (!report.enrolled() || !plan.witnesses.contains(witness)) {
+      return afterSaving(() -> promises(true, news));
+    } else if (!news.get().isEmpty()) {
+      return completedFuture(promises(true, news));
+    }
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    held.add(due);
+    loop.schedule(
+        Math.clamp(report.pause().toNanos(), 0, ROUND_NANOS / 2),
+        () -> {
+          held.remove(due);
+          due.complete(null);
+        });
+    return due.thenApply(_ -> promises(true, news));
   }
 
   CompletableFuture<PlacementMessage> ask(String node, AskWitnesses question) {
@@ -115,6 +132,7 @@ final class WitnessRequests {
       asked.put(asker, first);
       lastAskedNanos.put(question.group(), now);
       raise(GroupMark.promise(question.group(), question.term()));
+      loop.schedule(Duration.ofMillis(1), () -> held.forEach(due -> due.complete(null)));
     }
     Waiting open =
         new Waiting(question, first.atNanos(), now + ROUND_NANOS, new CompletableFuture<>());

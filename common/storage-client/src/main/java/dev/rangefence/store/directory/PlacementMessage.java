@@ -5,6 +5,7 @@ import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +85,10 @@ public sealed interface PlacementMessage {
    * A witness's report (G11).
    *
    * @param receipt that of the last {@link Promises}, all of which the witness has made
+   * @param pause how long to hold the reply, unless a replica asks a question meanwhile
    */
   @Tag(21)
-  record Marks(@Nullable Receipt receipt, boolean enrolled, List<GroupMark> marks)
+  record Marks(@Nullable Receipt receipt, boolean enrolled, List<GroupMark> marks, Duration pause)
       implements PlacementMessage {}
 
   /** The groups that were asked about since the witness's last receipt, with their promises. */

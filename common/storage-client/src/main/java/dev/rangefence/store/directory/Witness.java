@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
  */
 public final class Witness {
   private final Map<Integer, GroupMark> marks = new ConcurrentSkipListMap<>();
-  private volatile Runnable onNews = () -> {};
   private volatile boolean enrolled;
 
   /** Whether placement knows of this witness, and has told it the promises made before that. */
@@ -38,7 +37,6 @@ public final class Witness {
               position.group(),
               (_, old) ->
                   old == null ? position : keepsPromise(old, position) ? old.merge(position) : old);
-      onNews.run();
     }
     return keepsPromise(known, position);
   }
@@ -58,10 +56,6 @@ public final class Witness {
 
   void enrol() {
     enrolled = true;
-  }
-
-  void watch(Runnable news) {
-    onNews = news;
   }
 
   private static boolean keepsPromise(GroupMark known, GroupMark position) {

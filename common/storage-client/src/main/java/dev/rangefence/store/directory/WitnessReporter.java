@@ -1,7 +1,6 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.store.directory.PlacementMessage.Marks;
 import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
@@ -11,8 +10,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * reply asked about, which shows placement that those marks were read after the promises.
  */
 public final class WitnessReporter implements AutoCloseable {
-  /** The longest pause between two reports. */
-  public static final Duration PAUSE = Duration.ofMillis(250);
-
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_UNASKED_MARKS = 64;
@@ -31,31 +25,27 @@ public final class WitnessReporter implements AutoCloseable {
   private final Witness witness;
   private final PlacementCaller placement;
   private final Loop loop;
-  private final Duration shortestPause;
+  private final Duration pause;
   private final Map<Integer, GroupMark> reported = new HashMap<>();
-  private final AtomicBoolean resting = new AtomicBoolean();
   private List<GroupMark> asked = List.of();
   private @Nullable Receipt receipt;
-  private Timer timer = Timer.NONE;
   private volatile boolean closed;
 
-  private WitnessReporter(
-      Witness witness, PlacementCaller placement, Loop loop, Duration shortestPause) {
+  private WitnessReporter(Witness witness, PlacementCaller placement, Loop loop, Duration pause) {
     this.witness = witness;
     this.placement = placement;
     this.loop = loop;
-    this.shortestPause = shortestPause;
+    this.pause = pause;
   }
 
   /**
    * Starts to report, from any thread. Closing the reporter closes {@code placement}.
    *
-   * @param shortestPause how soon after the last report a mark that has risen is reported
+   * @param pause how long placement may hold each reply, while nobody has a question
    */
   public static WitnessReporter start(
-      Witness witness, PlacementCaller placement, Loop loop, Duration shortestPause) {
-    WitnessReporter reporter = new WitnessReporter(witness, placement, loop, shortestPause);
-    witness.watch(reporter::wake);
+      Witness witness, PlacementCaller placement, Loop loop, Duration pause) {
+    WitnessReporter reporter = new WitnessReporter(witness, placement, loop, pause);
     loop.execute(reporter::report);
     return reporter;
   }
@@ -67,12 +57,11 @@ public final class WitnessReporter implements AutoCloseable {
   }
 
   private void report() {
-    timer.cancel();
     List<GroupMark> marks = new ArrayList<>();
     asked.forEach(question -> marks.add(witness.markOf(question.group())));
     marks.addAll(someNews());
     placement
-        .call(new Marks(receipt, witness.isEnrolled(), marks), TIMEOUT)
+        .call(new Marks(receipt, witness.isEnrolled(), marks, pause), TIMEOUT)
         .whenComplete((reply, _) -> {
           if (closed) {
             return;
@@ -81,7 +70,7 @@ public final class WitnessReporter implements AutoCloseable {
             marks.forEach(mark -> reported.put(mark.group(), mark));
             keep(promises);
           } else {
-            timer = loop.schedule(RETRY_PAUSE, this::report);
+            loop.schedule(RETRY_PAUSE, this::report);
           }
         });
   }
@@ -93,41 +82,20 @@ public final class WitnessReporter implements AutoCloseable {
     receipt = promises.receipt();
     asked = promises.groups();
     asked.forEach(question -> witness.promise(question.group(), question.promisedTerm()));
-    if (!promises.enrolled() || !asked.isEmpty()) {
-      timer = loop.schedule(Duration.ofMillis(1), this::report);
-    } else {
-      timer = loop.schedule(shortestPause, this::rest);
-    }
     if (promises.enrolled()) {
       witness.enrol();
     }
-  }
-
-  private void rest() {
-    resting.set(true);
-    timer = loop.schedule(PAUSE.minus(shortestPause), this::wake);
-    if (news().findAny().isPresent()) {
-      wake();
-    }
-  }
-
-  private void wake() {
-    if (resting.get() && resting.compareAndSet(true, false)) {
-      loop.execute(this::report);
-    }
+    report();
   }
 
   /** In a large cluster each witness reports a random few, and together they cover every group. */
   private List<GroupMark> someNews() {
-    List<GroupMark> all = new ArrayList<>(news().toList());
+    List<GroupMark> all = new ArrayList<>(witness.marks());
+    all.removeIf(mark -> mark.equals(reported.get(mark.group())));
     if (all.size() <= MAX_UNASKED_MARKS) {
       return all;
     }
     Collections.shuffle(all, loop.random());
     return all.subList(0, MAX_UNASKED_MARKS);
-  }
-
-  private Stream<GroupMark> news() {
-    return witness.marks().stream().filter(mark -> !mark.equals(reported.get(mark.group())));
   }
 }

@@ -7,6 +7,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementCaller;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.directory.WitnessReporter;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's stores. They share a witness, which reports on the loop of the oldest open one. */
 final class ReplicatedOpener implements Store.Opener {
+  private static final Duration REPORT_PAUSE = Duration.ofMillis(250);
+
   private final Network network;
   private final List<Address> controllers;
   private final Witness witness = new Witness();
@@ -52,10 +55,7 @@ final class ReplicatedOpener implements Store.Opener {
       Loop loop = open.firstEntry().getValue();
       reporter =
           WitnessReporter.start(
-              witness,
-              new PlacementCaller(network, loop, controllers),
-              loop,
-              WitnessReporter.PAUSE);
+              witness, new PlacementCaller(network, loop, controllers), loop, REPORT_PAUSE);
     }
   }
 
