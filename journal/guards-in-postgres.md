@@ -43,6 +43,12 @@ writes the floor into it.
 **A 4 KiB key does not fit a B-tree** (about 2,700 bytes at most). The index has the key's first 256
 bytes, for the order of scans, and its SHA-256.
 
+**Nor can one index order such keys for a listing.** With the first 256 bytes alone, a page among keys that share more would sort
+them all. So one index has the first 2,048 bytes of live keys, and a second has the rest, under the hash of those.
+
+**A batch takes no lock of its own.** It checks its keys, then upserts them under the same condition. If a concurrent write gets in
+between, the count of changed rows shows it and the call is rolled back. A lock for each position would have made a hot tag's writes wait for each other's commits.
+
 ## Checked against PostgreSQL and its driver
 
 We read the manual of version 15 on WAL settings, synchronous replication and transactions in procedures, the
@@ -60,8 +66,8 @@ server's `syncrep.c`, and pgJDBC's `Driver`, `PgStatement` and `BaseDataSource`.
 What held: the driver repeats a statement only if it was never prepared or its plan was void, and every error after a call is sent
 counts as doubtful. That is needed, since an error can follow the procedure's commit.
 
-One gap is left. A commit is visible once its wait for the standby ends, however it ends. A read could rule that out only by
-writing, or with the right to see `pg_stat_replication`. We did neither, and the manual page states the limit.
+That left a gap: a commit is visible once its wait for the standby ends, however it ends. And counting every error as doubtful hid
+its cause. [A database that goes back in time](a-database-that-goes-back.md) deals with both.
 
 ## A wrong guess
 

@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three real controllers and any number of real agents in a simulated world. After every single
@@ -50,12 +51,26 @@ final class ControlPlane {
   final Map<String, Owner> owners = new TreeMap<>();
   final Map<String, Wire> wires = new TreeMap<>();
   private final ControllerSettings settings;
+  private final @Nullable FakeDatabase database;
   private final List<Member> founders =
       IntStream.rangeClosed(1, 3).mapToObj(i -> member("controller-" + i)).toList();
   private final List<Owner> everyOwner = new ArrayList<>();
   private final Map<Long, List<Tenure>> successions = new TreeMap<>();
 
   ControlPlane(long seed, Path folder, ControllerSettings settings, int servers) {
+    this(seed, folder, settings, servers, null);
+  }
+
+  /**
+   * @param database gives storage a history that can go back, if it is not null
+   */
+  ControlPlane(
+      long seed,
+      Path folder,
+      ControllerSettings settings,
+      int servers,
+      @Nullable FakeDatabase database) {
+    this.database = database;
     this.settings = settings.withInitialServers(servers);
     world = new SimWorld(seed);
     raft = new FakeRaft(world.process("raft", Role.CONTROLLER).loop(), folder);
@@ -73,7 +88,7 @@ final class ControlPlane {
     controllers.put(name, process);
     Consensus consensus = raft.start(member(name));
     List<Member> members = founders.contains(member(name)) ? founders : List.of();
-    Wire wire = wire(process);
+    Store wire = wire(process);
     process.run(() ->
         new Controller(
             consensus,
@@ -180,10 +195,10 @@ final class ControlPlane {
     return true;
   }
 
-  private Wire wire(SimProcess process) {
+  private Store wire(SimProcess process) {
     Wire wire = new Wire(storage.open(process.loop()), process.loop());
     wires.put(process.name(), wire);
-    return wire;
+    return database == null ? wire : database.connect(process.name(), wire, process.loop());
   }
 
   private List<Address> addresses() {

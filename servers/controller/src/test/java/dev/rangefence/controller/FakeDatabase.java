@@ -1,0 +1,174 @@
+package dev.rangefence.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.ForwardingStore;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Gate;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A database's history, with one slot and no data. It fails the test if any call gets through while
+ * it lacks an acknowledged commit whose loss nobody has accepted.
+ */
+final class FakeDatabase {
+  private final Map<String, Client> clients = new HashMap<>();
+  private long instance = 1;
+  private long lineage = 1;
+  private long life;
+  private long commits;
+  private long acknowledged;
+
+  /** A new life confirms every commit before it, answered or not, so reads may show these. */
+  private long confirmedByLife;
+
+  RestorableStore connect(String name, Wire wire, Loop loop) {
+    Client client = new Client(wire, loop);
+    clients.put(name, client);
+    return client;
+  }
+
+  Gate gateOf(String name) {
+    return clients.get(name).gate;
+  }
+
+  /** Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. */
+  CompletableFuture<Boolean> commitFrom(String name, Duration delay) {
+    return clients.get(name).commit(delay);
+  }
+
+  void restart() {
+    instance++;
+  }
+
+  void failOver() {
+    instance++;
+    lineage++;
+  }
+
+  /** On the same timeline, so that nothing but the count tells it from a restart. */
+  void rollBack(int count) {
+    instance++;
+    commits = Math.max(0, commits - count);
+  }
+
+  boolean lacksAcknowledged() {
+    return commits < acknowledged;
+  }
+
+  boolean lacksConfirmed() {
+    return commits < Math.max(acknowledged, confirmedByLife);
+  }
+
+  void forgiveLoss() {
+    acknowledged = Math.min(acknowledged, commits);
+  }
+
+  private Instance now() {
+    return new Instance(instance, lineage, new CommitMark(life, List.of(commits)));
+  }
+
+  private final class Client extends ForwardingStore implements RestorableStore {
+    private final Gate gate = new Gate(new Ruling.Open(instance, CommitMark.NONE));
+    private final Wire wire;
+    private final Loop loop;
+
+    Client(Wire wire, Loop loop) {
+      super(wire);
+      this.wire = wire;
+      this.loop = loop;
+    }
+
+    CompletableFuture<Boolean> commit(Duration delay) {
+      if (!passes()) {
+        return CompletableFuture.completedFuture(false);
+      }
+      commits++;
+      Instance at = now();
+      CompletableFuture<Boolean> reply = new CompletableFuture<>();
+      loop.schedule(
+          delay,
+          () -> {
+            boolean confirmed = gate.confirm(at.id(), at.mark());
+            if (confirmed && at.mark().life() == life) {
+              acknowledged = Math.max(acknowledged, at.mark().counts().getFirst());
+            }
+            reply.complete(confirmed);
+          });
+      return reply;
+    }
+
+    @Override
+    public CompletableFuture<InstallResult> install(
+        Interval interval, Token token, HolderId holder) {
+      return passes() ? super.install(interval, token, holder) : later(InstallResult.Retry::new);
+    }
+
+    @Override
+    public Gate gate() {
+      return gate;
+    }
+
+    @Override
+    public CompletableFuture<Sighting> look() {
+      return later(() -> wire.cut ? new Sighting.Unreachable("cut") : now());
+    }
+
+    @Override
+    public CompletableFuture<Sighting> beginLife(long on, long newLife, Token floor) {
+      return later(() -> {
+        if (wire.cut || on != instance) {
+          return new Sighting.Unreachable("another instance");
+        }
+        assertThat(lacksAcknowledged()).as("a life begins on a loss").isFalse();
+        life = newLife;
+        confirmedByLife = commits;
+        instance++;
+        return now();
+      });
+    }
+
+    private boolean passes() {
+      boolean passes =
+          !wire.cut
+              && gate.ruling() instanceof Ruling.Open(long admitted, CommitMark known)
+              && admitted == instance
+              && now().mark().covers(known);
+      assertThat(passes && lacksAcknowledged()).as("a call gets through to a loss").isFalse();
+      if (passes) {
+        acknowledged = Math.max(acknowledged, confirmedByLife);
+      }
+      return passes;
+    }
+
+    /** The request and its answer each take a while, and the database may change in between. */
+    private <T> CompletableFuture<T> later(Supplier<T> answer) {
+      CompletableFuture<T> result = new CompletableFuture<>();
+      loop.schedule(
+          latency(),
+          () -> {
+            T value = answer.get();
+            loop.schedule(latency(), () -> result.complete(value));
+          });
+      return result;
+    }
+
+    private Duration latency() {
+      return Duration.ofMillis(loop.random().nextInt(20));
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.rangefence.controller;
+
+import static dev.rangefence.controller.Story.POSITION;
+import static dev.rangefence.controller.Story.seconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.testkit.SimProcess;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H4). */
+class HistoryTest {
+  @TempDir Path folder;
+
+  private final FakeDatabase database = new FakeDatabase();
+  private ControlPlane cluster;
+  private Owner owner;
+  private Tenure tenure;
+
+  @Test
+  void aRestartEndsNoTenureAndAFailOverEndsAll() {
+    start(1);
+    database.restart();
+    cluster.runFor(seconds(1));
+    assertThat(commit(owner)).isTrue();
+    assertThat(tenure.isUnbroken(POSITION)).isTrue();
+
+    database.failOver();
+    cluster.runFor(seconds(1));
+    assertThat(tenure.isUnbroken(POSITION)).isFalse();
+    cluster.settle(seconds(3));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aLossThatOnlyOneSlowServerKnowsOfIsFound() {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    owner.process.pause();
+    database.rollBack(1);
+    cluster.runFor(seconds(3));
+    assertThat(commit(cluster.otherThan(owner))).isFalse();
+
+    owner.process.resume();
+    cluster.runFor(seconds(1));
+    assertRefused();
+    assertThat(acceptLoss()).isEqualTo(1);
+    cluster.settle(seconds(3));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aCommitWhoseReplyComesAfterTheExaminationIsNotAcknowledged() {
+    start(1);
+    var reply = database.commitFrom(owner.name(), seconds(2));
+    database.rollBack(1);
+
+    assertThat(cluster.await(reply)).isFalse();
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
+  void aServerThatCannotSeeTheDatabaseStopsItsHitsOnTheLeadersWord() {
+    start(1);
+    cluster.wires.get(owner.name()).cut = true;
+    database.rollBack(1);
+    cluster.runFor(seconds(0.5));
+    assertRefused();
+  }
+
+  @Test
+  void aServerStopsItsHitsThoughNoControllerCanSeeTheDatabase() {
+    start(1);
+    cluster.controllers.keySet().forEach(name -> cluster.wires.get(name).cut = true);
+    database.rollBack(1);
+    cluster.runFor(seconds(0.5));
+    assertThat(owner.serves(POSITION)).isFalse();
+  }
+
+  @Test
+  void theMarkOutlivesEveryProcess() {
+    start(1);
+    for (String name : List.copyOf(cluster.controllers.keySet())) {
+      cluster.crashController(name);
+    }
+    cluster.owners.values().forEach(each -> each.process.crash());
+    database.rollBack(1);
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
+    List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
+    cluster.runFor(seconds(20));
+    assertRefused();
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 20));
+  }
+
+  /** No lease ends here: what only its holder knew would be gone with it. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noLossGetsPastRandomFaultsAndEachIsPutRight(long seed) {
+    start(seed);
+    RandomGenerator random = cluster.world.random();
+    for (int round = 0; round < 12; round++) {
+      for (int step = 0; step < 30; step++) {
+        Owner any = cluster.owners.get("cache-" + random.nextInt(1, 4));
+        if (any.process.running()) {
+          database.commitFrom(any.name(), Duration.ofMillis(random.nextInt(300)));
+        }
+        fault(random, any);
+        cluster.runFor(Duration.ofMillis(random.nextInt(100)));
+      }
+      cluster.world.wires().heal();
+      cluster.world.processes().forEach(SimProcess::resume);
+      cluster.wires.values().forEach(wire -> wire.cut = false);
+      cluster.runFor(seconds(5));
+      boolean lacking = database.lacksAcknowledged();
+      if (lacking) {
+        assertRefused();
+      }
+      boolean mayBeRefused = database.lacksConfirmed();
+      assertThat(acceptLoss() > 0).isIn(lacking, mayBeRefused);
+      cluster.settle(seconds(20));
+    }
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  private void fault(RandomGenerator random, Owner any) {
+    String controller = "controller-" + random.nextInt(1, 4);
+    switch (random.nextInt(40)) {
+      case 0 -> database.restart();
+      case 1 -> database.failOver();
+      case 2 -> database.rollBack(random.nextInt(1, 4));
+      case 3 -> any.process.pause();
+      case 4 -> cluster.world.wires().hold(any.name(), "controller-*");
+      case 5 -> cluster.world.wires().hold("controller-*", any.name());
+      case 6 -> cluster.world.wires().reset(any.name(), "controller-*");
+      case 7 -> cluster.wires.get(random.nextBoolean() ? any.name() : controller).cut = true;
+      case 8 -> {
+        cluster.crashController(controller);
+        cluster.startController(controller);
+      }
+      default -> {}
+    }
+  }
+
+  private void start(long seed) {
+    ControllerSettings settings = ControllerSettings.defaults().withRanges(8);
+    cluster = new ControlPlane(seed, folder, settings, 3, database);
+    owner = cluster.ownerAt(POSITION);
+    tenure = owner.agent.tenureAt(POSITION);
+    assertThat(commit(owner)).isTrue();
+    cluster.runFor(seconds(0.5));
+  }
+
+  private boolean commit(Owner by) {
+    return cluster.await(database.commitFrom(by.name(), Duration.ZERO));
+  }
+
+  private long acceptLoss() {
+    database.forgiveLoss();
+    return cluster.await(cluster.admin.acceptLoss());
+  }
+
+  private void assertRefused() {
+    assertThat(ControlPlane.WATCHED).allMatch(position -> cluster.ownerAt(position) == null);
+    for (String name : cluster.owners.keySet()) {
+      assertThat(database.gateOf(name).problem()).get().asString().contains("accept-loss");
+    }
+  }
+}
