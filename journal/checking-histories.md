@@ -58,3 +58,28 @@ the jars (short forms, seed 1):
 | Lease expiry ignored | `traps` | 440 keys not linearizable |
 | Fills may overlap writes | `churn` | A stale "not found" 3 s into the load |
 | No recall before a write | `churn` | 1,309 keys not linearizable |
+
+## Whole reads and batches
+
+Every key can be linearizable while a read of two is torn. Strict serializability needs one instant for each transaction.
+
+| Option | Verdict |
+|---|---|
+| An invariant in the data, such as a sum that batches keep | Sees only the anomalies that break that sum, and nothing across tags. |
+| Intersect the spans of time in which each version read may have been current | Judges each read alone, so it misses two reads that see two overlapping writes in opposite orders, and write skew. |
+| A dependency graph with an edge for each pair in real-time order | Quadratic, unless the order is reduced first. |
+| A dependency graph, with time carried along its edges | Chosen. In topological order each transaction gets its earliest instant, which must not lie after its return. Linear. |
+
+A listing and a check of a prefix needed no new kind of record. The load knows every key that it may write under a prefix, so a
+page is a look at each of them within its bounds, and a phantom is a wrong "absent".
+
+"Absent" is the weak spot again. For one key, taking the earliest delete that fits is exact. Across keys it is not, since that choice
+can close a cycle which a later delete would not. So such an answer is only held to lie between the first and the last delete that
+real time allows. Against an exhaustive search of 20,000 histories of eight transactions, the checker is exact without deletes. Half of the
+histories have deletes, packed far more tightly than in any run, and it missed 212 of the 11,727 anomalies. The guess had been fewer than 200.
+
+Bugs planted in a copy of the jars, under `verify snapshots --short --seed 1`:
+
+| Planted | Result |
+|---|---|
+PLANTED_ROWS

@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.Dependency;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
@@ -151,5 +152,28 @@ class ArchitectureTest {
   static String moduleOf(JavaClass type) {
     String[] names = type.getPackageName().split("\\.", -1);
     return type.getPackageName().startsWith("dev.rangefence.") ? names[2] : "";
+  }
+
+  @Test
+  void applicationsSeeNoBufferOfNettysAndNoWayToChangeAValue() {
+    List<String> exported =
+        List.of(
+            "dev.rangefence.core",
+            "dev.rangefence.net",
+            "dev.rangefence.client",
+            "dev.rangefence.linked");
+    assertThat(
+            SHIPPED.stream()
+                .filter(type ->
+                    exported.contains(type.getPackageName())
+                        && type.getModifiers().contains(JavaModifier.PUBLIC))
+                .flatMap(type -> type.getMethods().stream())
+                .filter(method -> method.getModifiers().contains(JavaModifier.PUBLIC))
+                .filter(method ->
+                    method.getRawReturnType().isEquivalentTo(byte[].class)
+                        || method.getAllInvolvedRawTypes().stream()
+                            .anyMatch(type -> type.getName().startsWith("io.netty")))
+                .map(method -> method.getOwner().getSimpleName() + "." + method.getName()))
+        .containsExactlyInAnyOrder("Bytes.toByteArray", "Loops.group");
   }
 }

@@ -322,7 +322,7 @@ class PostgresStoreTest extends StoreContract {
 
   /** Its last few bytes are 0, 1 or 255, and lie on either side of the 2,048th. */
   private static Key keyNearTheEndOfItsHead(Random random) {
-    byte[] bytes = Arrays.copyOf(Bytes.utf8("{t}").unsafeArray(), 2046 + random.nextInt(6));
+    byte[] bytes = Arrays.copyOf(Bytes.utf8("{t}").toByteArray(), 2046 + random.nextInt(6));
     for (int i = 2046; i < bytes.length; i++) {
       bytes[i] = (byte) (random.nextInt(3) - 1);
     }
@@ -330,9 +330,9 @@ class PostgresStoreTest extends StoreContract {
   }
 
   private static boolean beginsWith(Key key, Key prefix) {
-    byte[] start = prefix.bytes().unsafeArray();
+    byte[] start = prefix.bytes().toByteArray();
     return key.length() >= start.length
-        && Arrays.equals(key.bytes().unsafeArray(), 0, start.length, start, 0, start.length);
+        && Arrays.equals(key.bytes().toByteArray(), 0, start.length, start, 0, start.length);
   }
 
   private void grant() {

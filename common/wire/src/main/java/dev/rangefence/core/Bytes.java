@@ -48,11 +48,6 @@ public final class Bytes implements Payload {
     return array.clone();
   }
 
-  /** Returns the bytes themselves, for APIs that need an array. The caller must not change them. */
-  public byte[] unsafeArray() {
-    return array;
-  }
-
   /** Returns a read-only view. */
   public ByteBuffer asBuffer() {
     return ByteBuffer.wrap(array).asReadOnlyBuffer();

@@ -1,0 +1,66 @@
+package dev.rangefence.cache.leases;
+
+import static dev.rangefence.testkit.Races.require;
+
+import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.testkit.Races;
+import org.junit.jupiter.api.Test;
+
+/** Grants and pauses come on a link's loop, and writes on the key's. */
+final class LeaseRacesTest {
+  private static final Key KEY = Key.of("k");
+
+  @Test
+  void aGrantIsRefusedOrElseRecalledByTheWrite() {
+    Races.explore(() -> {
+      ReadLeases table = new ReadLeases(1 << 20);
+      ReadLeaseHolder holder =
+          new ReadLeaseHolder(table, new IdleLink(new Races.HeldLoop()), new Counters());
+      boolean[] outcomes = new boolean[2];
+      Races.run(
+          () -> outcomes[0] = table.add(KEY, holder),
+          () -> outcomes[1] = !table.block(KEY).isDone());
+      require(!outcomes[0] || outcomes[1], "the write waits for the holder");
+    });
+  }
+
+  @Test
+  void aWriteThatMeetsTheEndOfAPauseRunsOnce() {
+    Races.explore(() -> {
+      WritePauses pauses = new WritePauses();
+      WritePauses.Pause pause = new WritePauses.Pause(new long[] {7});
+      Races.HeldLoop loop = new Races.HeldLoop();
+      int[] runs = {0};
+      pauses.begin(pause);
+      Races.run(() -> pauses.pass(7, loop, () -> runs[0]++), () -> pauses.end(pause));
+      loop.drain();
+      require(runs[0] == 1, "it is neither lost nor repeated");
+    });
+  }
+
+  private record IdleLink(Loop loop) implements Link<CacheMessage> {
+    @Override
+    public void send(long call, CacheMessage message) {}
+
+    @Override
+    public Peer peer() {
+      throw new AssertionError("rights play no part");
+    }
+
+    @Override
+    public boolean writable() {
+      return true;
+    }
+
+    @Override
+    public void pauseReads(boolean paused) {}
+
+    @Override
+    public void close() {}
+  }
+}
