@@ -37,3 +37,14 @@ overfills one end. With the 2 million keys of the report alone we would have dis
 Each size of table now has its own order, which needs no random seed and so keeps the simulation repeatable. The price is that growing a table writes to random
 places: the slowest page, in which 4 million slots are made, took about 60 ms, against 30 to 80 before. A scan's cursor now names its table's size, and starts a
 resized table again.
+
+## On real processes
+
+We loaded 2.8 million values of 250 bytes under one tag, in batches of 1,000, into a server with 1 GiB and eight threads. That took 21 to 23 s, and it kept them all,
+in 909 MB. Then we moved the tag away and back under light reads, writes and listings, in two runs on a busy machine. The four moves took 48 to 94 ms. The slowest
+read took 27 to 106 ms, the slowest write 49 to 169 ms, and none failed.
+
+The first run showed another fault. The new owner received a million entries, which is the hand-over's budget of 256 MiB, but had storage check only 130,000. The
+rest had found the queue of late hints full, and took memory without ever being a hit. Such hints now get a sweep, and all were checked some 30 s after the move.
+
+Still slow: the copy's passes for the most read entries walk the whole index, with a round trip for each step. In the first 4 s only about 15,000 entries had arrived.

@@ -1,12 +1,17 @@
 package example;
 
+import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.net.Loops;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Races a catalog's operations from two clients, and counts what no order of them could give. */
@@ -40,7 +45,7 @@ public final class Races {
       races.createTableAgainstDropSchema();
       races.grantAgainstDropTable();
       races.renameAgainstList();
-      races.leaveAndGrantAgainstMayRead();
+      races.leaveAndGrantAgainstMayRead(args[0]);
     } finally {
       threads.shutdownNow();
     }
@@ -86,21 +91,41 @@ public final class Races {
   }
 
   /** Ada is never in her group while it has a grant. Bob's group always has one. */
-  private void leaveAndGrantAgainstMayRead() throws Exception {
+  private void leaveAndGrantAgainstMayRead(String seeds) throws Exception {
     String ada = "ada-" + name;
     String bob = "bob-" + name;
     one.createSchema("hr");
     one.createTable("hr", "pay");
     one.grant("hr", "pay", "payroll");
     one.join(bob, "payroll");
-    watch(
-        "Ada could read the table, or Bob could not",
-        () -> {
-          one.join(ada, "staff");
-          one.leave(ada, "staff");
-          return one.grant("hr", "pay", "staff") && one.revoke("hr", "pay", "staff");
-        },
-        () -> !other.mayRead(ada, "hr", "pay") && other.mayRead(bob, "hr", "pay"));
+    try (Loops loops = new Loops("reader", 1)) {
+      Loop loop = loops.next();
+      try (RangefenceClient slow =
+          RangefenceClient.builder(seeds).loop(loop).copies(Copies.NONE).build()) {
+        Catalog reader = new Catalog(slow, name);
+        watch(
+            "Ada could read the table, or Bob could not",
+            () -> {
+              one.join(ada, "staff");
+              one.leave(ada, "staff");
+              return one.grant("hr", "pay", "staff") && one.revoke("hr", "pay", "staff");
+            },
+            () -> {
+              stallSoon(loop);
+              return !reader.mayRead(ada, "hr", "pay") && reader.mayRead(bob, "hr", "pay");
+            });
+      }
+    }
+  }
+
+  /**
+   * Stops a client for a while, as a garbage collector might, so that commits fit between steps.
+   */
+  private void stallSoon(Loop loop) {
+    threads.execute(() -> {
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(1_000_000));
+      loop.execute(() -> LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(20_000_000)));
+    });
   }
 
   /** Asks {@code holds} over and over, for as long as it takes to make all rounds of a change. */

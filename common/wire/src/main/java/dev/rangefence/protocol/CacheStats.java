@@ -55,7 +55,7 @@ public record CacheStats(
     HANDOVER_BYTES,
     /** Entries taken over whose version storage was asked to confirm (L9). */
     HANDOVER_CHECKS,
-    /** Keys that storage listed, so that others are known to be absent (C9). */
+    /** Keys that were scanned, so that others are known to be absent (C9). */
     KEYS_LISTED,
     /** Pages of listings that were answered from memory, those that batches check included. */
     LISTING_HITS,

@@ -208,7 +208,7 @@ public final class Cache {
     @Override
     public void writable(Interval interval) {
       shards.ownershipChanged();
-      shards.listKeys(interval);
+      shards.openKeySets(interval);
       if (handsOver()) {
         shards.checkHints(interval);
       }

@@ -46,7 +46,7 @@ final class Fill implements ReadBudget.Read {
       state.cache(stored, sinceNanos, Math.clamp(readers.size() - 1, 0, Entry.MAX_USES));
     }
     if (stored.version().isAbsent()) {
-      state.missedInVain();
+      state.readFoundNothing();
     }
     state.fillEnded(this);
     state.answer(readers, stored, sinceNanos);

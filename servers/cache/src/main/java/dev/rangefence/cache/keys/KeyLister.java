@@ -19,25 +19,25 @@ import org.jspecify.annotations.Nullable;
  * "not found" without storage (C9). On the shard's loop.
  *
  * <p>A {@link KeySet} is made when its guard is in, and starts with the keys that are marked. From
- * then on each write adds its key before it is sent. Then storage lists its keys, and the set is
- * complete. Nobody else can write during the tenure, so a key that has a value either had it before
- * the set was made, and is listed, or was added. The list need not be a snapshot.
+ * then on each write adds its key before it is sent. Then storage's keys are scanned, and the set
+ * is complete. Nobody else can write during the tenure, so a key that has a value either had it
+ * before the set was made, and is scanned, or was added. The scan need not be a snapshot.
  *
- * <p>No listing starts until a read has found nothing, and a set that does not fit is dropped. Both
+ * <p>No scan starts until a read has found nothing, and a set that does not fit is dropped. Both
  * cost only misses.
  */
 final class KeyLister {
-  private static final int CONCURRENT_LISTINGS = 4;
-  private static final int KEYS_PER_BATCH = 256;
+  private static final int CONCURRENT_SCANS = 4;
+  private static final int KEYS_PER_SCAN = 256;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
   private final Shard shard;
   private final KeySets sets;
   private final long budgetBytes;
-  private final SequencedSet<KeySet> unlisted = new LinkedHashSet<>();
+  private final SequencedSet<KeySet> unscanned = new LinkedHashSet<>();
   private long usedBytes;
-  private double batchWidth;
-  private int listings;
+  private double scanWidth;
+  private int openScans;
   private boolean wanted;
 
   KeyLister(Shard shard, KeySets sets, long budgetBytes) {
@@ -52,11 +52,11 @@ final class KeyLister {
       if (isOfUse(set)
           && Arrays.stream(sets.at(set.part().first())).noneMatch(old -> old.covers(set))) {
         sets.add(set, shard.loop().clock().nanos());
-        unlisted.add(set);
+        unscanned.add(set);
       }
     }
     shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
-    startListings();
+    startScans();
   }
 
   /** Call it before a write to {@code key} is sent. */
@@ -74,9 +74,9 @@ final class KeyLister {
   }
 
   /** Storage was asked for a key that has no value. */
-  void missedInVain() {
+  void readFoundNothing() {
     wanted = true;
-    startListings();
+    startScans();
   }
 
   void tenureEnded(Interval part) {
@@ -93,41 +93,41 @@ final class KeyLister {
         && (tenure.isUnbroken(set.part().first()) || tenure.isUnbroken(set.part().last()));
   }
 
-  private void startListings() {
+  private void startScans() {
     // The last quarter of the budget is left for the sets to grow in.
     while (wanted
-        && listings < CONCURRENT_LISTINGS
-        && !unlisted.isEmpty()
+        && openScans < CONCURRENT_SCANS
+        && !unscanned.isEmpty()
         && usedBytes < budgetBytes * 3 / 4) {
-      listings++;
-      List<KeySet> batch = takeBatch();
-      list(batch, Cursor.over(spanOf(batch.getFirst(), batch.getLast())));
+      openScans++;
+      List<KeySet> group = takeNeighbours();
+      scan(group, Cursor.over(spanOf(group.getFirst(), group.getLast())));
     }
   }
 
   /** Where keys are sparse, one scan serves many sets, and whatever lies between them. */
-  private List<KeySet> takeBatch() {
-    List<KeySet> batch = new ArrayList<>(List.of(unlisted.removeFirst()));
-    while (!unlisted.isEmpty()
-        && unlisted.getFirst().part().first() > batch.getLast().part().last()
-        && widthOf(spanOf(batch.getFirst(), unlisted.getFirst())) <= batchWidth) {
-      batch.add(unlisted.removeFirst());
+  private List<KeySet> takeNeighbours() {
+    List<KeySet> group = new ArrayList<>(List.of(unscanned.removeFirst()));
+    while (!unscanned.isEmpty()
+        && unscanned.getFirst().part().first() > group.getLast().part().last()
+        && widthOf(spanOf(group.getFirst(), unscanned.getFirst())) <= scanWidth) {
+      group.add(unscanned.removeFirst());
     }
-    return batch;
+    return group;
   }
 
-  private void list(List<KeySet> batch, Cursor cursor) {
-    if (shard.isClosed() || batch.stream().noneMatch(sets::contains)) {
-      endListing();
+  private void scan(List<KeySet> group, Cursor cursor) {
+    if (shard.isClosed() || group.stream().noneMatch(sets::contains)) {
+      endScan();
     } else {
       Futures.whenDone(
-          shard.store().scanKeys(cursor), shard.loop(), (page, _) -> listed(batch, cursor, page));
+          shard.store().scanKeys(cursor), shard.loop(), (page, _) -> scanned(group, cursor, page));
     }
   }
 
-  private void listed(List<KeySet> batch, Cursor cursor, @Nullable Page page) {
+  private void scanned(List<KeySet> group, Cursor cursor, @Nullable Page page) {
     if (page == null) {
-      shard.loop().schedule(PAUSE_AFTER_FAILURE, () -> list(batch, cursor));
+      shard.loop().schedule(PAUSE_AFTER_FAILURE, () -> scan(group, cursor));
       return;
     }
     shard.counters().add(Count.KEYS_LISTED, page.entries().size());
@@ -135,13 +135,13 @@ final class KeyLister {
     Cursor next = page.next();
     long reached = next == null ? cursor.interval().last() : next.interval().first();
     double width = widthOf(new Interval(cursor.interval().first(), reached));
-    batchWidth = width * KEYS_PER_BATCH / (page.entries().size() + 1);
+    scanWidth = width * KEYS_PER_SCAN / (page.entries().size() + 1);
     if (next == null) {
       // One that was dropped on the way lacks keys, and a reader may still have it in hand.
-      batch.stream().filter(sets::contains).forEach(KeySet::complete);
-      endListing();
+      group.stream().filter(sets::contains).forEach(KeySet::complete);
+      endScan();
     } else {
-      list(batch, next);
+      scan(group, next);
     }
   }
 
@@ -153,9 +153,9 @@ final class KeyLister {
     return (double) interval.last() - interval.first();
   }
 
-  private void endListing() {
-    listings--;
-    shard.loop().execute(this::startListings);
+  private void endScan() {
+    openScans--;
+    shard.loop().execute(this::startScans);
   }
 
   private void add(KeySet set, Key key) {
@@ -181,7 +181,7 @@ final class KeyLister {
 
   private void drop(KeySet set) {
     sets.remove(set);
-    unlisted.remove(set);
+    unscanned.remove(set);
     charge(-set.bytes());
   }
 }

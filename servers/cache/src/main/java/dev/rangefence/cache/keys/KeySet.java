@@ -73,7 +73,7 @@ final class KeySet {
     }
   }
 
-  /** Storage's whole list is in. */
+  /** The scan of storage has ended. */
   void complete() {
     complete = true;
   }

@@ -76,8 +76,8 @@ final class KeyState {
     forgetIfQuiet();
   }
 
-  void missedInVain() {
-    shard.lister().missedInVain();
+  void readFoundNothing() {
+    shard.lister().readFoundNothing();
   }
 
   long nowNanos() {

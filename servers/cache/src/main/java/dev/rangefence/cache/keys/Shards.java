@@ -200,9 +200,10 @@ public final class Shards {
   }
 
   /**
-   * Call it when the guard of {@code interval} has gone in, before its tenures can change again.
+   * Starts the sets of existing keys (C9). Call it when the guard of {@code interval} has gone in,
+   * before its tenures can change again.
    */
-  public void listKeys(Interval interval) {
+  public void openKeySets(Interval interval) {
     List<KeySet> fresh = new ArrayList<>();
     for (Interval part : Slices.cut(interval)) {
       Tenure tenure = shared.ownership().tenureAt(part.first());
