@@ -43,7 +43,7 @@ The first version of this had four holes, found on paper and in Spin.
 | A start on an unmounted volume, with a peer dead, made the real disk look outdated for good. | No boot is shown to a leader that cannot commit without it. |
 
 A claim may give up entries that an absent voter applied and nobody was told of. Raft has no way to take those back, so that voter
-counts as damaged. The model still loses a write if a twin runs while a second disk of three is rolled back.
+builds its machine again. The model still loses a write if a twin runs while a second disk of three is rolled back.
 
 ## What only running it showed
 
@@ -53,6 +53,12 @@ counts as damaged. The model still loses a write if a twin runs while a second d
 - A woken predecessor applied again as soon as its successor restarted. The two raced group by group, took a name from each
   other three times in 4 s, and ended with some groups each. Now the earlier boot yields, and waits 10 s after the other has gone. Never
   applying again was the alternative, which would need a restart after each twin started by mistake.
+- We first treated a voter with such entries as damaged. A damaged replica answers nobody, and discards its files only once a majority
+  commits without it. The seeded test deadlocked one run in eight, with every node up, because a peer needed its word to get in. Letting it
+  answer cured that, and then a woken pair that had both elected and applied deadlocked against the one true disk. Rebuilding only the machine keeps the
+  disk intact, and needs nobody. Two of three whose *snapshots* have such entries still need an operator.
+- Founders deposed each other for up to four rounds of 1.6 s, each claiming on a roll call from before the witnesses had answered. A claimant
+  now calls the roll again, and gives admitted peers a second to elect.
 
 ## Cost
 

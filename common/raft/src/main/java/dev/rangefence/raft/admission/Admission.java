@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>it meets a term that has leapt, by a claim that it did not answer. Some majority has then
  *       gone on without it, perhaps with its twin or under older voters, and it must not carry an
  *       outdated history into a term that the witnesses accept;
+ *   <li>its snapshot has entries that such a majority gave up;
  *   <li>nobody leads it to the floor, which may be the uncommitted tail of a voter that has died.
  * </ul>
  */
@@ -63,7 +64,7 @@ public final class Admission {
       roster.mark(DiskState.BEHIND); // Only the roster is left of it.
     }
     ticker = loop.every(TICK, this::tick);
-    applicant.apply();
+    applicant.apply(false);
   }
 
   public void stop() {
@@ -96,10 +97,15 @@ public final class Admission {
       return;
     }
     if (Boot.isLeap(trustedTerm, term)) {
-      leave(term);
+      leave(term, false);
     } else {
       trustedTerm = Math.max(trustedTerm, term);
     }
+  }
+
+  /** Says that the leader of {@code term} contradicts entries in this replica's snapshot. */
+  public void noteFork(long term) {
+    leave(term, true);
   }
 
   /** What the replica is waiting for, in an operator's words. */
@@ -135,7 +141,7 @@ public final class Admission {
       return;
     }
     if (roster.isSuperseded()) {
-      leave(replica.state().term() + 1);
+      leave(replica.state().term() + 1, false);
     } else if (!atFloor) {
       approach(floor, replica.state());
     }
@@ -148,14 +154,14 @@ public final class Admission {
     } else if (own.leader() != null) {
       ledNanos = loop.clock().nanos();
     } else if (loop.clock().nanos() - ledNanos > FLOOR_PATIENCE_NANOS) {
-      leave(own.term());
+      leave(own.term(), false);
     }
   }
 
   /** A later {@code term} ends this replica's lead, if it has it. */
-  private void leave(long term) {
+  private void leave(long term, boolean forked) {
     floor = null;
     atFloor = false;
-    replica.raiseTerm(term).thenRun(applicant::apply);
+    replica.raiseTerm(term).thenRun(() -> applicant.apply(forked));
   }
 }

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tries to get a replica admitted, until it is. There are two ways in.
@@ -36,11 +37,14 @@ final class Applicant {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration LONG_PAUSE = Duration.ofMillis(500);
 
-  /** How long a leader or a claimant gets, before this replica makes a claim of its own. */
+  /** How long peers get to commit or to claim, before this replica makes a claim of its own. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** How long a process that lost its name leaves it to its successor, which may be restarting. */
+  /** How long a group that can commit is left without the holder of a contested name. */
   private static final long GRACE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** How long admitted peers get to elect a leader. */
+  private static final long ELECTION_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Loop loop;
   private final Roster roster;
@@ -51,10 +55,13 @@ final class Applicant {
   private final ObjLongConsumer<LogPosition> admitted;
 
   private boolean booted;
+  private boolean forked;
   private long claimedTerm;
   private long watchedTerm;
   private long watchedSinceNanos;
-  private long graceEndNanos;
+  private long vacantSinceNanos;
+  private long electableSinceNanos;
+  private @Nullable Answer firstAnswer;
   private String obstacle = Obstacles.STARTING;
   private boolean stopped;
 
@@ -76,8 +83,14 @@ final class Applicant {
     this.admitted = admitted;
   }
 
-  void apply() {
-    graceEndNanos = loop.clock().nanos() + GRACE_NANOS;
+  /**
+   * @param afterFork whether its snapshot has entries that the group gave up. It then waits to
+   *     discard its files, and goes on answering, since others may need its word to get in.
+   */
+  void apply(boolean afterFork) {
+    forked = afterFork;
+    electableSinceNanos = loop.clock().nanos();
+    vacantSinceNanos = loop.clock().nanos();
     look();
   }
 
@@ -103,38 +116,57 @@ final class Applicant {
       watchedTerm = roll.highestTerm();
       watchedSinceNanos = loop.clock().nanos();
     }
-    Optional<Address> rival = roll.rival();
+    Answer answer = firstAnswer;
+    firstAnswer = null;
+    Optional<String> reasonToWait = reasonToStandAside(roll);
     Optional<Report> leader = roll.leader();
     Optional<String> followed = roll.followed();
-    boolean hasAWayIn = leader.isPresent() || roll.occasion().isPresent();
-    if (rival.isPresent() || !hasAWayIn) {
-      graceEndNanos = loop.clock().nanos() + GRACE_NANOS;
+    if (!roll.peersCanElect() || followed.isPresent()) {
+      electableSinceNanos = loop.clock().nanos();
     }
-    if (rival.isPresent()) {
-      // At this very address it is the last run, which peers have yet to miss.
-      boolean here = rival.get().equals(roster.self().address());
-      retry(here ? Obstacles.STARTING : Obstacles.rival(rival.get()), PAUSE);
-    } else if (hasAWayIn && wasDisplaced() && loop.clock().nanos() - graceEndNanos < 0) {
-      retry(Obstacles.DISPLACED, PAUSE);
-    } else if (roll.hasOutrun(leader) && roll.occasion().isPresent()) {
-      enterWithoutLeader(roll);
+    boolean electionIsDue =
+        roll.peersCanElect() && loop.clock().nanos() - electableSinceNanos < ELECTION_NANOS;
+    if (reasonToWait.isPresent()) {
+      retry(reasonToWait.get(), PAUSE);
+    } else if (roll.hasOutrunItsPeers() && roll.occasion().isPresent()) {
+      enterWithoutLeader(roll, answer);
     } else if (leader.isPresent()) {
-      enterThrough(leader.get(), roll);
+      enterThrough(leader.get(), roll, () -> bypass(leader.get(), roll, answer));
     } else if (followed.isPresent()) {
       retry(Obstacles.leader(followed.get()), PAUSE);
-    } else if (roll.peerIsClaiming() && isPatient()) {
+    } else if (electionIsDue || (roll.peerIsClaiming() && isPatient())) {
       retry(obstacle, PAUSE);
     } else {
-      enterWithoutLeader(roll);
+      enterWithoutLeader(roll, answer);
     }
   }
 
+  /**
+   * A process that lost its name leaves it to its successor for a while, which may be restarting.
+   */
+  private Optional<String> reasonToStandAside(RollCall roll) {
+    Optional<Address> rival = roll.rival();
+    if (rival.isPresent() || (roll.leader().isEmpty() && roll.occasion().isEmpty())) {
+      vacantSinceNanos = loop.clock().nanos();
+      // At this very address it is the last run, which peers have yet to miss.
+      return rival.map(
+          at -> at.equals(roster.self().address()) ? Obstacles.STARTING : Obstacles.rival(at));
+    }
+    boolean dispensable = roll.leader().filter(roll::canCommitWithoutThisReplica).isPresent();
+    long vacantNanos = loop.clock().nanos() - vacantSinceNanos;
+    return booted
+            && roster.isSuperseded()
+            && vacantNanos < (dispensable ? GRACE_NANOS : PATIENCE_NANOS)
+        ? Optional.of(Obstacles.DISPLACED)
+        : Optional.empty();
+  }
+
   /** A boot that is shown in vain makes the disk that it displaces look outdated, so it waits. */
-  private void enterThrough(Report leader, RollCall roll) {
+  private void enterThrough(Report leader, RollCall roll, Runnable otherwise) {
     if (!roll.canCommitWithoutThisReplica(leader)) {
-      bypass(leader, roll);
+      otherwise.run();
     } else if (!booted || roster.isSuperseded()) {
-      boot(roll.highestTerm(), () -> enterThrough(leader, roll));
+      boot(roll.highestTerm(), () -> enterThrough(leader, roll, otherwise));
     } else {
       then(
           inquirer.ask(leader.from().address(), new Prove(), false),
@@ -142,30 +174,50 @@ final class Applicant {
               answer
                   .filter(report -> report.lineage() == roster.lineage())
                   .map(Report::proof)
-                  .ifPresentOrElse(
-                      proof -> finish(proof, proof.term()), () -> bypass(leader, roll)));
+                  .ifPresentOrElse(this::takeProof, otherwise));
     }
   }
 
-  private void bypass(Report leader, RollCall roll) {
+  private void takeProof(LogPosition proof) {
+    if (forked) {
+      replica.discard();
+    } else {
+      finish(proof, proof.term());
+    }
+  }
+
+  private void bypass(Report leader, RollCall roll, @Nullable Answer answer) {
     if (isPatient() || roll.occasion().isEmpty()) {
       retry(Obstacles.leader(leader.name()), PAUSE);
     } else {
-      enterWithoutLeader(roll);
+      enterWithoutLeader(roll, answer);
     }
   }
 
-  /** The first question asks for no promise, so a claim that is bound to fail disturbs nobody. */
-  private void enterWithoutLeader(RollCall roll) {
+  /**
+   * The first question asks for no promise, so a claim that is bound to fail disturbs nobody. The
+   * roll is called again after it, since a leader may have been elected meanwhile.
+   */
+  private void enterWithoutLeader(RollCall roll, @Nullable Answer answer) {
     Occasion occasion = roll.occasion().orElse(null);
     if (occasion == null) {
       retry(Obstacles.tooFewVoters(roll), PAUSE);
+    } else if (forked && !replica.state().last().reaches(roll.longestLog())) {
+      retry(Obstacles.FORKED, PAUSE);
     } else if (roster.lineage() == 0 && !roll.firstVoter().equals(roster.self().name())) {
       retry(Obstacles.founder(roll.firstVoter()), PAUSE);
     } else if (claimedTerm == roll.highestTerm() && claimedTerm != 0 && !roster.isSuperseded()) {
       seekPromise(roll, occasion);
+    } else if (answer != null) {
+      prepareClaim(roll, occasion, answer);
     } else {
-      consult(new Question(occasion, 0), roll, answer -> prepareClaim(roll, occasion, answer));
+      consult(
+          new Question(occasion, 0),
+          roll,
+          confirmed -> {
+            firstAnswer = confirmed;
+            look();
+          });
     }
   }
 
@@ -255,10 +307,6 @@ final class Applicant {
             admitted.accept(floor, term);
           }
         });
-  }
-
-  private boolean wasDisplaced() {
-    return booted && roster.isSuperseded();
   }
 
   private boolean isPatient() {

@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface LocalReplica {
   ReplicaState state();
 
+  /** Ends this run, so that its files are thrown away and fetched anew. */
+  void discard();
+
   /** Commits and applies a new entry, if this replica leads. */
   CompletableFuture<Optional<LogPosition>> prove();
 

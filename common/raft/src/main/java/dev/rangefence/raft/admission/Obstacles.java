@@ -11,6 +11,8 @@ final class Obstacles {
   static final String CATCHING_UP = "catching up";
   static final String DISPLACED =
       "waiting because another process has replaced this one: stop this one, unless that is gone";
+  static final String FORKED =
+      "waiting to replace entries that the group gave up: start the group's other voters";
   static final String NOT_LED =
       "waiting for a leader to bring this replica up to date: start the group's voters, or add it";
   static final String NOT_STORED = "waiting to store this start: check the disk";

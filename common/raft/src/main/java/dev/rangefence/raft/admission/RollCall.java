@@ -68,9 +68,23 @@ final class RollCall {
         .max(Comparator.comparingLong(it -> it.state().term()));
   }
 
-  /** Whether this replica's term has leapt past that of {@code leader}, which it would depose. */
-  boolean hasOutrun(Optional<Report> leader) {
-    return leader.filter(it -> Boot.isLeap(it.state().term(), own.state().term())).isPresent();
+  /**
+   * Whether this replica's term has leapt past all of theirs, so that it would depose any leader.
+   */
+  boolean hasOutrunItsPeers() {
+    return peers().allMatch(it -> Boot.isLeap(it.state().term(), own.state().term()));
+  }
+
+  /** Whether the admitted voters are a majority, and one of them has the longest log. */
+  boolean peersCanElect() {
+    List<ReplicaState> admitted =
+        peers()
+            .filter(it -> voters.contains(it.name()))
+            .map(Report::state)
+            .filter(ReplicaState::admitted)
+            .toList();
+    return 2 * admitted.size() > voters.size()
+        && admitted.stream().anyMatch(it -> it.last().equals(longestLog()));
   }
 
   /** Whether {@code leader} and the admitted voters that it hears are a majority. */
@@ -86,8 +100,8 @@ final class RollCall {
 
   /** Whether a peer is on its way in without a leader, and has the highest term. */
   boolean peerIsClaiming() {
-    return byName.values().stream()
-        .filter(it -> !it.name().equals(own.name()) && !it.state().admitted() && bootOf(it) != 0)
+    return peers()
+        .filter(it -> !it.state().admitted() && bootOf(it) != 0)
         .anyMatch(it -> bootOf(it) == it.state().term() && bootOf(it) == highestTerm());
   }
 
@@ -160,6 +174,10 @@ final class RollCall {
   /** The peer itself may not know yet. */
   private boolean isSuperseded(Report peer) {
     return all.stream().anyMatch(it -> Boot.numberOf(peer.name(), it.boots()) > bootOf(peer));
+  }
+
+  private Stream<Report> peers() {
+    return byName.values().stream().filter(it -> !it.name().equals(own.name()));
   }
 
   private Stream<ReplicaState> states() {

@@ -6,21 +6,29 @@ import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
  * Notices a leader whose log contradicts entries that this replica knows to be committed. After a
  * rollback, a group may go on without entries that an absent voter has applied, if no witness was
- * told of them (G9). Raft cannot take an applied entry back, so that voter needs a new copy.
+ * told of them (G9). Raft cannot take an applied entry back.
+ *
+ * <p>So the machine is built again from the snapshot, and the leader then overwrites the log as
+ * usual. That needs no help from a majority, which may consist of forked replicas. Only one whose
+ * snapshot has such entries too must wait for a whole new copy.
  */
 final class ForkCheck {
   private final SegmentLog log;
   private final Shelf shelf;
   private final LongSupplier committedIndex;
+  private final LongConsumer onFork;
   private long leaderTerm;
   private long settledIndex;
 
-  ForkCheck(SegmentLog log, Shelf shelf, LongSupplier committedIndex) {
+  /** {@code onFork} is given the term of the leader. */
+  ForkCheck(SegmentLog log, Shelf shelf, LongSupplier committedIndex, LongConsumer onFork) {
+    this.onFork = onFork;
     this.log = log;
     this.shelf = shelf;
     this.committedIndex = committedIndex;
@@ -37,6 +45,7 @@ final class ForkCheck {
     for (int i = 0; i <= append.getEntriesCount() && previous + i <= settledIndex; i++) {
       long term = i == 0 ? append.getPrevLogTerm() : append.getEntries(i - 1).getTerm();
       if (ownEntry(previous + i).filter(own -> own.term() != term).isPresent()) {
+        onFork.accept(leaderTerm);
         return true;
       }
     }

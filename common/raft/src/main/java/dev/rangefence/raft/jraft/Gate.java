@@ -17,11 +17,9 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Boot;
 import dev.rangefence.raft.admission.Roster;
-import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.jraft.RaftMessage.Call;
 import dev.rangefence.raft.jraft.RaftMessage.Declined;
 import dev.rangefence.raft.jraft.RaftMessage.Reply;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -123,9 +121,7 @@ final class Gate {
     if (request instanceof AppendEntriesRequest append) {
       if (append.getTerm() >= vitals.term()) {
         if (forks.contradicts(append)) {
-          vitals.fail(
-              new DamagedException(Path.of(group), "it has entries that the group gave up"));
-          response.finish(new Declined("the replica needs a new copy"));
+          response.finish(new Declined("the replica must undo entries first"));
           return response.reply;
         }
         pacer.heardFrom(from);

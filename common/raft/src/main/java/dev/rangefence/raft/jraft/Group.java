@@ -6,7 +6,7 @@ import dev.rangefence.raft.Witnesses;
 import java.nio.file.Path;
 
 /**
- * What one replica was opened with. Its folder holds the ledger and {@link #data}.
+ * What one replica was opened with. Its folder holds the roster and {@link #data}.
  *
  * @param loop the machine's loop
  */
@@ -21,5 +21,9 @@ record Group<C, R>(
   /** All that peers can replace: the vote, the log, the snapshots and the machine's files. */
   Path data() {
     return folder.resolve("data");
+  }
+
+  Path machineFolder() {
+    return data().resolve("machine");
   }
 }

@@ -9,9 +9,11 @@ import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.LocalReplica;
 import dev.rangefence.raft.admission.ReplicaState;
 import dev.rangefence.raft.admission.Roster;
+import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +29,7 @@ final class NodeView implements LocalReplica {
   private final Vitals vitals;
   private final LeaderTerm<?, ?> leaderTerm;
   private final ElectionPacer pacer;
+  private final Path data;
   private final Loop machineLoop;
   private final NodeContext context;
 
@@ -44,6 +47,7 @@ final class NodeView implements LocalReplica {
     this.shelf = shelf;
     this.vitals = vitals;
     this.pacer = pacer;
+    this.data = group.data();
     this.leaderTerm = leaderTerm;
     this.machineLoop = group.loop();
     this.context = group.context();
@@ -83,6 +87,11 @@ final class NodeView implements LocalReplica {
         .completeOnTimeout(
             Optional.empty(), NodeContext.DISK_PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
         .thenApplyAsync(Function.identity(), context.loop());
+  }
+
+  @Override
+  public void discard() {
+    vitals.fail(new DamagedException(data, "it has entries that the group gave up"));
   }
 
   /** JRaft has no call for this, but a request for a vote that it must refuse has that effect. */

@@ -61,8 +61,13 @@ final class Run<C, R> {
   private volatile @Nullable String obstacle = "starting";
   private volatile boolean majorityHasRoom = true;
 
-  /** Opens and checks the files. After this returns, {@link #stop} must be called. */
-  Run(Group<C, R> group, Roster roster, Consumer<Throwable> faults) throws IOException {
+  /**
+   * Opens and checks the files. After this returns, {@link #stop} must be called.
+   *
+   * @param rebuilt whether the machine's files have just been dropped because of a fork
+   */
+  Run(Group<C, R> group, Roster roster, boolean rebuilt, Consumer<Throwable> faults)
+      throws IOException {
     this.group = group;
     this.context = group.context();
     Path data = Folders.create(group.data());
@@ -98,7 +103,10 @@ final class Run<C, R> {
     gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
     ForkCheck forks =
         new ForkCheck(
-            log, shelf, () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()));
+            log,
+            shelf,
+            () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()),
+            term -> onFork(term, rebuilt));
     changes = new Changes(node, context.loop(), roster, gossip, logStorage, driver::followed);
     progress = new FollowerProgress(context.self().name(), changes::membership);
     gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, progress, context);
@@ -113,7 +121,7 @@ final class Run<C, R> {
   /** Brings the machine up to the last snapshot. The replica stays silent until {@link #join}. */
   void start() throws IOException {
     options.setServiceFactory(new OpenStorage(logStorage, votes, snapshotStorage));
-    machineOpen = driver.open(group.data().resolve("machine"));
+    machineOpen = driver.open(group.machineFolder());
     if (!machineOpen || !node.init(options)) {
       throw new IOException("the log, the snapshot and the machine's files do not fit together");
     }
@@ -175,6 +183,14 @@ final class Run<C, R> {
     }
     if (leaderTerm.leading()) {
       watchDisks();
+    }
+  }
+
+  private void onFork(long term, boolean rebuilt) {
+    if (rebuilt && !vitals.catchUp.done()) {
+      admission.noteFork(term);
+    } else {
+      vitals.fail(new ForkException());
     }
   }
 

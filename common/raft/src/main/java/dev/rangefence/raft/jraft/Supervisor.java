@@ -12,6 +12,7 @@ import dev.rangefence.raft.disk.NoRoomException;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -126,14 +127,19 @@ final class Supervisor<C, R> {
 
   private void supervise(List<Member> members) throws InterruptedException {
     int faults = 0;
+    boolean rebuilt = false;
     do {
       long startNanos = System.nanoTime();
       damageReported = false;
-      Optional<Throwable> fault = runOnce(members);
+      Optional<Throwable> fault = runOnce(members, rebuilt);
       if (fault.isEmpty()) {
         return;
       }
       report(fault.get());
+      rebuilt = fault.get() instanceof ForkException && setAside(group.machineFolder());
+      if (rebuilt) {
+        continue;
+      }
       context.disk().measure();
       boolean inTheWay = fault.get() instanceof NoRoomException;
       if (context.disk().low() && !inTheWay) {
@@ -157,7 +163,8 @@ final class Supervisor<C, R> {
   }
 
   /** Returns the fault that ended the run, or nothing if the replica was closed. */
-  private Optional<Throwable> runOnce(List<Member> members) throws InterruptedException {
+  private Optional<Throwable> runOnce(List<Member> members, boolean rebuilt)
+      throws InterruptedException {
     CompletableFuture<Optional<Throwable>> end = new CompletableFuture<>();
     runEnd = end;
     if (closing.getCount() == 0) {
@@ -167,7 +174,7 @@ final class Supervisor<C, R> {
     try {
       Folders.delete(group.folder().resolve("discarded"));
       Roster known = loadRoster(members);
-      current = new Run<>(group, known, fault -> end.complete(Optional.of(fault)));
+      current = new Run<>(group, known, rebuilt, fault -> end.complete(Optional.of(fault)));
       current.start();
       Run<C, R> started = current;
       CompletableFuture.runAsync(started::join, context.loop()).join();
@@ -222,17 +229,22 @@ final class Supervisor<C, R> {
     for (int i = 0; known != null && i < INQUIRIES_PER_TRY && !pause(); i++) {
       if (onPeerLoop(new Inquirer(known, context.peersOf(group.name()))::groupGoesOnAlone)
           && onPeerLoop(() -> known.mark(DiskState.BEHIND))) {
-        try {
-          Folders.rename(group.data(), group.folder().resolve("discarded"));
-          LOG.log(Level.WARNING, "group {0}: discarded this copy, {1}", group.name(), whyDown);
-          return true;
-        } catch (IOException e) {
-          LOG.log(Level.WARNING, "group " + group.name() + ": cannot discard this copy", e);
-          return false;
-        }
+        return setAside(group.data());
       }
     }
     return false;
+  }
+
+  /** The next run deletes it. */
+  private boolean setAside(Path folder) {
+    try {
+      Folders.rename(folder, group.folder().resolve("discarded"));
+      LOG.log(Level.WARNING, "discarded {0}, {1}", folder, whyDown);
+      return true;
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "cannot discard " + folder, e);
+      return false;
+    }
   }
 
   private boolean onPeerLoop(Supplier<CompletableFuture<Boolean>> step) {

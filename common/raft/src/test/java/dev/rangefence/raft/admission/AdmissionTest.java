@@ -34,6 +34,7 @@ class AdmissionTest {
   private LogPosition acknowledged = LogPosition.START;
   private boolean witnessesAnswer = true;
   private long promisedTerm;
+  private Runnable whenAsked = () -> {};
 
   private record Disk(Roster.Image roster, long term, LogPosition last) {}
 
@@ -45,6 +46,7 @@ class AdmissionTest {
     Gossip gossip;
     String leader;
     boolean reachable = true;
+    boolean discarded;
 
     Node(String name, String host) {
       member = new Member(name, SimWorld.addressOf(host));
@@ -111,6 +113,11 @@ class AdmissionTest {
       LogPosition entry = new LogPosition(disk.term(), disk.last().index() + 1);
       followers().forEach(node -> node.disk = new Disk(node.disk.roster(), entry.term(), entry));
       return completedFuture(Optional.of(entry));
+    }
+
+    @Override
+    public void discard() {
+      discarded = true;
     }
 
     @Override
@@ -338,6 +345,40 @@ class AdmissionTest {
     assertThat(nodes).allMatch(node -> node.roster.addresses().find("gone").isEmpty());
   }
 
+  @Test
+  void aForkedReplicaVouchesForAPeerBeforeItDiscardsItsFiles() {
+    found(3);
+    node(2).reachable = false;
+    node(0).lead();
+    node(2).reachable = true;
+    node(1).wipe();
+    loop.execute(() -> node(2).admission.noteFork(node(0).disk.term()));
+    node(1).start();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(followers()).containsExactly(node(0), node(1));
+    assertThat(node(2).discarded).isFalse();
+
+    node(0).lead();
+    assertThat(node(2).discarded).isTrue();
+  }
+
+  @Test
+  void aLeaderThatAppearsWhileTheWitnessesAreAskedIsNotDeposed() {
+    found(3);
+    nodes.forEach(node -> node.leader = null);
+    node(2).reachable = false;
+    whenAsked =
+        () -> {
+          node(2).reachable = true;
+          node(0).leader = node(2).leader = "node-0";
+        };
+    node(1).start();
+    settle();
+
+    assertThat(node(1).follows()).isTrue();
+    assertThat(node(0).leader).isEqualTo("node-0");
+  }
+
   private void create(int size) {
     founders =
         IntStream.range(0, size).mapToObj(i -> new Node("node-" + i, "host-" + i).member).toList();
@@ -378,6 +419,7 @@ class AdmissionTest {
 
   private CompletableFuture<Witnesses.Answer> askWitnesses(Witnesses.Question question) {
     questions.add(question);
+    whenAsked.run();
     if (!witnessesAnswer) {
       return CompletableFuture.failedFuture(new IOException("no witness is up"));
     }

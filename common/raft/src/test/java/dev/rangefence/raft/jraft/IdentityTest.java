@@ -6,10 +6,13 @@ import dev.rangefence.raft.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** G9 where a name, a folder or an address passes from one process to another. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -88,6 +91,7 @@ class IdentityTest {
       old.frozen = false;
       third.frozen = false;
       TestNode outdated = group.leader();
+      assertThat(outdated.submit("refused", 0).join()).isNotInstanceOf(Outcome.Refused.class);
       assertThat(group.witness.accepts(outdated.replica)).isFalse();
       group.await("it to wait", () -> String.valueOf(outdated.trouble()).contains("newer data"));
 
@@ -97,9 +101,11 @@ class IdentityTest {
     }
   }
 
-  @Test
-  void aVoterThatAppliedWhatTheGroupGaveUpFetchesANewCopy() throws IOException {
-    try (TestGroup group = new TestGroup(root)) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterUndoesWhatTheGroupGaveUp(boolean inItsSnapshot) throws IOException {
+    RaftSettings settings = RaftSettings.defaults().withSnapshotLogBytes(1_000_000);
+    try (TestGroup group = new TestGroup(root, 3, settings, Diary::new)) {
       group.write(5, 10);
       group.awaitAgreement();
       TestNode keeper = group.leader();
@@ -107,7 +113,11 @@ class IdentityTest {
       TestNode laggard = group.others(keeper).getLast();
       laggard.frozen = true;
       Path earlierDisk = forgetful.backUp();
-      assertThat(keeper.submit("never acted on", 0).join()).isInstanceOf(Outcome.Applied.class);
+      assertThat(keeper.submit("never acted on", inItsSnapshot ? 2_000_000 : 0).join())
+          .isInstanceOf(Outcome.Applied.class);
+      if (inItsSnapshot) {
+        group.await("a snapshot", () -> hasSnapshot(keeper));
+      }
 
       keeper.frozen = true;
       forgetful.rollBackTo(earlierDisk);
@@ -169,5 +179,10 @@ class IdentityTest {
       leaving.kill();
       group.write(5, 10);
     }
+  }
+
+  private static boolean hasSnapshot(TestNode node) {
+    return Stream.of(node.file("data/snapshots").toFile().list())
+        .anyMatch(it -> it.matches("\\d+"));
   }
 }
