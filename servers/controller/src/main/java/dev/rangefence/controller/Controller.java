@@ -32,6 +32,7 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.Store;
@@ -42,6 +43,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +74,7 @@ public final class Controller {
   private final ControllerMachine machine = new ControllerMachine(new Succession());
   private final Replica<Command, Long> replica;
   private @Nullable Leader leader;
+  private volatile Supplier<Membership> placementMembers = this::ownMembers;
   private volatile @Nullable StorageWitness witness;
 
   /** This process has seen a leader at work that storage vouched for, or has been one. */
@@ -133,6 +136,16 @@ public final class Controller {
   /** The controllers that vote, as far as this one knows. For any thread. */
   public List<Member> voters() {
     return replica.membership().voters();
+  }
+
+  /** The voters, or none while this replica may be showing an outdated list. For any thread. */
+  public List<Member> currentVoters() {
+    return replica.status().trouble() == null ? voters() : List.of();
+  }
+
+  /** Says where to see the members of placement's group, which follow the controllers'. */
+  public void watchPlacement(Supplier<Membership> members) {
+    placementMembers = members;
   }
 
   /** This replica's range map. For any thread. */
@@ -262,18 +275,36 @@ public final class Controller {
     return new NotYet(leading == null ? "waiting for an election" : leading.recover(), true);
   }
 
+  /** It is done only once placement has followed, since the operator may then wipe that machine. */
   private CompletableFuture<AdminMessage> setController(SetController change) {
-    Member member =
-        voters().stream()
-            .filter(voter -> voter.address().equals(change.address()))
-            .findFirst()
-            .orElse(memberAt(change.address()));
-    if (!change.member() && voters().equals(List.of(member))) {
+    Optional<Member> known = replica.membership().at(change.address());
+    Member member = known.orElse(memberAt(change.address()));
+    CompletableFuture<Boolean> changed;
+    if (change.member()) {
+      if (known.isEmpty() && replica.membership().hasVoter(member.name())) {
+        return completedFuture(
+            new Refused("a controller that has moved is still named after that address"));
+      }
+      changed = replica.add(member);
+    } else if (voters().equals(List.of(member))) {
       return completedFuture(new Refused("the last controller cannot be removed"));
+    } else {
+      changed = known.isPresent() ? replica.remove(member.name()) : replica.barrier();
     }
     String waiting = "waiting for the controller at " + change.address();
-    return (change.member() ? replica.add(member) : replica.remove(member.name()))
-        .thenApply(changed -> changed ? new Done() : new NotYet(waiting, true));
+    return changed.thenApply(
+        done -> done && placementHasFollowed() ? new Done() : new NotYet(waiting, true));
+  }
+
+  private boolean placementHasFollowed() {
+    Membership theirs = placementMembers.get();
+    return theirs.learners().isEmpty()
+        && theirs.voters().size() == voters().size()
+        && voters().stream().map(Member::name).allMatch(theirs::hasVoter);
+  }
+
+  private Membership ownMembers() {
+    return replica.membership();
   }
 
   private @Nullable Address leaderHint() {

@@ -78,13 +78,16 @@ public final class ControllerNode implements RunningNode {
             : Placement.start(
                 consensus,
                 founders,
-                controller::voters,
+                controller::currentVoters,
                 nodes,
                 controller.witnesses(),
                 host.network(),
                 host.server(),
                 host.newLoop("placement"),
                 placementSettings);
+    if (placement != null) {
+      controller.watchPlacement(placement::membership);
+    }
   }
 
   /**

@@ -107,6 +107,11 @@ public final class Placement implements AutoCloseable {
     plan.checkInvariants();
   }
 
+  /** Any thread may ask. */
+  public Membership membership() {
+    return replica().membership();
+  }
+
   /** Passes the lead, if this replica has it, to another. */
   public CompletableFuture<?> handOver() {
     CompletableFuture<Boolean> done = new CompletableFuture<>();
