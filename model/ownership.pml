@@ -116,6 +116,12 @@ inline install(t) {
 #define guardAdmits(w) (valueOf(write[w].token) == valueOf(guard))  /* G4 */
 #endif
 
+#ifdef BUG_RESEND_BY_VERSION
+#define isResend(w) (write[w].version == write[stored].version)
+#else
+#define isResend(w) (w == stored)                                 /* G10: the same write */
+#endif
+
 #ifdef BUG_RESEND_APPLIES
 #define isNewer(w) true
 #else
@@ -134,7 +140,7 @@ inline apply(w) {
      stored = w;
      write[w].reply = Applied
   :: guardAdmits(w) && !isNewer(w) ->
-     write[w].reply = (w == stored -> Applied : write[w].reply)   /* G10: the same write */
+     write[w].reply = (isResend(w) -> Applied : write[w].reply)
   :: else -> write[w].reply = Fenced
   fi;
   write[w].reply = (server[0].mark == w || server[1].mark == w -> write[w].reply : 0)
