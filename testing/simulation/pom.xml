@@ -15,6 +15,13 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-tools</artifactId>
+      <!-- A replay prints the nodes' logs itself, by simulated time. -->
+      <exclusions>
+        <exclusion>
+          <groupId>org.slf4j</groupId>
+          <artifactId>slf4j-jdk-platform-logging</artifactId>
+        </exclusion>
+      </exclusions>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>

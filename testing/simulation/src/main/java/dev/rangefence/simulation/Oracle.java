@@ -26,6 +26,8 @@ import java.util.function.Consumer;
  * key's latest commit, and the highest token ever installed, which it remembers through guard loss.
  */
 final class Oracle {
+  final Timeline timeline = new Timeline();
+
   private final Tally tally;
   private final Consumer<Key> onCommit;
   private final Map<String, Long> appliedByGroup = new HashMap<>();
@@ -40,8 +42,7 @@ final class Oracle {
 
   /** The version that a read must give right now. */
   Version current(Key key) {
-    RecordCopy record = latest.get(key);
-    return record == null || record.value() == null ? Version.ABSENT : record.version();
+    return timeline.versionAt(timeline.now(), key);
   }
 
   void applied(String group, long index, Command command, Command.Result result) {
@@ -84,6 +85,7 @@ final class Oracle {
         throw new Violation(Check.VERSIONS_RISE, record + " was applied over " + before);
       }
     }
+    timeline.add(write);
     records.forEach(record -> onCommit.accept(record.key()));
   }
 

@@ -2,6 +2,7 @@ package dev.rangefence.simulation;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
@@ -14,13 +15,16 @@ import dev.rangefence.testkit.SimWorld;
 import dev.rangefence.verify.check.NothingLateOrTwice;
 import dev.rangefence.verify.check.NothingLost;
 import dev.rangefence.verify.check.NothingStale;
+import dev.rangefence.verify.check.NothingTorn;
 import dev.rangefence.verify.check.Verdict;
 import dev.rangefence.verify.history.History;
 import dev.rangefence.verify.history.Recorder;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,29 +45,48 @@ public final class Simulation {
   private final Workload workload;
   private final Nemesis nemesis;
 
-  private Simulation(SimWorld world, Path disk, Tally tally) {
+  private Simulation(SimWorld world, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
     cluster = new SimCluster(world, disk, tally);
     recorder = new Recorder(cluster.observer.clock(), 1);
-    workload = new Workload(cluster, recorder, tally);
+    workload = new Workload(cluster, recorder, tally, wrongAnswers);
     nemesis = new Nemesis(cluster, workload, tally);
   }
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
   public static @Nullable String failureOf(long seed) {
     Throwable failure = run(seed, _ -> {}).failure();
-    return failure == null ? null : failure.toString();
+    return failure == null ? null : failure + " " + List.of(failure.getSuppressed());
   }
 
+  /**
+   * A client's wrong answer fails the seed without ending it, so that the checkers of the history
+   * get their say too. Each seed has a thread of its own: the world hears of invariants that break
+   * inside a future through its thread's handler, and threads of the common pool take none.
+   */
   static Result run(long seed, Consumer<SimWorld> beforeStart) {
     SimWorld world = new SimWorld(seed);
     Tally tally = new Tally();
+    List<Throwable> failures = new ArrayList<>();
     beforeStart.accept(world);
+    Uninterruptibles.joinUninterruptibly(
+        Thread.ofPlatform()
+            .name("seed-" + seed)
+            .uncaughtExceptionHandler((_, failure) -> failures.add(failure))
+            .start(() -> playOnAnEmptyDisk(world, tally, failures::add)));
+    Throwable first = failures.isEmpty() ? null : failures.getFirst();
+    if (first != null && !first.equals(failures.getLast())) {
+      first.addSuppressed(failures.getLast());
+    }
+    return new Result(seed, world.digest(), tally, first);
+  }
+
+  private static void playOnAnEmptyDisk(
+      SimWorld world, Tally tally, Consumer<Throwable> wrongAnswers) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
-      new Simulation(world, disk.getPath("/raft"), tally).play();
-      return new Result(seed, world.digest(), tally, null);
-    } catch (IOException | RuntimeException | AssertionError failure) {
-      return new Result(seed, world.digest(), tally, failure);
+      new Simulation(world, disk.getPath("/raft"), tally, wrongAnswers).play();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -118,7 +141,9 @@ public final class Simulation {
       recorder.audited(List.of(key), List.of(found), startNanos);
     }
     History history = recorder.history();
-    for (var checker : List.of(new NothingLost(), new NothingStale(), new NothingLateOrTwice())) {
+    for (var checker :
+        List.of(
+            new NothingLost(), new NothingStale(), new NothingLateOrTwice(), new NothingTorn())) {
       Verdict verdict = checker.check(history);
       if (!verdict.ok()) {
         throw new Violation(Check.HISTORY, verdict.name() + ": " + verdict.violations().getFirst());

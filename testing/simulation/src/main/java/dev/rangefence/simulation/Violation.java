@@ -1,6 +1,6 @@
 package dev.rangefence.simulation;
 
-/** A named check has failed. It ends the run. */
+/** A named check has failed. */
 final class Violation extends AssertionError {
   /** What the simulation checks. */
   enum Check {
@@ -12,7 +12,11 @@ final class Violation extends AssertionError {
     SINGLE_OWNER,
     /** At every moment, each entry that could be served is storage's latest commit. */
     HITS_ARE_FRESH,
-    /** What the clients saw keeps the first three promises. */
+    /** A read, a page or a run of a snapshot shows storage as it was at one instant of the call. */
+    ONE_INSTANT,
+    /** A batch is one write, made at an instant when its checks held. A conflict has a cause. */
+    WHOLE_BATCH,
+    /** What the clients saw keeps every promise but the one on outages. */
     HISTORY,
     /** Within 30 s of the last fault, every key takes writes and serves hits again. */
     RECOVERY

@@ -6,24 +6,25 @@ import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import dev.rangefence.verify.history.Recorder;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Clients that fight over a few keys, in bursts, so that operations on one key overlap. Half of the
- * keys are seldom written, which is what makes clients lease them.
+ * keys are seldom written, which is what makes clients lease them. Five keys share a tag, under two
+ * prefixes, and also take batches and listings.
  */
 final class Workload {
   private static final int MAX_OPEN_PER_CLIENT = 12;
@@ -31,48 +32,62 @@ final class Workload {
   private static final int MAX_BURST = 6;
 
   final List<Key> keys;
+  final List<Key> tagged;
   final List<String> clientNames;
+  final RandomGenerator random;
+  final Timeline timeline;
+  final Tally tally;
+  final Consumer<Throwable> wrongAnswers;
 
-  private final RandomGenerator random;
-  private final Recorder recorder;
-  private final Tally tally;
-  private final List<Client> clients = new ArrayList<>();
+  private final List<Prefix> prefixes;
+  private final List<SimClient> clients;
+  private final Map<String, Integer> openCalls = new HashMap<>();
   private final double writeChance;
+  private final double tagChance;
   private final int maxValueBytes;
   private int focus;
   private boolean stopped;
 
-  Workload(SimCluster cluster, Recorder recorder, Tally tally) {
+  Workload(SimCluster cluster, Recorder recorder, Tally tally, Consumer<Throwable> wrongAnswers) {
+    this.wrongAnswers = wrongAnswers;
     this.random = cluster.world.random();
-    this.recorder = recorder;
+    this.timeline = cluster.oracle.timeline;
     this.tally = tally;
     // Now and then there is so much data that entries are evicted, and tablets split by size.
     boolean bulky = random.nextInt(25) == 0;
     long salt = random.nextInt(1_000_000);
-    keys =
-        IntStream.range(0, bulky ? 60 : random.nextInt(3, 13))
-            .mapToObj(i -> Key.of(i % 4 == 3 ? "{" + salt + "}" + i : salt + "-" + i))
-            .toList();
+    String tag = "{" + salt + "}";
+    prefixes = Stream.of("", "a/", "b/").map(name -> Prefix.of(tag + name)).toList();
+    tagged = Stream.of("a/1", "a/2", "a/3", "b/1", "b/2").map(name -> Key.of(tag + name)).toList();
+    Stream<Key> plain =
+        IntStream.range(0, bulky ? 55 : random.nextInt(3, 10))
+            .mapToObj(i -> Key.of(salt + "-" + i));
+    keys = Stream.concat(plain, tagged.stream()).toList();
     writeChance = random.nextDouble(0.1, 0.5);
+    tagChance = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.5);
     maxValueBytes = bulky ? 240_000 : 64;
     clientNames = SimCluster.names("client", random.nextInt(2, 5));
-    for (String name : clientNames) {
-      clients.add(new Client(cluster.newProcess(name, Role.CLIENT), cluster.caches));
-    }
+    clients =
+        clientNames.stream()
+            .map(name -> cluster.newProcess(name, Role.CLIENT))
+            .map(process -> new SimClient(process, connect(process, cluster), this, recorder))
+            .toList();
   }
 
   void start() {
-    clients.forEach(Client::pause);
+    clients.forEach(this::pause);
   }
 
   void stop() {
     stopped = true;
-    for (Client client : clients) {
+    for (SimClient client : clients) {
       ClientStats stats = client.api.stats();
       tally.add("read locally", stats.local());
       tally.add("read by revalidation", stats.revalidated());
       tally.add("read whole", stats.sentWhole());
       tally.add("read through a backup", stats.throughBackup());
+      tally.add("read in a second round", stats.secondRounds());
+      tally.add("read run again", stats.reruns());
     }
   }
 
@@ -80,7 +95,7 @@ final class Workload {
   CompletableFuture<Void> touchEveryKey() {
     return CompletableFuture.allOf(
         clients.stream()
-            .flatMap(client -> keys.stream().map(client::touch))
+            .flatMap(client -> keys.stream().map(key -> touch(client, key)))
             .toArray(CompletableFuture[]::new));
   }
 
@@ -89,107 +104,87 @@ final class Workload {
     return keys.get(focus);
   }
 
-  private Key pickKey() {
+  Key pickKey() {
     if (random.nextInt(50) == 0) {
       focus = random.nextInt(keys.size());
     }
     return random.nextBoolean() ? focus() : keys.get(random.nextInt(keys.size()));
   }
 
-  private final class Client {
-    private final SimProcess process;
-    private final RangefenceClient api;
-    private final Map<Key, Version> lastSeen = new HashMap<>();
-    private int open;
+  Prefix pickPrefix() {
+    return prefixes.get(random.nextInt(prefixes.size()));
+  }
 
-    Client(SimProcess process, List<String> seeds) {
-      this.process = process;
-      this.api =
-          RangefenceClient.builder(seeds.stream().map(SimWorld::addressOf).toList())
-              .name(process.name())
-              .loop(process.loop())
-              .network(process)
-              .copies(
-                  random.nextBoolean()
-                      ? Copies.BOTH
-                      : List.of(Copies.values()).get(random.nextInt(4)))
-              .build();
-    }
+  List<Key> keysUnder(Prefix prefix) {
+    return tagged.stream().filter(prefix::matches).toList();
+  }
 
-    void pause() {
-      if (!stopped) {
-        process.loop().schedule(random.nextLong(MAX_PAUSE.toNanos()), this::burst);
-      }
-    }
+  int valueBytes() {
+    return random.nextInt(maxValueBytes);
+  }
 
-    private void burst() {
-      for (int i = random.nextInt(MAX_BURST); i >= 0; i--) {
-        process.loop().schedule(random.nextInt(1 << random.nextInt(10, 24)), this::operate);
-      }
-      pause();
-    }
+  private RangefenceClient connect(SimProcess process, SimCluster cluster) {
+    return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+        .name(process.name())
+        .loop(process.loop())
+        .network(process)
+        .copies(
+            random.nextBoolean() ? Copies.BOTH : List.of(Copies.values()).get(random.nextInt(4)))
+        .build();
+  }
 
-    private void operate() {
-      if (open < MAX_OPEN_PER_CLIENT && !stopped) {
-        Key key = pickKey();
-        boolean writes = random.nextDouble() < writeChance / (keys.indexOf(key) % 2 == 0 ? 1 : 15);
-        open++;
-        (writes ? write(key, pickCondition(key)) : read(key)).whenComplete((_, _) -> open--);
-      }
+  private void pause(SimClient client) {
+    if (!stopped) {
+      client.process.loop().schedule(random.nextLong(MAX_PAUSE.toNanos()), () -> burst(client));
     }
+  }
 
-    private Condition pickCondition(Key key) {
-      return switch (random.nextInt(8)) {
-        case 0, 1 -> Condition.ifVersion(lastSeen.getOrDefault(key, Version.ABSENT));
-        case 2 -> Condition.ifAbsent();
-        case 3 -> Condition.ifPresent();
-        default -> Condition.always();
-      };
+  private void burst(SimClient client) {
+    for (int i = random.nextInt(MAX_BURST); i >= 0; i--) {
+      long delayNanos = random.nextInt(1 << random.nextInt(10, 24));
+      client.process.loop().schedule(delayNanos, () -> operate(client));
     }
+    pause(client);
+  }
 
-    private CompletableFuture<?> read(Key first) {
-      List<Key> wanted =
-          Stream.concat(Stream.of(first), Stream.generate(Workload.this::pickKey))
-              .limit(random.nextInt(1, 5))
-              .toList();
-      return recorder
-          .read(process.name(), wanted, () -> api.getAllAsync(wanted))
-          .thenAccept(answers -> lastSeen.put(first, answers.getFirst().version()));
+  private void operate(SimClient client) {
+    String name = client.process.name();
+    if (openCalls.getOrDefault(name, 0) < MAX_OPEN_PER_CLIENT && !stopped) {
+      openCalls.merge(name, 1, Integer::sum);
+      call(client).whenComplete((_, _) -> openCalls.merge(name, -1, Integer::sum));
     }
+  }
 
-    private CompletableFuture<WriteOutcome> write(Key key, Condition condition) {
-      String name = process.name();
-      CompletableFuture<WriteOutcome> outcome =
-          random.nextInt(6) == 0
-              ? recorder.delete(name, key, condition, () -> api.write(key, null, condition))
-              : recorder.put(
-                  name,
-                  key,
-                  random.nextInt(maxValueBytes),
-                  condition,
-                  value -> api.write(key, value, condition));
-      outcome.thenAccept(done -> tally.add("outcome " + done.getClass().getSimpleName()));
-      return outcome;
+  private CompletableFuture<?> call(SimClient client) {
+    if (random.nextDouble() < tagChance) {
+      Prefix prefix = pickPrefix();
+      return random.nextDouble() < writeChance ? client.batch(prefix) : client.list(prefix);
     }
+    Key key = pickKey();
+    if (random.nextDouble() < writeChance / (keys.indexOf(key) % 2 == 0 ? 1 : 15)) {
+      return client.write(key, client.pickCondition(key));
+    }
+    return random.nextInt(5) == 0 ? client.readInSteps(key) : client.read(key);
+  }
 
-    CompletableFuture<Void> touch(Key key) {
-      CompletableFuture<Void> done = new CompletableFuture<>();
-      process.loop().execute(() -> touch(key, done));
-      return done;
-    }
+  private CompletableFuture<Void> touch(SimClient client, Key key) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    client.process.loop().execute(() -> touch(client, key, done));
+    return done;
+  }
 
-    private void touch(Key key, CompletableFuture<Void> done) {
-      write(key, Condition.always())
-          .thenCombine(
-              read(key).handle((_, failure) -> failure == null),
-              (outcome, wasRead) -> wasRead && outcome instanceof WriteOutcome.Committed)
-          .thenAccept(worked -> {
-            if (worked) {
-              done.complete(null);
-            } else {
-              process.loop().schedule(MAX_PAUSE, () -> touch(key, done));
-            }
-          });
-    }
+  private void touch(SimClient client, Key key, CompletableFuture<Void> done) {
+    client
+        .write(key, Condition.always())
+        .thenCombine(
+            client.read(key).handle((_, failure) -> failure == null),
+            (outcome, wasRead) -> wasRead && outcome instanceof WriteOutcome.Committed)
+        .thenAccept(worked -> {
+          if (worked) {
+            done.complete(null);
+          } else {
+            client.process.loop().schedule(MAX_PAUSE, () -> touch(client, key, done));
+          }
+        });
   }
 }

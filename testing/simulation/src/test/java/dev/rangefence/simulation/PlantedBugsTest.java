@@ -1,8 +1,12 @@
 package dev.rangefence.simulation;
 
+import static java.lang.constant.ConstantDescs.CD_List;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_int;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.mutation.Mutant;
+import dev.rangefence.store.Write;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
@@ -25,8 +29,7 @@ class PlantedBugsTest {
   @Test
   void withFencingOffALateWriteLands() {
     assertCaught(
-        "NO_LATE_WRITE",
-        new Mutant("storage.tablet.Guards", "admits", PlantedBugsTest::returnTrue));
+        "NO_LATE_WRITE", new Mutant("storage.tablet.Guards", "admits", Mutant::returnTrue));
   }
 
   @Test
@@ -42,15 +45,13 @@ class PlantedBugsTest {
 
   @Test
   void withHintsAndEarlierTenuresEntriesTrustedAHitIsStale() {
-    assertCaught(
-        "HITS_ARE_FRESH", new Mutant("cache.keys.Hits", "belongsTo", PlantedBugsTest::returnTrue));
+    assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Hits", "belongsTo", Mutant::returnTrue));
   }
 
   @Test
   void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
     assertCaught(
-        "HISTORY",
-        new Mutant("cache.keys.BackupReads", "isConfirmed", PlantedBugsTest::returnTrue));
+        "HISTORY", new Mutant("cache.keys.BackupReads", "isConfirmed", Mutant::returnTrue));
   }
 
   @Test
@@ -73,11 +74,40 @@ class PlantedBugsTest {
 
   @Test
   void withReadLeasesThatNeverEndAClientReadsAStaleCopy() {
-    assertCaught("HISTORY", new Mutant("client.LeaseTerm", "covers", PlantedBugsTest::returnTrue));
+    assertCaught("HISTORY", new Mutant("client.LeaseTerm", "covers", Mutant::returnTrue));
   }
 
-  private static void returnTrue(CodeBuilder code) {
-    code.iconst_1().ireturn();
+  @Test
+  void withYoungAnswersNotConfirmedAReadIsTorn() {
+    Mutant mutant = new Mutant("client.Spans", "needsConfirming", Mutant::returnFalse);
+    assertCaught("ONE_INSTANT", mutant);
+    assertCaught("HISTORY: no read or batch is torn", mutant);
+  }
+
+  @Test
+  void withMarksIgnoredAListingIsStale() {
+    assertCaught(
+        "ONE_INSTANT", new Mutant("cache.keys.Listings", "hasMarkedKey", Mutant::returnFalse));
+  }
+
+  @Test
+  void withOnlyItsFirstChangeSentABatchIsTorn() {
+    ClassDesc write = Write.class.describeConstable().orElseThrow();
+    Consumer<CodeBuilder> firstOnly =
+        code ->
+            code.aload(0)
+                .getfield(write, "changes", CD_List)
+                .iconst_0()
+                .iconst_1()
+                .invokeinterface(CD_List, "subList", MethodTypeDesc.of(CD_List, CD_int, CD_int))
+                .areturn();
+    assertCaught("WHOLE_BATCH", new Mutant("store.Write", "changes", firstOnly));
+  }
+
+  @Test
+  void withWritesFreeToPassAPrefixCheckItIsVoidByItsCommit() {
+    assertCaught(
+        "WHOLE_BATCH", new Mutant("cache.keys.Claims$Search", "findsAbove", Mutant::returnFalse));
   }
 
   private static void returnDone(CodeBuilder code) {
@@ -91,7 +121,7 @@ class PlantedBugsTest {
     assertThat(
             LongStream.rangeClosed(1, MAX_SEEDS)
                 .parallel()
-                .mapToObj(mutant::failureOf)
+                .mapToObj(seed -> mutant.failureOf(Simulation.class, seed))
                 .filter(Objects::nonNull)
                 .filter(failure -> failure.contains(check))
                 .findAny())
