@@ -19,7 +19,16 @@ public final class Races {
   private static final int INTERLEAVINGS = 400;
   private static final int LONGEST_LOOP = 200;
 
+  @SuppressWarnings({"UnusedVariable", "PMD.UnusedPrivateField"}) // The write is what counts.
+  private static volatile Object published;
+
   private Races() {}
+
+  /** Lincheck switches threads only in objects that it has seen escape, which a capture is not. */
+  public static <T> T shared(T structure) {
+    published = structure;
+    return structure;
+  }
 
   /**
    * Runs {@code scenario} afresh for each interleaving. It sets up, calls {@link #run}, and checks.

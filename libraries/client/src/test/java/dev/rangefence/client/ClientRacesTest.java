@@ -23,7 +23,7 @@ final class ClientRacesTest {
   @Test
   void aCopyIsNeverTakenForAnotherKeys() {
     Races.explore(() -> {
-      CopyIndex index = new CopyIndex();
+      CopyIndex index = Races.shared(new CopyIndex());
       Copy old = new Copy(KEY, 1, Bytes.EMPTY, 0, 1, 1);
       index.add(old);
       Races.run(
@@ -41,7 +41,7 @@ final class ClientRacesTest {
   @Test
   void aTermThatHasEndedCoversNothingThoughItIsExtended() {
     Races.explore(() -> {
-      LeaseTerm term = new LeaseTerm(10, 10);
+      LeaseTerm term = Races.shared(new LeaseTerm(10, 10));
       Races.run(
           () -> {
             term.end();
@@ -55,7 +55,8 @@ final class ClientRacesTest {
   void anOperationThatRacesACloseIsStartedOrRefusedButNotBoth() {
     Races.explore(() -> {
       Races.HeldLoop loop = new Races.HeldLoop();
-      OpenOperations open = new OpenOperations(loop, new Ticker(loop, () -> false), 0);
+      OpenOperations open =
+          Races.shared(new OpenOperations(loop, new Ticker(loop, () -> false), 0));
       Counted operation = new Counted();
       Races.run(() -> open.submit(operation), open::close, loop::drain);
       require(operation.starts + (operation.done() ? 1 : 0) == 1, "it has one fate");
@@ -66,7 +67,8 @@ final class ClientRacesTest {
   void noOperationIsLeftInTheInbox() {
     Races.explore(() -> {
       Races.HeldLoop loop = new Races.HeldLoop();
-      OpenOperations open = new OpenOperations(loop, new Ticker(loop, () -> false), 0);
+      OpenOperations open =
+          Races.shared(new OpenOperations(loop, new Ticker(loop, () -> false), 0));
       Counted first = new Counted();
       Counted second = new Counted();
       open.submit(first);

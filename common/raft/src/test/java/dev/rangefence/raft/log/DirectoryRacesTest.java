@@ -11,7 +11,7 @@ final class DirectoryRacesTest {
   @Test
   void anEntryIsTheOldOneOrTheNewOneButNeverMissing() {
     Races.explore(() -> {
-      Directory directory = new Directory();
+      Directory directory = Races.shared(new Directory());
       directory.put(record(1, 1), null, 0);
       directory.put(record(2, 1), null, 1);
       Races.run(

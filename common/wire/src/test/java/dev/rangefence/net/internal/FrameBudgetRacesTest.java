@@ -10,7 +10,7 @@ final class FrameBudgetRacesTest {
   @Test
   void twoUsersNeverHoldMoreThanThePool() {
     Races.explore(() -> {
-      FrameBudget.Pool pool = new FrameBudget.Pool(100);
+      FrameBudget.Pool pool = Races.shared(new FrameBudget.Pool(100));
       boolean[] took = new boolean[2];
       Races.run(
           () -> took[0] = pool.shareOf("a").tryTake(60),

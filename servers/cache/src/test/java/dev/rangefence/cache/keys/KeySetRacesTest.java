@@ -19,8 +19,9 @@ final class KeySetRacesTest {
   void aListedKeyIsNeverRuledOutWhileTheSetGrowsAndCompletes() {
     Races.explore(() -> {
       Tenure tenure = new Serving(1, 1, () -> 1, 0);
-      KeySets sets = new KeySets();
-      KeySet set = new KeySet(new Interval(KEYS[0].position(), KEYS[0].position()), tenure);
+      KeySets sets = Races.shared(new KeySets());
+      KeySet set =
+          Races.shared(new KeySet(new Interval(KEYS[0].position(), KEYS[0].position()), tenure));
       for (int i = 1; i < 6; i++) {
         set.add(KEYS[i]);
       }

@@ -18,7 +18,7 @@ final class LeaseRacesTest {
   @Test
   void aGrantIsRefusedOrElseRecalledByTheWrite() {
     Races.explore(() -> {
-      ReadLeases table = new ReadLeases(1 << 20);
+      ReadLeases table = Races.shared(new ReadLeases(1 << 20));
       ReadLeaseHolder holder =
           new ReadLeaseHolder(table, new IdleLink(new Races.HeldLoop()), new Counters());
       boolean[] outcomes = new boolean[2];
@@ -32,7 +32,7 @@ final class LeaseRacesTest {
   @Test
   void aWriteThatMeetsTheEndOfAPauseRunsOnce() {
     Races.explore(() -> {
-      WritePauses pauses = new WritePauses();
+      WritePauses pauses = Races.shared(new WritePauses());
       WritePauses.Pause pause = new WritePauses.Pause(new long[] {7});
       Races.HeldLoop loop = new Races.HeldLoop();
       int[] runs = {0};

@@ -19,7 +19,7 @@ final class MemoryRacesTest {
   @Test
   void memoryIsNotUsedAgainUnderAReaderThatFoundIt() {
     Races.explore(() -> {
-      Pins pins = new Pins();
+      Pins pins = Races.shared(new Pins());
       AtomicBoolean linked = new AtomicBoolean(true);
       AtomicBoolean reused = new AtomicBoolean();
       Races.run(
@@ -72,7 +72,8 @@ final class MemoryRacesTest {
   @Test
   void twoLoopsNeverTakeTheSameSegmentNorPassTheLimit() {
     Races.explore(() -> {
-      SegmentPool pool = new SegmentPool(2048, 1024, new Pins(), new MemorySegment[3]);
+      SegmentPool pool =
+          Races.shared(new SegmentPool(2048, 1024, new Pins(), new MemorySegment[3]));
       pool.retire(pool.take(1));
       Segment[] taken = new Segment[3];
       Races.run(

@@ -12,7 +12,7 @@ final class TenureRacesTest {
   @Test
   void aTenureThatServesHasItsAge() {
     Races.explore(() -> {
-      HeldTenure tenure = new HeldTenure(1, 1, () -> 1, Interval.ALL);
+      HeldTenure tenure = Races.shared(new HeldTenure(1, 1, () -> 1, Interval.ALL));
       Races.run(
           () -> tenure.guarded(Interval.ALL, 5),
           () ->
@@ -25,7 +25,7 @@ final class TenureRacesTest {
   @Test
   void aLeaseNeverMixesTheClocksOfTwoRenewals() {
     Races.explore(() -> {
-      HeldLease lease = new HeldLease(new Races.HeldLoop());
+      HeldLease lease = Races.shared(new HeldLease(new Races.HeldLoop()));
       lease.extend(new HeldLease.Moment(-2_000_000_000L, 0), Duration.ofSeconds(1), true);
       Races.run(
           () -> lease.extend(new HeldLease.Moment(0, -2000), Duration.ofSeconds(1), true),
