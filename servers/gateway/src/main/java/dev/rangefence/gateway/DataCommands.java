@@ -12,19 +12,11 @@ import dev.rangefence.gateway.DataCommand.Read;
 import dev.rangefence.gateway.DataCommand.Write;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the arguments of the commands that concern keys. Each may throw {@link BadCommand}. */
 final class DataCommands {
   static final String NO_EXPIRY = "values never expire";
-
-  private static final Function<Version, Resp> NULL = _ -> new Resp.Null();
-  private static final Function<Version, Resp> ZERO = _ -> new Resp.Count(0);
-
-  /** An error rather than a null, so that a caller who checks nothing still finds out. */
-  private static final Function<Version, Resp> CONFLICT =
-      current -> new Resp.Problem("CONFLICT " + current + " is the key's version");
 
   private DataCommands() {}
 
@@ -94,7 +86,10 @@ final class DataCommands {
 
   static DataCommand set(Command command) {
     return new Write(
-        one(command, command.bytes(2)), conditionOf(command), (_, _) -> Resp.Status.OK, NULL);
+        one(command, command.bytes(2)),
+        conditionOf(command),
+        (_, _) -> Resp.Status.OK,
+        _ -> new Resp.Null());
   }
 
   private static Condition conditionOf(Command set) {
@@ -120,22 +115,33 @@ final class DataCommands {
   }
 
   static DataCommand setAll(Command command) {
-    return new Write(pairs(command), Condition.always(), (_, _) -> Resp.Status.OK, NULL);
+    return new Write(
+        pairs(command), Condition.always(), (_, _) -> Resp.Status.OK, _ -> new Resp.Null());
   }
 
   static DataCommand setAllIfAbsent(Command command) {
-    return new Write(pairs(command), Condition.ifAbsent(), (_, _) -> new Resp.Count(1), ZERO);
+    return new Write(
+        pairs(command), Condition.ifAbsent(), (_, _) -> new Resp.Count(1), _ -> new Resp.Count(0));
   }
 
   static DataCommand compareAndSet(Command command) {
     Condition condition = Condition.ifVersion(command.version(2));
     return new Write(
-        one(command, command.bytes(3)), condition, (version, _) -> versionOf(version), CONFLICT);
+        one(command, command.bytes(3)),
+        condition,
+        (version, _) -> versionOf(version),
+        DataCommands::conflict);
   }
 
   static DataCommand compareAndDelete(Command command) {
     Condition condition = Condition.ifVersion(command.version(2));
-    return new Write(one(command, null), condition, (_, _) -> Resp.Status.OK, CONFLICT);
+    return new Write(
+        one(command, null), condition, (_, _) -> Resp.Status.OK, DataCommands::conflict);
+  }
+
+  /** An error rather than a null, so that a caller who checks nothing still finds out. */
+  private static Resp conflict(Version current) {
+    return new Resp.Problem("CONFLICT " + current + " is the key's version");
   }
 
   /** A lone key is deleted only if it is there, which is how its owner tells us whether it was. */
@@ -143,7 +149,8 @@ final class DataCommands {
     List<Change> changes =
         command.keys().stream().distinct().map(key -> new Change(key, null)).toList();
     Condition condition = changes.size() == 1 ? Condition.ifPresent() : Condition.always();
-    return new Write(changes, condition, (_, removed) -> new Resp.Count(removed), ZERO);
+    return new Write(
+        changes, condition, (_, removed) -> new Resp.Count(removed), _ -> new Resp.Count(0));
   }
 
   private static List<Change> one(Command command, @Nullable Bytes value) {
