@@ -52,7 +52,7 @@ between, the count of changed rows shows it and the call is rolled back. A lock 
 ## Checked against PostgreSQL and its driver
 
 We read the manual of version 15 on WAL settings, synchronous replication and transactions in procedures, the
-server's `syncrep.c`, and pgJDBC's `Driver`, `PgStatement` and `BaseDataSource`. `SurroundingsTest` has a story for each of the first five.
+server's `syncrep.c`, and pgJDBC's `Driver`, `PgStatement` and `BaseDataSource`. `PoolersAndSettingsTest` has a story for each of the first five.
 
 | We assumed | In fact | Now |
 |---|---|---|

@@ -38,7 +38,7 @@ final class Changes {
 
   private Changes() {}
 
-  static Committed<WriteResult> write(Session session, List<Write> writes)
+  static Committed<WriteResult> write(SqlSession session, List<Write> writes)
       throws SQLException, NotApplied {
     List<List<Change>> changes =
         writes.stream().map(write -> write.changes().stream().sorted(BY_KEY).toList()).toList();
@@ -63,7 +63,7 @@ final class Changes {
     }
   }
 
-  static Committed<InstallResult> install(Session session, List<Install> installs)
+  static Committed<InstallResult> install(SqlSession session, List<Install> installs)
       throws SQLException, NotApplied {
     try (PreparedStatement call =
         prepare(session, "call rangefence.install(?,?,?,?,?,?)", installs)) {
@@ -75,7 +75,7 @@ final class Changes {
   }
 
   /** Removes the tombstones that these finished installs have made needless. */
-  static List<Install> sweep(Session session, List<Install> installed) throws SQLException {
+  static List<Install> sweep(SqlSession session, List<Install> installed) throws SQLException {
     try (PreparedStatement call = prepare(session, "call rangefence.sweep(?,?,?,?,?)", installed)) {
       call.execute();
       return installed;
@@ -93,7 +93,7 @@ final class Changes {
     return values;
   }
 
-  private static PreparedStatement prepare(Session session, String sql, List<Install> installs)
+  private static PreparedStatement prepare(SqlSession session, String sql, List<Install> installs)
       throws SQLException {
     PreparedStatement call = session.prepare(sql);
     call.setObject(3, installs.stream().mapToLong(each -> each.interval().first()).toArray());
@@ -102,10 +102,10 @@ final class Changes {
     return call;
   }
 
-  private static Committed<Outcome> commit(Session session, PreparedStatement call)
+  private static Committed<Outcome> commit(SqlSession session, PreparedStatement call)
       throws SQLException, NotApplied {
     ResultSet row = Procedures.commitOrRefuse(call);
-    List<Long> numbers = Session.numbers(row.getArray(2));
+    List<Long> numbers = SqlSession.numbers(row.getArray(2));
     List<Outcome> outcomes = new ArrayList<>();
     for (int i = 0; i < numbers.size(); i += 4) {
       outcomes.add(

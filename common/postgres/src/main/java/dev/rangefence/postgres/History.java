@@ -53,7 +53,7 @@ final class History {
                 + "its tables were made anew or are another cluster's. Restore this cluster's"
                 + " tables, or wipe the controllers' folders to go on with these");
       }
-      CommitMark mark = new CommitMark(row.getLong(6), Session.numbers(row.getArray(7)));
+      CommitMark mark = new CommitMark(row.getLong(6), SqlSession.numbers(row.getArray(7)));
       return new Instance(row.getLong(4), row.getLong(5), mark);
     }
   }
@@ -66,16 +66,16 @@ final class History {
       call.setLong(2, life);
       call.setLong(3, floor.value());
       ResultSet row = Procedures.commit(call);
-      CommitMark mark = new CommitMark(life, Session.numbers(row.getArray(3)));
+      CommitMark mark = new CommitMark(life, SqlSession.numbers(row.getArray(3)));
       return new Instance(row.getLong(1), row.getLong(2), mark);
     }
   }
 
   /** Returns a mark that the standby has, and that covers all that was visible before the call. */
-  static CommitMark confirm(Session session) throws SQLException {
+  static CommitMark confirm(SqlSession session) throws SQLException {
     try (PreparedStatement call = session.prepare("call rangefence.confirm(?,?)")) {
       ResultSet row = Procedures.commit(call);
-      return new CommitMark(session.ruling().mark().life(), Session.numbers(row.getArray(1)));
+      return new CommitMark(session.ruling().mark().life(), SqlSession.numbers(row.getArray(1)));
     }
   }
 

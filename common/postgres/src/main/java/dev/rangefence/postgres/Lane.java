@@ -25,7 +25,7 @@ final class Lane<Q, A> implements AutoCloseable {
   /** Answers a batch, in the order given. */
   @FunctionalInterface
   interface Query<Q, A> {
-    List<A> run(Session session, List<Q> batch) throws SQLException, NotApplied;
+    List<A> run(SqlSession session, List<Q> batch) throws SQLException, NotApplied;
   }
 
   /** One request. Its answer fails with {@link NotApplied} if that is certain. */
@@ -38,7 +38,7 @@ final class Lane<Q, A> implements AutoCloseable {
     }
   }
 
-  private final Sessions sessions;
+  private final SqlSessions sessions;
   private final Query<Q, A> query;
   private final ToIntFunction<Q> bytesOf;
   private final SequencedSet<Job<Q, A>> queue = new LinkedHashSet<>();
@@ -46,7 +46,8 @@ final class Lane<Q, A> implements AutoCloseable {
   private boolean closed;
   private volatile String lastWarning = "";
 
-  Lane(String name, int threads, Sessions sessions, Query<Q, A> query, ToIntFunction<Q> bytesOf) {
+  Lane(
+      String name, int threads, SqlSessions sessions, Query<Q, A> query, ToIntFunction<Q> bytesOf) {
     this.sessions = sessions;
     this.query = query;
     this.bytesOf = bytesOf;
@@ -87,7 +88,7 @@ final class Lane<Q, A> implements AutoCloseable {
     while (awaitWork()) {
       List<Job<Q, A>> batch = List.of();
       // Jobs stay in the queue until there is a connection, so an outage leaves none in doubt.
-      try (Session session = sessions.open()) {
+      try (SqlSession session = sessions.open()) {
         batch = takeBatch();
         if (!batch.isEmpty()) {
           answer(session, batch);
@@ -101,7 +102,7 @@ final class Lane<Q, A> implements AutoCloseable {
   }
 
   /** A request that the database rejects must not take its neighbours with it. */
-  private void answer(Session session, List<Job<Q, A>> batch) throws SQLException {
+  private void answer(SqlSession session, List<Job<Q, A>> batch) throws SQLException {
     try {
       List<A> answers = query.run(session, batch.stream().map(job -> job.request).toList());
       for (int i = 0; i < answers.size(); i++) {

@@ -44,10 +44,10 @@ final class Lanes implements AutoCloseable {
   /** Says whether the standby has all that the instance showed before the request (H5). */
   final Lane<Long, Boolean> confirmations;
 
-  private final Sessions sessions;
+  private final SqlSessions sessions;
   private final List<Lane<?, ?>> all = new ArrayList<>();
 
-  Lanes(Gate gate, Sessions sessions) {
+  Lanes(Gate gate, SqlSessions sessions) {
     this.gate = gate;
     this.sessions = sessions;
     reads = lane("read", READERS, Lookups::read, Key::length);
@@ -63,21 +63,21 @@ final class Lanes implements AutoCloseable {
   }
 
   /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
-  private <R> List<R> pass(Session session, Committed<R> commit) throws SQLException {
+  private <R> List<R> pass(SqlSession session, Committed<R> commit) throws SQLException {
     if (!gate.confirm(session.instance(), commit.mark())) {
       throw new SQLException("the database changed during a commit");
     }
     return commit.results();
   }
 
-  private List<Boolean> confirm(Session session, List<Long> instances) throws SQLException {
+  private List<Boolean> confirm(SqlSession session, List<Long> instances) throws SQLException {
     boolean open = gate.confirm(session.instance(), History.confirm(session));
     return instances.stream().map(instance -> open && instance == session.instance()).toList();
   }
 
   @FunctionalInterface
   private interface Single<Q, A> {
-    A run(Session session, Q request) throws SQLException;
+    A run(SqlSession session, Q request) throws SQLException;
   }
 
   private <Q, A> Lane<Q, A> oneByOne(String name, Single<Q, A> query, ToIntFunction<Q> bytesOf) {

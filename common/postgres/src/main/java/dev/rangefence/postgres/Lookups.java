@@ -94,7 +94,7 @@ final class Lookups {
   private Lookups() {}
 
   /** Takes several queries rather than get more than about two of the largest values at once. */
-  static List<Unconfirmed<Stored>> read(Session session, List<Key> keys) throws SQLException {
+  static List<Unconfirmed<Stored>> read(SqlSession session, List<Key> keys) throws SQLException {
     List<Unconfirmed<Stored>> found = new ArrayList<>();
     while (found.size() < keys.size()) {
       List<Key> rest = keys.subList(found.size(), keys.size());
@@ -107,7 +107,8 @@ final class Lookups {
     return found;
   }
 
-  static Unconfirmed<Together> readTogether(Session session, List<Key> keys) throws SQLException {
+  static Unconfirmed<Together> readTogether(SqlSession session, List<Key> keys)
+      throws SQLException {
     CommitMark restsOn = CommitMark.NONE;
     List<Stored> found = new ArrayList<>();
     List<Version> rest = new ArrayList<>();
@@ -122,7 +123,7 @@ final class Lookups {
     return new Unconfirmed<>(new Together(found, rest), session.instance(), restsOn);
   }
 
-  static Unconfirmed<List<Stamp>> stamps(Session session, List<Key> keys) throws SQLException {
+  static Unconfirmed<List<Stamp>> stamps(SqlSession session, List<Key> keys) throws SQLException {
     try (PreparedStatement query = session.prepare(STAMPS)) {
       setKeys(query, 3, keys);
       List<Stamp> stamps = new ArrayList<>();
@@ -141,7 +142,7 @@ final class Lookups {
     }
   }
 
-  static Unconfirmed<StampedPage> list(Session session, Listing listing) throws SQLException {
+  static Unconfirmed<StampedPage> list(SqlSession session, Listing listing) throws SQLException {
     long position = listing.prefix().position();
     byte[] prefix = Raw.array(listing.prefix());
     byte[] from = listing.after() == null ? prefix : successor(listing.after());
@@ -169,7 +170,7 @@ final class Lookups {
     }
   }
 
-  static Unconfirmed<Page> scan(Session session, Cursor cursor, boolean values)
+  static Unconfirmed<Page> scan(SqlSession session, Cursor cursor, boolean values)
       throws SQLException {
     Key after = cursor.after();
     byte[] afterBytes = after == null ? new byte[0] : Raw.array(after);
@@ -203,7 +204,7 @@ final class Lookups {
     return keys.stream().map(key -> Raw.array(key)).toArray(byte[][]::new);
   }
 
-  private static List<Row> rows(Session session, List<Key> keys, int valueBytes)
+  private static List<Row> rows(SqlSession session, List<Key> keys, int valueBytes)
       throws SQLException {
     try (PreparedStatement query = session.prepare(BY_KEY)) {
       query.setInt(3, valueBytes);

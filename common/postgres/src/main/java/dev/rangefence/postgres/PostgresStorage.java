@@ -126,8 +126,8 @@ public final class PostgresStorage implements ExternalStorage {
 
   private Tie tie(ClusterId id, Ruling first) {
     Gate gate = new Gate(first);
-    Sessions sessions =
-        new Sessions(
+    SqlSessions sessions =
+        new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
     return new Tie(id, new Lanes(gate, sessions));
   }

@@ -241,7 +241,7 @@ class PostgresStoreTest extends StoreContract {
     Key big = Key.of("big");
     assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
     List<Key> keys = List.of(big, Key.of("none"), big, KEY);
-    try (Session session = Servers.session(server)) {
+    try (SqlSession session = Servers.session(server)) {
       assertThat(Lookups.read(session, keys))
           .extracting(seen -> seen.answer().value())
           .containsExactly(large, null, large, YES);
@@ -258,7 +258,7 @@ class PostgresStoreTest extends StoreContract {
     try {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).getConnection()) {
-        Session session = new Session(standby, new Ruling.Open(0, CommitMark.NONE));
+        SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitMark.NONE));
         assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
             .hasMessageContaining("standby");
       }

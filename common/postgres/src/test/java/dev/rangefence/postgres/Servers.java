@@ -62,9 +62,9 @@ final class Servers {
   }
 
   /** A session outside any pool, with none of its settings, on whatever instance runs now. */
-  static Session session(LocalPostgres server) throws SQLException {
+  static SqlSession session(LocalPostgres server) throws SQLException {
     long instance = Long.parseLong(server.sql("select rangefence.instance()"));
-    return new Session(
+    return new SqlSession(
         Connections.to(server.url(), null).getConnection(),
         new Ruling.Open(instance, CommitMark.NONE));
   }

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stands around a production database: standbys, poolers, and others' settings. */
 @Timeout(120)
-class SurroundingsTest {
+class PoolersAndSettingsTest {
   private static final Path POOLER = Path.of("/usr/sbin/pgbouncer");
   private static final Key KEY = Key.of("grant");
   private static final Token TOKEN = new Token(5);
@@ -79,7 +79,7 @@ class SurroundingsTest {
         "statement_timeout=500ms",
         "client_min_messages=error");
 
-    try (Session session = Servers.session(server)) {
+    try (SqlSession session = Servers.session(server)) {
       for (int attempt = 0; attempt < 2; attempt++) {
         assertThatThrownBy(() -> Changes.write(session, List.of(GRANT)))
             .hasMessageContaining("standby has not confirmed");

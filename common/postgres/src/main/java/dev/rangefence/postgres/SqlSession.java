@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.util.List;
 
 /** A connection, and the ruling under which it was taken from the pool. */
-record Session(Connection connection, Ruling.Open ruling) implements AutoCloseable {
+record SqlSession(Connection connection, Ruling.Open ruling) implements AutoCloseable {
   /** The first two parameters of {@code sql} are those of {@code rangefence.require}. */
   PreparedStatement prepare(String sql) throws SQLException {
     PreparedStatement statement = connection.prepareStatement(sql);

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * one holds connections to the former primary, and after an outage it waits up to 5 s before it
  * tries to connect again.
  */
-final class Sessions implements AutoCloseable {
+final class SqlSessions implements AutoCloseable {
   private final Gate gate;
   private final Supplier<HikariDataSource> newPool;
   private final Supplier<@Nullable NotApplied> connectFailure;
@@ -24,7 +24,7 @@ final class Sessions implements AutoCloseable {
   /**
    * @param connectFailure why the latest attempt to connect failed, if it did
    */
-  Sessions(
+  SqlSessions(
       Gate gate,
       Supplier<HikariDataSource> newPool,
       Supplier<@Nullable NotApplied> connectFailure) {
@@ -33,7 +33,7 @@ final class Sessions implements AutoCloseable {
     this.connectFailure = connectFailure;
   }
 
-  Session open() throws NotApplied {
+  SqlSession open() throws NotApplied {
     Ruling.Open ruling =
         switch (gate.ruling()) {
           case Ruling.Open open -> open;
@@ -45,7 +45,7 @@ final class Sessions implements AutoCloseable {
       throw known; // Waiting for the pool would only make the refusal late.
     }
     try {
-      return new Session(source.getConnection(), ruling);
+      return new SqlSession(source.getConnection(), ruling);
     } catch (SQLException e) {
       throw NotApplied.by(e.getCause() instanceof SQLException cause ? cause : e);
     }
