@@ -169,6 +169,10 @@ final class Query<T> extends Operation<T> {
   }
 
   private void endRound() {
+    if (set.mayMixClusters(reads.clusterNumber())) {
+      fail(new Failure(Reason.UNAVAILABLE, "the cluster was created anew during the read"));
+      return;
+    }
     long nowNanos = reads.clock().nanos();
     long nowMillis = reads.clock().wallMillis();
     set.checkClocks(nowNanos, nowMillis);

@@ -29,6 +29,7 @@ final class ReadSet {
   private static final long WALL_SLACK_MILLIS = 2;
 
   private final Spans spans;
+  private final int clusterNumber;
   private Key[] keys;
   private long[] versions;
 
@@ -49,7 +50,8 @@ final class ReadSet {
   private long clockCheckMillis;
 
   /** Takes the clocks as they were at the start of the read, the wall clock read first. */
-  ReadSet(Key[] keys, long startNanos, long startMillis) {
+  ReadSet(Key[] keys, int clusterNumber, long startNanos, long startMillis) {
+    this.clusterNumber = clusterNumber;
     this.keys = keys;
     this.versions = new long[keys.length];
     this.values = new Payload[keys.length];
@@ -227,6 +229,11 @@ final class ReadSet {
       shown = new BitSet();
     }
     shown.set(slot);
+  }
+
+  /** Whether its answers could be from two clusters, now that the client is at this one. */
+  boolean mayMixClusters(int currentClusterNumber) {
+    return keys.length > 1 && clusterNumber != currentClusterNumber;
   }
 
   /** Whether a key has changed whose answer a caller has seen. */

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ final class Reads {
   private List<ReadCall> unsent = new ArrayList<>();
   private int keysAtBackups;
   private long lastNumber;
+  private final AtomicInteger clusterNumber = new AtomicInteger();
 
   Reads(Loop loop, Router router, Retries retries, CopyTable copies, Counters counters) {
     this.loop = loop;
@@ -82,6 +84,17 @@ final class Reads {
 
   Counters counters() {
     return counters;
+  }
+
+  /** Counts the clusters that this client has left for a successor. Any thread may ask. */
+  int clusterNumber() {
+    return clusterNumber.get();
+  }
+
+  /** Drops the copies, and dooms the open snapshots, which may hold the old cluster's values. */
+  void forgetCluster() {
+    copies.clear();
+    clusterNumber.incrementAndGet();
   }
 
   /** A positive number that this client has not used before. */

@@ -49,7 +49,8 @@ final class RoutingClient implements RangefenceClient {
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
     this.router =
-        new Router(settings.seeds(), network, loop, ticker, retries, this::recall, copies::clear);
+        new Router(
+            settings.seeds(), network, loop, ticker, retries, this::recall, this::forgetCluster);
     this.reads = new Reads(loop, router, retries, copies, counters);
     this.writes = new PendingWrite.Context(router, retries, counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
@@ -82,7 +83,7 @@ final class RoutingClient implements RangefenceClient {
     }
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
-    ReadSet set = new ReadSet(keys, nowNanos, nowMillis);
+    ReadSet set = new ReadSet(keys, reads.clusterNumber(), nowNanos, nowMillis);
     if (atOnce != null) {
       set.lendAtOnceTo(atOnce);
     }
@@ -157,7 +158,7 @@ final class RoutingClient implements RangefenceClient {
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
     Key[] noKeys = {};
-    ReadSet set = new ReadSet(noKeys, nowNanos, nowMillis);
+    ReadSet set = new ReadSet(noKeys, reads.clusterNumber(), nowNanos, nowMillis);
     int slot = set.add(cursor.request());
     Query<Listing> query =
         new Query<>(reads, set, same -> set.listing(slot, cursor), null, after(nowNanos, timeout));
@@ -200,6 +201,10 @@ final class RoutingClient implements RangefenceClient {
     return !operations.closed() && (router.tick() || waiting);
   }
 
+  private void forgetCluster() {
+    reads.forgetCluster();
+  }
+
   private void recall(List<Key> keys) {
     counters.recalls.add(copies.recall(keys));
   }
@@ -213,7 +218,7 @@ final class RoutingClient implements RangefenceClient {
     if (nowNanos - nextReportNanos >= 0) {
       nextReportNanos = nowNanos + REPORT_PAUSE_NANOS;
       Key[] keys = {key};
-      ReadSet set = new ReadSet(keys, nowNanos, clock.wallMillis());
+      ReadSet set = new ReadSet(keys, reads.clusterNumber(), nowNanos, clock.wallMillis());
       Query<Integer> query = new Query<>(reads, set, ReadSet::size, null, nextReportNanos);
       query.open(0);
       submit(query);

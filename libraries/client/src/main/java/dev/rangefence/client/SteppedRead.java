@@ -123,7 +123,7 @@ final class SteppedRead<T extends @Nullable Object> {
 
     Run(Wanted likely) {
       long startMillis = reads.clock().wallMillis();
-      this.set = new ReadSet(new Key[0], reads.clock().nanos(), startMillis);
+      this.set = new ReadSet(new Key[0], reads.clusterNumber(), reads.clock().nanos(), startMillis);
       this.toPrefetch = likely;
       if (++runs == FIRST_RUN_WITH_PAUSES) {
         pauses.turnOn();

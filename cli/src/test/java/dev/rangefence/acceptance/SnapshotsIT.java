@@ -1,0 +1,147 @@
+package dev.rangefence.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ValueReader;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.faults.Rule;
+import dev.rangefence.linked.LinkedCache;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * On real processes, a writer removes Ada from a group and then shares a secret with it, over and
+ * over, while every kind of read asks for both. The secret's server is 20 ms slower.
+ */
+@Timeout(180)
+final class SnapshotsIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int CYCLES = 150;
+  private static final Key ADA = Key.of("{group}ada");
+  private static final Key SECRET = Key.of("{secret}shared");
+  private static final List<Key> BOTH = List.of(ADA, SECRET);
+  private static final Bytes YES = Bytes.utf8("yes");
+
+  private final AtomicBoolean writing = new AtomicBoolean(true);
+
+  /** How often one way of reading saw each state, as "member shared". */
+  private Map<String, Integer> watch(Supplier<List<Boolean>> read) {
+    Map<String, Integer> seen = new HashMap<>();
+    while (writing.get()) {
+      List<Boolean> found = read.get();
+      seen.merge(found.get(0) + " " + found.get(1), 1, Integer::sum);
+    }
+    return seen;
+  }
+
+  @Test
+  void nobodySeesAdaInTheGroupAndTheSecretShared() throws Exception {
+    ClusterSpec spec =
+        ClusterSpec.defaults()
+            .withFaults()
+            .withCount(Role.CONTROLLER, 1)
+            .withCount(Role.STORAGE, 1)
+            .withCount(Role.CACHE, 1)
+            .withCount(Role.GATEWAY, 0);
+    try (LocalCluster cluster = LocalCluster.temporary(spec);
+        PortClaim ports = PortClaim.any(2);
+        LinkedCache app =
+            LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
+                .join(cluster.addresses(Role.CACHE).getFirst().toString());
+        RangefenceClient writer = cluster.clientBuilder().name("writer").build();
+        RangefenceClient client = cluster.clientBuilder().name("reader").build();
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      cluster.admin().setSharder(false).join();
+      give(cluster, ADA, "app");
+      give(cluster, SECRET, "cache-1");
+      cluster.faults().add(Rule.delay("reader", "cache-1", Duration.ofMillis(20)));
+      cluster.faults().add(Rule.delay("app", "cache-1", Duration.ofMillis(20)));
+
+      Map<String, Supplier<List<Boolean>>> snapshots =
+          Map.of(
+              "getAll", () -> found(client.getAll(BOTH)),
+              "readInPlace", () -> inPlace(client),
+              "steps",
+                  () -> client.snapshot(view -> found(List.of(view.get(ADA), view.get(SECRET)))),
+              "linked getAll", () -> found(app.getAll(BOTH)),
+              "linked read",
+                  () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
+      Map<String, Future<Map<String, Integer>>> seen = new HashMap<>();
+      snapshots.forEach((name, read) -> seen.put(name, threads.submit(() -> watch(read))));
+      Future<Map<String, Integer>> seenByTwoGets =
+          threads.submit(() -> watch(() -> found(List.of(client.get(ADA), client.get(SECRET)))));
+      try {
+        for (int cycle = 0; cycle < CYCLES; cycle++) {
+          writer.put(ADA, YES);
+          writer.delete(ADA);
+          writer.put(SECRET, YES);
+          writer.delete(SECRET);
+        }
+      } finally {
+        writing.set(false);
+      }
+
+      assertThat(seenByTwoGets.get()).as("two gets are no snapshot").containsKey("true true");
+      for (String name : seen.keySet()) {
+        assertThat(seen.get(name).get()).as(name).isNotEmpty().doesNotContainKey("true true");
+      }
+      assertThat(client.stats().secondRounds()).isPositive();
+    }
+  }
+
+  private static List<Boolean> found(List<Versioned> answers) {
+    return answers.stream().map(Versioned::found).toList();
+  }
+
+  private static List<Boolean> inPlace(RangefenceClient client) {
+    List<Boolean> found = new ArrayList<>();
+    ValueReader reader =
+        new ValueReader() {
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {
+            found.add(UTF_8.decode(value).toString().equals("yes"));
+          }
+
+          @Override
+          public void missing(int index) {
+            found.add(false);
+          }
+        };
+    client.readInPlace(BOTH, reader).join();
+    assertThat(found).hasSize(2);
+    return found;
+  }
+
+  private static void give(LocalCluster cluster, Key key, String server) {
+    BooleanSupplier moved =
+        () ->
+            cluster
+                .admin()
+                .move(key.position(), server)
+                .handle((_, failure) -> failure == null)
+                .join();
+    assertThat(Waiting.until(PATIENCE, moved)).isTrue();
+  }
+}

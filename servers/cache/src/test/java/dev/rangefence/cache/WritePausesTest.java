@@ -1,0 +1,82 @@
+package dev.rangefence.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.leases.WritePauses;
+import dev.rangefence.core.Key;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Request;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WritePausesTest extends Story {
+  private final RawClient reader = clientOf(a);
+
+  private void pause(long number) {
+    reader.call(new Request.Pause(number, new long[] {Key.of("{t}").position()}));
+    settle();
+  }
+
+  private void resume(long number) {
+    reader.call(new Request.Resume(number));
+    settle();
+  }
+
+  private CompletableFuture<CacheMessage> put(String key) {
+    CompletableFuture<CacheMessage> write = client.put(key, "v");
+    settle();
+    return write;
+  }
+
+  @Test
+  void aPauseHoldsTheWritesOfItsTagAndNeitherReadsNorOtherWrites() {
+    pause(1);
+    CompletableFuture<CacheMessage> held = put("{t}k");
+
+    assertThat(put("elsewhere")).isDone();
+    assertThat(await(reader.get("{t}k"))).isEqualTo("absent");
+    assertThat(held).isNotDone();
+    resume(1);
+    assertThat(held).isDone();
+  }
+
+  @Test
+  void readersAndWritersTakeTurns() {
+    pause(1);
+    CompletableFuture<CacheMessage> first = put("{t}first");
+    pause(2);
+    CompletableFuture<CacheMessage> second = put("{t}second");
+    resume(1);
+    CompletableFuture<CacheMessage> third = put("{t}third");
+
+    assertThat(first).isDone();
+    assertThat(second).isDone();
+    assertThat(third).isNotDone();
+    resume(2);
+    assertThat(third).isDone();
+  }
+
+  @Test
+  void aReaderThatPausesAgainAndAgainHoldsAWriteForOneTermOnly() {
+    pause(1);
+    CompletableFuture<CacheMessage> held = put("{t}k");
+    world.runFor(WritePauses.TERM.dividedBy(2));
+    pause(1);
+    assertThat(held).isNotDone();
+
+    world.runFor(WritePauses.TERM.dividedBy(2));
+
+    assertThat(held).isDone();
+  }
+
+  @Test
+  void aLinkThatClosesEndsItsPauses() {
+    pause(1);
+    CompletableFuture<CacheMessage> held = put("{t}k");
+
+    reader.close();
+    settle();
+
+    assertThat(held).isDone();
+  }
+}

@@ -1,0 +1,351 @@
+package dev.rangefence.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.Listing;
+import dev.rangefence.client.ProvisionalReader;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Snapshot;
+import dev.rangefence.client.ValueReader;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Reads of several keys on a whole simulated cluster. Ada is in a group, and a secret is not shared
+ * with it. She is removed, and then it is shared. Nobody may see her in the group and it shared.
+ */
+class SnapshotStoriesTest {
+  private static final String NEAR = "cache-1";
+  private static final String FAR = "cache-2";
+  private static final Key ADA = Key.of("{group}ada");
+  private static final Key SECRET = Key.of("{secret}shared");
+  private static final List<Key> BOTH = List.of(ADA, SECRET);
+
+  /** Far too short for a lease to end, or for a read to time out. */
+  private static final Duration SOON = ofMillis(500);
+
+  private final SimWorld world = new SimWorld(1);
+  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+  private SimCluster cluster;
+  private AdminClient admin;
+  private RangefenceClient writer;
+  private RangefenceClient reader;
+
+  @BeforeEach
+  void giveTheKeysTwoOwners() {
+    Simulate.silenceLogs();
+    cluster = new SimCluster(world, disk.getPath("/raft"), new Tally());
+    world.runFor(ofSeconds(15));
+    SimProcess operator = world.process("operator", Role.CLIENT);
+    admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
+    world.await(admin.setSharder(false));
+    world.await(admin.split(Math.max(ADA.position(), SECRET.position())));
+    world.await(admin.move(ADA.position(), NEAR));
+    world.await(admin.move(SECRET.position(), FAR));
+    writer = client("writer", Copies.NONE);
+    reader = client("reader", Copies.NONE);
+    put(ADA, "member");
+    put(SECRET, "private");
+    world.runFor(ofSeconds(1));
+    world.await(reader.getAllAsync(BOTH));
+    world.runFor(ofSeconds(2));
+  }
+
+  @AfterEach
+  void end() throws IOException {
+    cluster.close();
+    disk.close();
+  }
+
+  private RangefenceClient client(String name, Copies copies) {
+    SimProcess process = cluster.newProcess(name, Role.CLIENT);
+    RangefenceClient client =
+        RangefenceClient.builder(List.of(SimWorld.addressOf(NEAR)))
+            .loop(process.loop())
+            .network(process)
+            .copies(copies)
+            .build();
+    world.await(client.ready());
+    return client;
+  }
+
+  private void put(Key key, String value) {
+    world.await(writer.putAsync(key, Bytes.utf8(value)));
+  }
+
+  /** Starts a read, and lets only the near server hear of it until both writes are done. */
+  private <T> T race(Supplier<CompletableFuture<T>> read) {
+    world.wires().hold("reader", FAR);
+    CompletableFuture<T> result = read.get();
+    world.runFor(ofMillis(2));
+    put(ADA, "removed");
+    put(SECRET, "shared");
+    assertThat(result).isNotDone();
+    world.wires().heal();
+    return soon(result);
+  }
+
+  private <T> T soon(CompletableFuture<T> result) {
+    world.runUntil(result::isDone, SOON);
+    return result.join();
+  }
+
+  private static String text(Versioned answer) {
+    return answer.found() ? answer.value().toUtf8() : "absent";
+  }
+
+  private static List<String> texts(List<Versioned> answers) {
+    return answers.stream().map(SnapshotStoriesTest::text).toList();
+  }
+
+  @Test
+  void quietKeysTakeOneRoundEvenIfNobodyHasReadThem() {
+    long before = reader.stats().secondRounds();
+    List<Key> keys = List.of(ADA, SECRET, Key.of("{group}cold"), Key.of("{secret}cold"));
+
+    assertThat(texts(soon(reader.getAllAsync(keys))))
+        .containsExactly("member", "private", "absent", "absent");
+    assertThat(reader.stats().secondRounds()).isEqualTo(before);
+  }
+
+  @Test
+  void anAnswerThatIsTooYoungHasTheOtherConfirmed() {
+    long before = reader.stats().secondRounds();
+
+    assertThat(texts(race(() -> reader.getAllAsync(BOTH)))).containsExactly("removed", "shared");
+    assertThat(reader.stats().secondRounds()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void aLeasedCopyThatIsRecalledDuringTheReadIsNotUsed() {
+    reader = client("reader", Copies.BOTH);
+    world.await(reader.getAsync(SECRET));
+    for (int i = 0; i < 3; i++) {
+      world.await(reader.getAsync(ADA));
+    }
+    assertThat(reader.stats().local()).isEqualTo(1);
+
+    assertThat(texts(race(() -> reader.getAllAsync(BOTH)))).containsExactly("removed", "shared");
+    assertThat(reader.stats().local()).isEqualTo(2);
+  }
+
+  @Test
+  void aClientThatWasSuspendedDoesNotTrustItsClock() {
+    world.wires().hold("reader", FAR);
+    CompletableFuture<List<Versioned>> read = reader.getAllAsync(BOTH);
+    world.runFor(ofMillis(2));
+    cluster.process("reader").suspend();
+    put(ADA, "removed");
+    put(SECRET, "shared");
+    world.runFor(ofSeconds(1)); // Now the secret's age is more than the read seems to have taken.
+    world.wires().heal();
+    cluster.process("reader").resume();
+
+    assertThat(texts(soon(read))).containsExactly("removed", "shared");
+  }
+
+  @Test
+  void aMoveBetweenTwoAnswersHidesNoWrite() {
+    world.wires().hold("reader", FAR);
+    CompletableFuture<List<Versioned>> read = reader.getAllAsync(BOTH);
+    world.runFor(ofMillis(2));
+    world.wires().hold("reader", "*");
+    put(ADA, "removed");
+    put(SECRET, "shared");
+    world.await(admin.move(SECRET.position(), NEAR));
+    world.await(admin.move(ADA.position(), FAR));
+    world.wires().heal();
+
+    assertThat(texts(soon(read))).containsExactly("removed", "shared");
+  }
+
+  private static class Listener implements ValueReader {
+    final List<String> heard = new ArrayList<>();
+
+    @Override
+    public void found(int index, Version version, ByteBuffer value) {
+      heard.add(index + " " + UTF_8.decode(value));
+    }
+
+    @Override
+    public void missing(int index) {
+      heard.add(index + " absent");
+    }
+  }
+
+  private static final class EagerListener extends Listener implements ProvisionalReader {
+    @Override
+    public void withdrawn(int index) {
+      heard.add(index + " withdrawn");
+    }
+  }
+
+  @Test
+  void aReaderInPlaceSeesOnlyFinalValues() {
+    Listener listener = new Listener();
+
+    assertThat(race(() -> reader.readInPlace(BOTH, listener))).isEqualTo(2);
+    assertThat(listener.heard).containsExactly("0 removed", "1 shared");
+  }
+
+  @Test
+  void aProvisionalReaderIsToldOfAWithdrawal() {
+    Listener listener = new EagerListener();
+
+    assertThat(race(() -> reader.readInPlace(BOTH, listener))).isEqualTo(2);
+    assertThat(listener.heard).containsExactly("0 member", "1 shared", "0 withdrawn", "0 removed");
+  }
+
+  @Test
+  void aReadInStepsIsRunAgainEvenIfItSwallowsTheFailureAndNoRunSeesTwoInstants() {
+    List<String> runs = new ArrayList<>();
+
+    String result =
+        race(() ->
+            reader.snapshotAsync(view ->
+                view.getAsync(ADA)
+                    .thenCompose(ada ->
+                        view.getAsync(SECRET)
+                            .handle((secret, failure) ->
+                                text(ada) + ", " + (failure == null ? text(secret) : "failed")))
+                    .whenComplete((seen, _) -> runs.add(seen))));
+
+    assertThat(runs).containsExactly("member, failed", "removed, shared");
+    assertThat(result).isEqualTo("removed, shared");
+    assertThat(reader.stats().reruns()).isEqualTo(1);
+  }
+
+  @Test
+  void aLaterStepThatIsYoungDoesNotRerunTheFunctionIfTheEarlierKeyStands() {
+    CompletableFuture<Void> between = new CompletableFuture<>();
+    CompletableFuture<Versioned> read =
+        reader.snapshotAsync(view ->
+            view.getAsync(ADA).thenCompose(_ -> between).thenCompose(_ -> view.getAsync(SECRET)));
+    world.runFor(ofMillis(2));
+    put(SECRET, "shared");
+    between.complete(null);
+
+    assertThat(text(soon(read))).isEqualTo("shared");
+    assertThat(reader.stats().reruns()).isZero();
+  }
+
+  @Test
+  void aFunctionsOwnFailureComesOutAndItsViewEndsWithIt() {
+    List<Snapshot> leaked = new ArrayList<>();
+    CompletableFuture<Object> read =
+        reader.snapshotAsync(view -> {
+          leaked.add(view);
+          throw new ArithmeticException("mine");
+        });
+
+    assertThatThrownBy(read::join).hasCauseInstanceOf(ArithmeticException.class);
+    assertThatThrownBy(() -> leaked.getFirst().getAsync(ADA))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aRunMayReadOnlySoManyKeys() {
+    CompletableFuture<List<Versioned>> read =
+        reader.snapshotAsync(view -> {
+          for (int from = 0; from < Snapshot.MAX_KEYS; from += 1024) {
+            view.getAllAsync(
+                IntStream.range(from, from + 1024).mapToObj(i -> Key.of("k" + i)).toList());
+          }
+          return view.getAllAsync(BOTH);
+        });
+
+    assertThatThrownBy(read::join).hasMessageContaining("the limit is 8192");
+  }
+
+  /** Writes each key 400 times a second, with a new value each time, and collects the writes. */
+  private List<CompletableFuture<Version>> writeHot() {
+    List<CompletableFuture<Version>> writes = new ArrayList<>();
+    cluster
+        .process("writer")
+        .loop()
+        .every(
+            Duration.ofNanos(2_500_000),
+            () ->
+                BOTH.forEach(
+                    key -> writes.add(writer.putAsync(key, Bytes.utf8("n" + writes.size())))));
+    world.wires().delay("reader", "*", ofMillis(20));
+    world.wires().delay("*", "reader", ofMillis(20));
+    world.runFor(ofMillis(100));
+    return writes;
+  }
+
+  private void assertAllCommitSoon(List<CompletableFuture<Version>> writes) {
+    soon(CompletableFuture.allOf(writes.toArray(CompletableFuture[]::new)));
+  }
+
+  @Test
+  void twoHotKeysAreReadAgainAndAgainAndTheirWritesGoOn() {
+    List<CompletableFuture<Version>> writes = writeHot();
+    for (int i = 0; i < 50; i++) {
+      List<CompletableFuture<List<Versioned>>> reads = new ArrayList<>();
+      for (int overlapping = 0; overlapping < 5; overlapping++) {
+        reads.add(reader.getAllAsync(BOTH));
+        world.runFor(ofMillis(10));
+      }
+      reads.forEach(this::soon);
+    }
+    assertAllCommitSoon(writes);
+  }
+
+  @Test
+  void aReadInStepsEndsThoughEachStepDependsOnAHotValue() {
+    List<CompletableFuture<Version>> writes = writeHot();
+    for (int i = 0; i < 20; i++) {
+      CompletableFuture<Versioned> read =
+          reader.snapshotAsync(view ->
+              view.getAsync(ADA)
+                  .thenCompose(
+                      first -> view.getAllAsync(List.of(Key.of("{secret}" + text(first)), SECRET)))
+                  .thenCompose(next -> view.getAsync(Key.of("{group}" + text(next.get(1))))));
+      assertThat(world.await(read)).isEqualTo(Versioned.ABSENT);
+    }
+    assertAllCommitSoon(writes);
+  }
+
+  @Test
+  void absentKeysAndPagesOfADeadOwnerAreASnapshotLongBeforeItsLeaseEnds() {
+    cluster.kill(FAR);
+    List<Key> keys = List.of(ADA, SECRET, Key.of("{secret}one"), Key.of("{secret}two"));
+
+    assertThat(texts(soon(reader.getAllAsync(keys))))
+        .containsExactly("member", "private", "absent", "absent");
+    CompletableFuture<List<Key>> listed =
+        reader.snapshotAsync(view ->
+            view.listAsync(Prefix.of("{secret}none"))
+                .thenCompose(_ -> view.listAsync(Prefix.of("{secret}s")))
+                .thenApply(Listing::keys));
+    assertThat(soon(listed)).containsExactly(SECRET);
+    assertThat(reader.stats().throughBackup()).isPositive();
+  }
+}
