@@ -45,7 +45,7 @@ reads with that cost, and a given number of reads for each write. The table give
 | Reads for each write | 0.1 | 0.5 | 0.9 | 2 | 6 | 30 |
 |---|---|---|---|---|---|---|
 | Always keep the value | 1.18 | 1.00 | 0.90 | 0.76 | 0.60 | 0.49 |
-| Keep only the version below 0.5 (shipped) | 1.03 | 1.02 | 0.93 | 0.76 | 0.60 | 0.49 |
+| Keep only the version below 0.5 ([removed since](snapshots-by-ages.md#what-was-removed)) | 1.03 | 1.02 | 0.93 | 0.76 | 0.60 | 0.49 |
 | The same below 1 | 1.02 | 1.01 | 0.97 | 0.78 | 0.60 | 0.49 |
 
 The replay leaves out the table's own time. In a profile of `contended`, which has about 0.9 reads for each write, the table and

@@ -50,7 +50,7 @@ queries per core, and `both` 0.82.
 
 The owner cannot judge this, since it never sees a local read, and one key tells its client nothing before it has
 changed a few times. All of a client's keys together do. So a client now keeps one account of local reads against
-recalls, and gives no lease on trust while that is in debt.
+recalls, and gives no lease on trust while that is in debt. (It has been [removed since](snapshots-by-ages.md#what-was-removed).)
 
 **The map.** Every move was pushed to every client, often by both servers, and each client then asked again: a burst of
 100 sends for each move, and about a tenth of all packets. While moves follow each other within a second, a client

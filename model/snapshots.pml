@@ -100,12 +100,13 @@ end:
        cached[1] = true; hint[1] = stored[1]
 #endif
      };
-     d_step { truth[0] = writes; truth[1] = writes; noteTruth(); stored[0] = writes;
+     d_step { truth[0] = writes; truth[1] = writes; noteTruth();
+       stored[0] = writes; stamp[0] = writes;
 #ifndef BUG_TORN_BATCH
-       stored[1] = writes                                         /* B1: one step */
+       stored[1] = writes; stamp[1] = writes                      /* B1: one step */
 #endif
      };
-     d_step { stored[1] = writes; stamp[0] = writes; stamp[1] = writes };
+     d_step { stored[1] = writes; stamp[1] = writes };
      d_step { endWrite(0) };                                      /* One entry after the other. */
      d_step { endWrite(1) }
   od

@@ -3,6 +3,7 @@ package dev.rangefence.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,8 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * On real processes, a writer removes Ada from a group and then shares a secret with it, over and
- * over, while every kind of read asks for both. The secret's server is 20 ms slower.
+ * over, while every kind of read asks for both. The secret's server is 20 ms slower. Most readers
+ * keep no copies, since recalls would hold the writer in step with them.
  */
 @Timeout(180)
 final class SnapshotsIT {
@@ -52,6 +55,7 @@ final class SnapshotsIT {
     while (writing.get()) {
       List<Boolean> found = read.get();
       seen.merge(found.get(0) + " " + found.get(1), 1, Integer::sum);
+      LockSupport.parkNanos(100_000); // A read of leased copies waits for nothing.
     }
     return seen;
   }
@@ -69,9 +73,12 @@ final class SnapshotsIT {
         PortClaim ports = PortClaim.any(2);
         LinkedCache app =
             LinkedCache.builder("app", "127.0.0.1:" + ports.port(0))
+                .client(options -> options.copies(Copies.NONE))
                 .join(cluster.addresses(Role.CACHE).getFirst().toString());
         RangefenceClient writer = cluster.clientBuilder().name("writer").build();
-        RangefenceClient client = cluster.clientBuilder().name("reader").build();
+        RangefenceClient client =
+            cluster.clientBuilder().name("reader").copies(Copies.NONE).build();
+        RangefenceClient leasing = cluster.clientBuilder().name("reader").build();
         ExecutorService threads = Executors.newCachedThreadPool()) {
       cluster.admin().setSharder(false).join();
       give(cluster, ADA, "app");
@@ -81,13 +88,18 @@ final class SnapshotsIT {
 
       Map<String, Supplier<List<Boolean>>> snapshots =
           Map.of(
-              "getAll", () -> found(client.getAll(BOTH)),
-              "readInPlace", () -> inPlace(client),
+              "getAll",
+              () -> found(client.getAll(BOTH)),
+              "getAll with copies",
+              () -> found(leasing.getAll(BOTH)),
+              "readInPlace",
+              () -> inPlace(client),
               "steps",
-                  () -> client.snapshot(view -> found(List.of(view.get(ADA), view.get(SECRET)))),
-              "linked getAll", () -> found(app.getAll(BOTH)),
+              () -> client.snapshot(view -> found(List.of(view.get(ADA), view.get(SECRET)))),
+              "linked getAll",
+              () -> found(app.getAll(BOTH)),
               "linked read",
-                  () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
+              () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
       Map<String, Future<Map<String, Integer>>> seen = new HashMap<>();
       snapshots.forEach((name, read) -> seen.put(name, threads.submit(() -> watch(read))));
       Future<Map<String, Integer>> seenByTwoGets =
