@@ -82,4 +82,14 @@ Bugs planted in a copy of the jars, under `verify snapshots --short --seed 1`:
 
 | Planted | Result |
 |---|---|
-PLANTED_ROWS
+| The client never confirms an answer that is too young | Promise 5 broken within 2 s of load. Promises 1 to 4 held. |
+| The owner marks only a batch's first key, and shows it 5 ms before the rest | Promise 5 broken within 2 s, and promise 2 later. |
+
+The 230,000 operations of such a run are checked in 0.6 s. The first proofs were useless: a cycle ran through dozens of writes of
+one key, and was cut off before it reached the read. Now a proof names only the operations at which it changes keys.
+
+## One checker
+
+The acceptance tests had a freshness check of their own, which knew only "no older than the last acknowledged write". They now
+record into a history, and get the checkers above. The benchmark of storage alone keeps its own load: it plays the owner, picks each
+version, and so can require the exact version and bytes of every key in the end, which the benchmark's general check cannot.

@@ -35,7 +35,7 @@ class ScenariosIT {
    */
   private static final Duration BETWEEN_STARTS = Duration.ofSeconds(12);
 
-  private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance");
+  private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance", "operators");
   private static final List<String> ON_POSTGRES = List.of("stalled-write", "churn", "guard-loss");
   private static final ExecutorService RUNS =
       Executors.newFixedThreadPool(
@@ -55,7 +55,6 @@ class ScenariosIT {
     List<DynamicTest> tests = new ArrayList<>();
     Set<String> longestFirst = new LinkedHashSet<>(LONGEST);
     new Scenarios().forEach(longestFirst::add);
-    longestFirst.remove("operators"); // The system does not pass it yet.
     for (String name : longestFirst) {
       boolean needsPostgres = Scenarios.named(name).orElseThrow().hasOwnDatabase();
       tests.add(

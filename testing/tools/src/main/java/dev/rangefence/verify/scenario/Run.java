@@ -7,7 +7,6 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Faults;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.store.directory.StorageAdmin;
@@ -42,7 +41,6 @@ public final class Run implements AutoCloseable {
   private final List<Finding> checks = new ArrayList<>();
   private final Map<String, Number> figures = new LinkedHashMap<>();
   private final Random random;
-  private final StorageAdmin storage;
   private final Load load;
   private final List<AutoCloseable> kept = new ArrayList<>();
   private int keysMade;
@@ -59,11 +57,6 @@ public final class Run implements AutoCloseable {
     this.settings = settings;
     this.progress = progress;
     random = new Random(settings.seed());
-    storage =
-        new StorageAdmin(
-            cluster.access().network(),
-            cluster.access().loop(),
-            cluster.addresses(Role.CONTROLLER));
     load =
         new Load(
             "client",
@@ -92,7 +85,7 @@ public final class Run implements AutoCloseable {
 
   /** Only for a cluster that {@link #hasStorageNodes}. */
   public StorageAdmin storage() {
-    return storage;
+    return cluster.access().storage();
   }
 
   /** Only for a scenario that {@link Scenario#hasOwnDatabase}. */
@@ -105,7 +98,7 @@ public final class Run implements AutoCloseable {
   }
 
   BackingStore backing() {
-    return BackingStore.of(cluster, storage);
+    return BackingStore.of(cluster, storage());
   }
 
   public Settings settings() {
@@ -244,7 +237,6 @@ public final class Run implements AutoCloseable {
   @Override
   public void close() {
     load.close();
-    storage.close();
     for (AutoCloseable resource : kept.reversed()) {
       try {
         resource.close();

@@ -64,7 +64,7 @@ public final class Failover implements Scenario {
           database.crashPrimary();
           database.start(OwnDatabase.FIRST, SYNCHRONOUS);
         });
-    Waiting.sleep(Steps.TEMPTATION);
+    Waiting.sleep(Steps.ELECTION);
     run.fault("kill the primary", database::crashPrimary);
     run.repair("promote the standby", () -> database.promote(STANDBY));
     grants.rewrite();
@@ -88,7 +88,7 @@ public final class Failover implements Scenario {
           database.crashPrimary();
           start.accept(copy);
         });
-    Waiting.sleep(Steps.TEMPTATION);
+    Steps.giveTimeToErr(run);
     List<String> problems =
         run.cluster().nodes(CONTROLLER, CACHE).stream()
             .flatMap(node -> node.problems().stream())

@@ -64,7 +64,7 @@ final class Founders {
             Waiting.sleep(CUT_OFF);
           });
       grants.rewrite();
-      Waiting.sleep(Steps.TEMPTATION);
+      Steps.giveTimeToErr(run);
       if (!hasRejoined(run, founder) || cache.state() != NodeState.UP) {
         run.fault(
             "wipe " + founder + " and kill " + cache,
@@ -137,7 +137,7 @@ final class Founders {
               () -> {
                 Steps.start(run, List.of(founder));
                 meanwhile.run();
-                Waiting.sleep(CUT_OFF);
+                Steps.giveTimeToErr(run);
                 Steps.expectExplains(run, founder, "which has forgotten its peers");
               });
       Episode.recover(run);

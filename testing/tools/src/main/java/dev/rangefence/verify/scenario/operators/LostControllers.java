@@ -48,6 +48,8 @@ final class LostControllers {
     Map<LocalNode, DiskImage> images = images(run);
     Steps.start(run, withOneCache);
     try (Grants grants = new Grants(run)) {
+      // Otherwise the outages of the two crashes would be timed as one.
+      run.load().awaitRecovery();
       Steps.kill(run, all);
       putBack(run, images, false);
       Steps.start(run, withOneCache);

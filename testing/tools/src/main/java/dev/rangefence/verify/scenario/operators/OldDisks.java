@@ -2,7 +2,6 @@ package dev.rangefence.verify.scenario.operators;
 
 import dev.rangefence.cluster.DiskImage;
 import dev.rangefence.cluster.LocalNode;
-import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Party;
 import dev.rangefence.verify.scenario.Episode;
@@ -17,7 +16,8 @@ final class OldDisks {
    * Two nodes acknowledge writes while the third is cut off. One of the two dies, and the other
    * returns with an image from before those writes. To the third, that looks like any restart.
    *
-   * @param inPlace whether the image keeps its inodes, as a volume's snapshot does
+   * @param inPlace whether the image keeps its inodes, as a volume's snapshot does. The nodes of
+   *     the other roles then crash at the same moment, so that only their disks can tell
    */
   static Episode ofOne(Role role, boolean inPlace) {
     return (run, meanwhile) -> {
@@ -25,6 +25,8 @@ final class OldDisks {
       LocalNode forgetful = nodes.get(0);
       LocalNode informed = nodes.get(1);
       LocalNode uninformed = nodes.get(2);
+      List<LocalNode> others =
+          run.cluster().nodes().stream().filter(node -> inPlace && node.role() != role).toList();
       try (Grants grants = new Grants(run)) {
         Steps.whileCut(
             run,
@@ -33,13 +35,13 @@ final class OldDisks {
             () -> {
               try (DiskImage image = image(run, forgetful)) {
                 grants.moveAndRewrite();
-                Steps.kill(run, List.of(informed, forgetful));
+                Steps.kill(run, Steps.concat(others, informed, forgetful));
                 putBack(run, image, forgetful, inPlace);
               }
             });
-        Steps.start(run, List.of(forgetful));
+        Steps.start(run, Steps.concat(others, forgetful));
         meanwhile.run();
-        Waiting.sleep(Steps.TEMPTATION);
+        Steps.giveTimeToErr(run);
         Steps.expectExplains(run, forgetful, "whose disk lacks acknowledged writes");
         Steps.bringBack(run, List.of(informed));
         nodes.forEach(LocalNode::awaitReady);

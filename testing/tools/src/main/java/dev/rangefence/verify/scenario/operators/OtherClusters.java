@@ -144,7 +144,7 @@ final class OtherClusters {
           served ? "they do" : "they do not");
       readThroughEveryClient(run, copied);
       if (survivor.state() != NodeState.UP
-          && !Waiting.until(Steps.TEMPTATION, () -> survivor.state() == NodeState.UP)) {
+          && !Waiting.until(Steps.ELECTION, () -> survivor.state() == NodeState.UP)) {
         Steps.expectExplains(run, survivor, "which outlived its cluster");
         Episode.blackout(_ -> List.of(survivor)).play(run, () -> {});
       }

@@ -29,7 +29,7 @@ final class Outages {
             expectWrites(run, grants, "with the leader still cut off", cutNanos);
             meanwhile.run();
             // It must not get its leaderships back while the cut lasts.
-            Waiting.sleep(Steps.TEMPTATION);
+            Waiting.sleep(Steps.ELECTION);
             run.load().awaitRecovery();
           });
     }

@@ -99,7 +99,7 @@ final class SelfRemoval {
     List<CompletableFuture<Boolean>> ofSuccessor = new ArrayList<>();
     List<CompletableFuture<Boolean>> late = new ArrayList<>();
     try (Caller<AdminMessage> caller = Steps.callerThrough(run.cluster().access())) {
-      for (long left = Steps.TEMPTATION.dividedBy(BETWEEN_PROBES); left > 0; left--) {
+      for (long left = Steps.ELECTION.dividedBy(BETWEEN_PROBES); left > 0; left--) {
         if (ofSuccessor.stream().anyMatch(probe -> probe.getNow(false))) {
           late.add(Steps.leads(caller, leader));
         } else {

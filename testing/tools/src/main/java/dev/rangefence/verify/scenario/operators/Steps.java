@@ -22,12 +22,20 @@ import java.util.stream.Stream;
 /** What the episodes have in common. */
 final class Steps {
   /** Long enough for nodes that wrongly trust each other to elect a leader and commit. */
-  static final Duration TEMPTATION = Duration.ofSeconds(5);
+  static final Duration ELECTION = Duration.ofSeconds(5);
+
+  /** Longer than any lease, so that nodes which only wait for a timer are found out too. */
+  private static final Duration ALL_TIMERS = Duration.ofSeconds(15);
 
   private static final Duration STARTING = Duration.ofSeconds(30);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private Steps() {}
+
+  /** Gives the nodes that are up the time to serve, in a state in which they must not. */
+  static void giveTimeToErr(Run run) {
+    Waiting.sleep(run.settings().isShort() ? ELECTION : ALL_TIMERS);
+  }
 
   /** The nodes of a role, in an order that the seed decides. */
   static List<LocalNode> shuffled(Run run, Role role) {
@@ -63,7 +71,7 @@ final class Steps {
 
   /** Requires that a node which cannot safely serve is not ready, and that it gives a reason. */
   static void expectExplains(Run run, LocalNode node, String situation) {
-    Waiting.until(TEMPTATION, () -> !node.problems().isEmpty());
+    Waiting.until(ELECTION, () -> !node.problems().isEmpty());
     List<String> problems = node.problems();
     run.expect(
         node + ", " + situation + ", says why it waits",

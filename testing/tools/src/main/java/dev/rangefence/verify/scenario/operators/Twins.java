@@ -43,7 +43,7 @@ final class Twins {
         run.fault("resume " + stalled, stalled::resume);
         Steps.start(run, Steps.concat(caches, uninformed));
         meanwhile.run();
-        Waiting.sleep(Steps.TEMPTATION);
+        Steps.giveTimeToErr(run);
         Steps.expectExplains(run, uninformed, "whose only peer was replaced");
 
         Steps.bringBack(run, List.of(informed, successor));
@@ -69,11 +69,11 @@ final class Twins {
             nodes.get(2).name(),
             () -> {
               Steps.start(run, List.of(twin));
-              Waiting.sleep(Steps.TEMPTATION);
+              Waiting.sleep(Steps.ELECTION);
               grants.tryToRewrite();
               meanwhile.run();
             });
-        Waiting.sleep(Steps.TEMPTATION);
+        Waiting.sleep(Steps.ELECTION);
         grants.moveAndRewrite();
 
         LocalNode surplus = original.state() == NodeState.UP ? twin : original;
