@@ -47,6 +47,23 @@ final class OldPlanStoriesTest {
   }
 
   @Test
+  void anOldPlanDeletesNothingWhileNoLeaderCanCorrectItAndEndsTheGroupsThatAreGone() {
+    grow(4, 6);
+    long copy = placement.end().index();
+    shrink(2, 4);
+    List<String> nodes = List.of("storage-1", "storage-5", "storage-6");
+    List<String> groups = storage.disks.get("storage-1").storedGroups();
+    nodes.forEach(storage.raft::isolate);
+    world.runFor(Duration.ofSeconds(2));
+
+    restore(copy);
+
+    nodes.forEach(node -> assertThat(storage.disks.get(node).storedGroups()).containsAll(groups));
+    nodes.forEach(storage.raft::reconnect);
+    assertWhole(3);
+  }
+
+  @Test
   void aPlanFromBeforeTheClusterGrewAdoptsTheNewGroups() {
     long copy = placement.end().index();
     List<StorageOverview.Group> before = grow(4, 7).groups();

@@ -52,6 +52,7 @@ final class SimStorage {
   final StorageAdmin admin;
   final Map<String, SimProcess> processes = new TreeMap<>();
   final Map<String, StorageServer> servers = new TreeMap<>();
+  final Map<String, Consensus> disks = new TreeMap<>();
   long splitBytes = 1 << 30;
   boolean faultTesting = true;
   boolean floorsAvailable = true;
@@ -84,6 +85,7 @@ final class SimStorage {
     processes.put(name, process);
     process.run(() -> {
       Consensus consensus = raft.start(member(name));
+      disks.put(name, consensus);
       if (controller) {
         List<Member> all = CONTROLLERS.stream().map(SimStorage::member).toList();
         Placement.start(

@@ -177,7 +177,10 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  void aGroupThatExistsIsNotFoundedAgain() {
+  void aGroupThatExistsIsNotFoundedAgainThoughItHasNeverAnswered(@TempDir Path folder) {
+    storage = new SimStorage(11, folder).up();
+    world = storage.world;
+
     assertThat(world.await(ask(Occasion.FOUNDING, 0)).acknowledged())
         .isGreaterThan(LogPosition.START);
   }
