@@ -30,9 +30,9 @@ final class AdoptionPlanner {
             decisions.addAll(follow(plan, id, lead));
           }
         });
-    // A restored plan opens empty replicas of groups that have ended since the copy was made.
+    // A restored plan still lists the groups that have ended since the copy was made.
     for (GroupPlan group : plan.groups.values()) {
-      if (reports.hasNoData(group) && !plan.routesTo(group.id()) && reports.isAtRest()) {
+      if (reports.hasLostItsMajority(group) && !plan.routesTo(group.id()) && reports.isAtRest()) {
         decisions.add(new EndGroup(group.id()));
       }
     }

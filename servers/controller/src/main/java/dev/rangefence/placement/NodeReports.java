@@ -216,17 +216,26 @@ final class NodeReports {
     return served.gaps(Interval.ALL).isEmpty();
   }
 
-  /** Whether the group was once seeded, and each member has long reported an empty replica. */
+  /** Whether the group was once seeded, and none of its members has its data. */
   boolean hasNoData(GroupPlan group) {
-    return group.stage() != GroupPlan.Stage.FORMING
-        && group.members().stream()
-            .allMatch(node -> {
-              Long since =
-                  isReporting(node)
-                      ? requireNonNull(heard.get(node)).emptySinceNanos().get(group.id())
-                      : null;
-              return since == null ? isGone(node) : nowNanos - since > EMPTY_AFTER.toNanos();
-            });
+    return membersWithoutData(group) == group.members().size();
+  }
+
+  /** Whether the group was once seeded, and too few members have its data to elect a leader. */
+  boolean hasLostItsMajority(GroupPlan group) {
+    return lead(group) == null && 2 * membersWithoutData(group) > group.members().size();
+  }
+
+  private long membersWithoutData(GroupPlan group) {
+    return group.stage() == GroupPlan.Stage.FORMING
+        ? 0
+        : group.members().stream().filter(node -> isGone(node) || isLongEmpty(node, group)).count();
+  }
+
+  private boolean isLongEmpty(String node, GroupPlan group) {
+    Heard last = isReporting(node) ? heard.get(node) : null;
+    Long since = last == null ? null : last.emptySinceNanos().get(group.id());
+    return since != null && nowNanos - since > EMPTY_AFTER.toNanos();
   }
 
   private @Nullable Lead leadAmong(List<String> nodes, int group) {

@@ -16,10 +16,8 @@ import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -67,7 +65,7 @@ final class WitnessRequests {
   private final Map<Asker, Asked> asked = new HashMap<>();
 
   /** The replies to witnesses that are put off, until their pause ends or a question comes. */
-  private final Set<CompletableFuture<Void>> held = new LinkedHashSet<>();
+  private final Map<Long, CompletableFuture<Void>> held = new TreeMap<>();
 
   private final List<Waiting> waiting = new ArrayList<>();
   private CompletableFuture<Boolean> nextSave = new CompletableFuture<>();
@@ -78,6 +76,7 @@ final class WitnessRequests {
   private boolean awaited;
 
   private @Nullable Timer pause;
+  private long lastHeld;
   private long tickedNanos;
   private long listeningSinceNanos;
 
@@ -113,11 +112,12 @@ final class WitnessRequests {
       return completedFuture(promises(true, news));
     }
     CompletableFuture<Void> due = new CompletableFuture<>();
-    held.add(due);
+    long number = ++lastHeld;
+    held.put(number, due);
     loop.schedule(
         Math.clamp(report.pause().toNanos(), 0, ROUND_NANOS / 2),
         () -> {
-          held.remove(due);
+          held.remove(number);
           due.complete(null);
         });
     return due.thenApply(_ -> promises(true, news));
@@ -132,7 +132,7 @@ final class WitnessRequests {
       asked.put(asker, first);
       lastAskedNanos.put(question.group(), now);
       raise(GroupMark.promise(question.group(), question.term()));
-      loop.schedule(Duration.ofMillis(1), () -> held.forEach(due -> due.complete(null)));
+      loop.schedule(Duration.ofMillis(1), () -> held.values().forEach(due -> due.complete(null)));
     }
     Waiting open =
         new Waiting(question, first.atNanos(), now + ROUND_NANOS, new CompletableFuture<>());

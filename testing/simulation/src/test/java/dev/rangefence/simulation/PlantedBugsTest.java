@@ -33,6 +33,17 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withHoldersIgnoredASecondServerWritesUnderTheOwnersToken() {
+    assertCaught("HITS_ARE_FRESH", new Mutant("store.HolderId", "equals", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAnEqualVersionTakenForAResendAWriteIsAcknowledgedAndNotStored() {
+    assertCaught(
+        "VERSIONS_RISE", new Mutant("storage.tablet.Edits", "hasValue", Mutant::returnTrue));
+  }
+
+  @Test
   void withLeaseExpiryIgnoredTwoServersOwnAKey() {
     Consumer<CodeBuilder> forEver = code -> code.loadConstant(1_000_000_000L).lreturn();
     assertCaught("SINGLE_OWNER", new Mutant("cache.owner.HeldLease", "nanosLeft", forEver));

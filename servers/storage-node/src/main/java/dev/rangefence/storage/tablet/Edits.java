@@ -38,11 +38,13 @@ final class Edits {
   /** Whether the record is just what {@code change} makes it. Only then is its value read. */
   boolean holds(Change change, Version version) {
     Head head = head(change.key());
+    return head != null && head.version().equals(version) && hasValue(change, head);
+  }
+
+  private boolean hasValue(Change change, Head head) {
     Bytes value = change.value();
-    if (head == null || !head.equals(new Head(version, value == null ? -1 : value.length()))) {
-      return false;
-    } else if (value == null) {
-      return true;
+    if (value == null || head.isTombstone()) {
+      return value == null && head.isTombstone();
     }
     Bytes pending = values.get(change.key());
     return pending == null
