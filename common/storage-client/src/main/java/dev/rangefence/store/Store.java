@@ -85,7 +85,10 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder);
 
-  /** Like a read, of a token at least as high as any installed, or set as a floor, anywhere. */
+  /**
+   * Like a read, of a token at least as high as any installed, or set as a floor, anywhere. A
+   * tablet that has lost its floor counts for nothing until it has a new one.
+   */
   CompletableFuture<Token> highestToken();
 
   /** Reads the next few records, in the order of their keys. A whole scan is not a snapshot. */

@@ -1,7 +1,10 @@
 package dev.rangefence.storage;
 
+import dev.rangefence.core.Token;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreContract;
+import dev.rangefence.store.directory.TabletInfo;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -24,5 +27,9 @@ final class ReplicatedStoreTest extends StoreContract {
   @Override
   protected void dropGuards() {
     storage.world.await(storage.admin.dropGuards(true));
+    // A tablet puts every install off until it has a floor again.
+    for (TabletInfo tablet : storage.overview().tablets()) {
+      await(store -> store.install(tablet.route().bounds(), Token.NONE, HolderId.NOBODY));
+    }
   }
 }
