@@ -51,17 +51,18 @@ final class SimCluster {
   private static final Duration MAX_ECHO_DELAY = Duration.ofSeconds(10);
 
   final SimWorld world;
-  final FakeRaft raft;
+  FakeRaft raft;
   final List<String> controllers = names("controller", 3);
   final List<String> storage;
   final List<String> caches;
-  final Oracle oracle;
+  Oracle oracle;
 
   /** Never faulted. It may speak to storage, so it counts as a cache server. */
   final SimProcess observer;
 
   final Store observerStore;
 
+  private final Path disk;
   private final Tally tally;
   private final ControllerSettings controllerSettings;
   private final CacheSettings cacheSettings;
@@ -77,6 +78,7 @@ final class SimCluster {
   SimCluster(SimWorld world, Path disk, Tally tally) {
     RandomGenerator random = world.random();
     this.world = world;
+    this.disk = disk;
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));
     caches = names("cache", random.nextInt(2, 5));
@@ -142,6 +144,24 @@ final class SimCluster {
     if (!caches.contains(name)) {
       raft.crash(name);
     }
+  }
+
+  /** Empties the folder of a node that is down, but for what {@link #raft} keeps. */
+  void forgetLabel(String name) {
+    labels.remove(name);
+  }
+
+  /** Gives every controller and storage node an empty disk. They must all be down. */
+  void replaceDisks() {
+    labels.clear();
+    raft = new FakeRaft(observer.newLoop(), disk.resolve("anew"));
+    oracle = new Oracle(tally, this::checkOwners);
+  }
+
+  Stream<String> controllerTroubles() {
+    return controllers.stream()
+        .filter(name -> process(name).running())
+        .flatMap(name -> requireNonNull(runningControllers.get(name)).trouble().stream());
   }
 
   /** Checks, at this very instant, who could answer for {@code key} and with what. */

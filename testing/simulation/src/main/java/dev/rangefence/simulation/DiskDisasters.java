@@ -1,0 +1,258 @@
+package dev.rangefence.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.controller.Controller;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimClock;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed in which the controllers' disks go back in time or are wiped, or the whole cluster is
+ * created anew, while cache servers and clients live on (I1 to I6). One owner may be cut off from
+ * the controllers, since before the disaster. An operator runs {@code recover} as soon as a
+ * controller asks for it.
+ */
+public final class DiskDisasters {
+  private static final Duration RECOVERY = Duration.ofSeconds(30);
+  private static final List<String> CONTROLLER_GROUPS = List.of(Controller.GROUP, "placement");
+
+  /** What happens to the disks. Seeds take them in turn. */
+  enum Kind {
+    RESTORED,
+    WIPED,
+    RECREATED
+  }
+
+  private final SimWorld world;
+  private final RandomGenerator random;
+  private final SimCluster cluster;
+  private final AdminClient admin;
+  private final List<Counter> counters = new ArrayList<>();
+  private boolean recovering;
+
+  private DiskDisasters(SimWorld world, Path disk) {
+    this.world = world;
+    this.random = world.random();
+    this.cluster = new SimCluster(world, disk, new Tally());
+    cluster.controllers.forEach(this::setClock);
+    SimProcess operator = world.process("operator", Role.CLIENT);
+    this.admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
+    List<RangefenceClient> clients = List.of(newClient("client-1"), newClient("client-2"));
+    for (int i = 0; i < 6; i++) {
+      counters.add(new Counter(Key.of("key-" + i), clients.get(i % 2), clients.get((i + 1) % 2)));
+    }
+  }
+
+  /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
+  public static @Nullable String failureOf(long seed) {
+    try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
+      DiskDisasters run = new DiskDisasters(new SimWorld(seed), disk.getPath("/raft"));
+      try {
+        run.play(Kind.values()[Math.floorMod(seed, Kind.values().length)]);
+      } finally {
+        run.cluster.close();
+      }
+      return null;
+    } catch (IOException | RuntimeException | AssertionError failure) {
+      return failure.toString();
+    }
+  }
+
+  private void play(Kind kind) {
+    awaitService();
+    List<Long> copy =
+        CONTROLLER_GROUPS.stream().map(name -> cluster.raft.group(name).end().index()).toList();
+    String former = pick(cluster.caches);
+    for (int moves = random.nextInt(4); moves > 0; moves--) {
+      admin.move(pick(counters).key.position(), pick(cluster.caches));
+      run(random.nextInt(300));
+    }
+    if (random.nextInt(4) > 0) {
+      world.wires().hold(former, "controller-*");
+      world.wires().hold("controller-*", former);
+      run(random.nextBoolean() ? random.nextInt(200) : random.nextInt(9000));
+    }
+
+    cluster.controllers.forEach(cluster::kill);
+    switch (kind) {
+      case RESTORED -> rollBackTo(copy);
+      case WIPED -> {
+        rollBackTo(List.of(0L, 0L));
+        cluster.controllers.forEach(cluster::forgetLabel);
+      }
+      case RECREATED -> recreate();
+    }
+    cluster.controllers.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+
+    run(random.nextInt(12_000));
+    world.wires().heal();
+    awaitService();
+  }
+
+  private void rollBackTo(List<Long> ends) {
+    for (int i = 0; i < ends.size(); i++) {
+      cluster.raft.group(CONTROLLER_GROUPS.get(i)).rollBack(ends.get(i));
+    }
+  }
+
+  private void recreate() {
+    cluster.storage.forEach(cluster::kill);
+    run(1000);
+    cluster.replaceDisks();
+    counters.forEach(Counter::forgetAcknowledged);
+    cluster.storage.forEach(cluster::start);
+  }
+
+  /** A successor is known by the controllers' wall clocks, so here those roughly agree (I3). */
+  private void setClock(String controller) {
+    SimClock clock = cluster.process(controller).clock();
+    clock.stepWall(Duration.ofMillis(cluster.observer.clock().wallMillis() - clock.wallMillis()));
+  }
+
+  private void awaitService() {
+    long deadlineNanos = world.nowNanos() + RECOVERY.toNanos();
+    for (Counter counter : counters) {
+      long sent = counter.sent;
+      while (counter.read <= sent) {
+        if (world.nowNanos() > deadlineNanos) {
+          throw new Violation(
+              Violation.Check.RECOVERY, "no new write to " + counter.key + " was read");
+        }
+        run(20);
+      }
+    }
+  }
+
+  private void run(int millis) {
+    for (int passed = 0; passed < millis; passed += 20) {
+      counters.forEach(Counter::step);
+      world.runFor(Duration.ofMillis(20));
+      counters.forEach(Counter::check);
+      cluster.checkInvariants();
+      if (!recovering
+          && cluster.controllerTroubles().anyMatch(why -> why.contains("rangefence recover"))) {
+        recovering = true;
+        admin.recover().whenComplete((_, _) -> recovering = false);
+      }
+    }
+  }
+
+  private RangefenceClient newClient(String name) {
+    SimProcess process = world.process(name, Role.CLIENT);
+    return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+        .loop(process.loop())
+        .network(process)
+        .readTimeout(Duration.ofSeconds(1))
+        .writeTimeout(Duration.ofSeconds(1))
+        .build();
+  }
+
+  private <T> T pick(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  /** A key that one client counts up now and then, and another reads all the time. */
+  private final class Counter {
+    final Key key;
+    long sent;
+    long read;
+    private final RangefenceClient writer;
+    private final RangefenceClient reader;
+    private final Map<Version, Long> valueOfVersion = new HashMap<>();
+    private CompletableFuture<?> write = completedFuture(null);
+    private CompletableFuture<?> reading = completedFuture(null);
+    private Version acknowledged = Version.ABSENT;
+    private final Set<Version> superseded = new HashSet<>();
+    private @Nullable Violation violation;
+
+    Counter(Key key, RangefenceClient writer, RangefenceClient reader) {
+      this.key = key;
+      this.writer = writer;
+      this.reader = reader;
+    }
+
+    void step() {
+      if (write.isDone() && random.nextInt(8) == 0) {
+        long value = ++sent;
+        write =
+            writer
+                .write(
+                    key,
+                    Bytes.utf8(Long.toString(value)),
+                    Condition.always(),
+                    writer.writeTimeout())
+                .thenAccept(outcome -> onWritten(outcome, value));
+      }
+      if (reading.isDone()) {
+        Set<Version> stale = Set.copyOf(superseded);
+        reading = reader.getAsync(key).thenAccept(found -> onRead(found, stale));
+      }
+    }
+
+    private void onWritten(WriteOutcome outcome, long value) {
+      if (outcome instanceof WriteOutcome.Committed committed) {
+        noteVersion(committed.version(), value);
+        superseded.add(acknowledged);
+        acknowledged = committed.version();
+      }
+    }
+
+    private void onRead(Versioned found, Set<Version> stale) {
+      if (stale.contains(found.version())) {
+        violation =
+            new Violation(Violation.Check.HISTORY, "a read of " + key + " gave the old " + found);
+      } else if (!found.version().isAbsent()) {
+        read = Long.parseLong(requireNonNull(found.value()).toUtf8());
+        noteVersion(found.version(), read);
+      }
+    }
+
+    private void noteVersion(Version version, long value) {
+      if (valueOfVersion.computeIfAbsent(version, _ -> value) != value) {
+        violation =
+            new Violation(
+                Violation.Check.HISTORY, "two writes to " + key + " have version " + version);
+      }
+    }
+
+    /** A new cluster rightly has no value, until it acknowledges one. */
+    void forgetAcknowledged() {
+      superseded.remove(Version.ABSENT);
+    }
+
+    void check() {
+      if (violation != null) {
+        throw violation;
+      } else if (!cluster.oracle.current(key).isAbsent()) {
+        cluster.checkOwners(key);
+      }
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package dev.rangefence.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Token;
+import java.lang.classfile.CodeBuilder;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.MethodTypeDesc;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I6. */
+class DiskDisastersTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 90);
+
+  @BeforeAll
+  static void quiet() {
+    Simulate.silenceLogs();
+  }
+
+  @Test
+  void everySeedKeepsThePromises() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS)
+                .parallel()
+                .mapToObj(seed ->
+                    Optional.ofNullable(DiskDisasters.failureOf(seed))
+                        .map(why -> "seed " + seed + ": " + why))
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  @Test
+  void withStoragesHighestTokenIgnoredAForgottenOwnerGoesOnServing() {
+    assertCaught(
+        "SINGLE_OWNER",
+        "controller.witness.StorageWitness",
+        "isBehind",
+        code -> code.iconst_0().ireturn());
+  }
+
+  @Test
+  void withNoWaitInARecoveryAnOwnerThatIsCutOffGoesOnServing() {
+    ClassDesc future = describe(CompletableFuture.class);
+    assertCaught(
+        "SINGLE_OWNER",
+        "controller.witness.Recovery",
+        "outlastEarlierLeases",
+        code ->
+            code.aconst_null()
+                .invokestatic(
+                    future, "completedFuture", MethodTypeDesc.of(future, ConstantDescs.CD_Object))
+                .areturn());
+  }
+
+  @Test
+  void withEveryClusterStartingAtOneTokenVersionsRepeat() {
+    ClassDesc token = describe(Token.class);
+    assertCaught(
+        "have version",
+        "controller.witness.StorageWitness",
+        "firstToken",
+        code ->
+            code.getstatic(token, "NONE", token)
+                .invokevirtual(token, "next", MethodTypeDesc.of(token))
+                .areturn());
+  }
+
+  @Test
+  void withNoWaitBeforeFollowingASuccessorAPeerThatIsCutOffGoesOnServing() {
+    ClassDesc duration = describe(Duration.class);
+    assertCaught(
+        "SINGLE_OWNER",
+        "cache.ClusterMember",
+        "patience",
+        code -> code.getstatic(duration, "ZERO", duration).areturn());
+  }
+
+  @Test
+  void withNoSuccessorFollowedNothingWorksAgain() {
+    assertCaught(
+        "RECOVERY", "core.link.ClusterTracker", "succeeds", code -> code.iconst_0().ireturn());
+  }
+
+  private static ClassDesc describe(Class<?> type) {
+    return type.describeConstable().orElseThrow();
+  }
+
+  private static void assertCaught(
+      String check, String type, String method, Consumer<CodeBuilder> body) {
+    Mutant mutant = new Mutant(type, method, body);
+    assertThat(
+            LongStream.rangeClosed(1, 600)
+                .parallel()
+                .mapToObj(seed -> failureOf(mutant, seed))
+                .filter(failure -> failure != null && failure.contains(check))
+                .findAny())
+        .as("a seed that fails " + check)
+        .isPresent();
+  }
+
+  private static String failureOf(Mutant mutant, long seed) {
+    try {
+      return (String)
+          mutant
+              .loadClass(DiskDisasters.class.getName())
+              .getMethod("failureOf", long.class)
+              .invoke(null, seed);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot run the mutant", e);
+    }
+  }
+}
