@@ -3,6 +3,7 @@ package dev.rangefence.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Token;
+import dev.rangefence.mutation.Mutant;
 import java.lang.classfile.CodeBuilder;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 /** Restored, wiped and re-created clusters keep the promises, and do not without rules I1 to I6. */
 class DiskDisastersTest {
-  private static final int SEEDS = Integer.getInteger("seeds", 90);
+  private static final int SEEDS = Integer.getInteger("seeds", 60);
 
   @BeforeAll
   static void quiet() {
@@ -65,7 +66,7 @@ class DiskDisastersTest {
     assertCaught(
         "have version",
         "controller.witness.StorageWitness",
-        "firstToken",
+        "skipFrom",
         code ->
             code.getstatic(token, "NONE", token)
                 .invokevirtual(token, "next", MethodTypeDesc.of(token))

@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterAccess implements AutoCloseable {
   private static final Duration ABOUT_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final Duration DISK_PAUSE = Duration.ofSeconds(1);
+
   private final Loops loops = new Loops("tool", 1);
   private final String cluster;
   private final Supplier<List<Address>> cacheServers;
@@ -62,6 +64,7 @@ public final class ClusterAccess implements AutoCloseable {
     this.network = new NettyNetwork(new Identity(cluster, "admin", Role.CLIENT), security);
     this.abouts = new Caller<>(network, About.PROTOCOL, loop());
     followDisks();
+    loop().every(DISK_PAUSE, this::followDisks);
   }
 
   /** A local cluster is the one on its folder's disks, whoever answers at its ports. */

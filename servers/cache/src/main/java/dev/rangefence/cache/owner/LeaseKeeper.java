@@ -320,7 +320,7 @@ final class LeaseKeeper {
     @Override
     public void onClosed(Closure why) {
       if (why.kind() == Closure.Kind.OTHER_CLUSTER) {
-        doubtLease(why.reason());
+        doubtLease("a controller's address belongs to another cluster");
       } else if (why.rejected()) {
         warnOnce("the controller at " + address + " refuses this server: " + why.reason());
       }
@@ -335,7 +335,7 @@ final class LeaseKeeper {
      */
     private void doubtLease(String reason) {
       if (equals(session)) {
-        warnOnce("the controller at " + address + " renews no lease: " + reason);
+        warnOnce("no lease is renewed: " + reason);
         lease.end();
         noteValidity();
       }

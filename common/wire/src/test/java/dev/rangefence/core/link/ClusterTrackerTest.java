@@ -1,0 +1,130 @@
+package dev.rangefence.core.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClusterTrackerTest {
+  private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
+  private static final Duration A_WHILE = Duration.ofSeconds(20);
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimProcess client = world.process("client", Role.CLIENT);
+  private final Affiliation affiliation = client.affiliation();
+  private final ClusterId ours = found();
+
+  @Test
+  void aNewProcessJoinsTheClusterOfMostSeeds() {
+    start("node-1", found());
+    start("node-2", ours);
+    start("node-3", ours);
+    world.wires().delay("node-2", "client", Duration.ofMillis(100));
+    world.wires().delay("node-3", "client", Duration.ofMillis(100));
+
+    track(NODES);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  void seedsThatAreEvenlySplitAreReportedAndNotGuessedBetween() {
+    start("node-1", found());
+    start("node-2", ours);
+
+    ClusterTracker tracker = track(NODES);
+
+    assertThat(affiliation.id()).isNull();
+    assertThat(tracker.trouble()).get().asString().contains("different clusters");
+  }
+
+  @Test
+  void aClusterThatWasCreatedInPlaceOfOursIsFollowed() {
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+
+    world.processes().stream()
+        .filter(process -> !process.equals(client))
+        .forEach(SimProcess::crash);
+    world.runFor(Duration.ofSeconds(1));
+    ClusterId successor = found();
+    NODES.forEach(node -> start(node, successor));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(affiliation.id()).isEqualTo(successor);
+  }
+
+  @Test
+  void aClusterThatRanBesideOursIsNotFollowedThoughItTakesEveryAddress() {
+    NODES.forEach(node -> start(node, ours));
+    ClusterTracker tracker = track(NODES);
+    ClusterId contemporary = found();
+    world.runFor(Duration.ofSeconds(3));
+
+    NODES.forEach(node -> start(node, contemporary));
+    world.runFor(A_WHILE);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+    assertThat(tracker.trouble()).get().asString().contains("restart it");
+  }
+
+  @Test
+  void aNewClusterThatTakesTheOnlySeedIsNotFollowedWhileOursWorks() {
+    NODES.forEach(node -> start(node, ours));
+    ClusterTracker tracker = track(List.of("node-1"));
+
+    start("node-1", found());
+    world.runFor(A_WHILE);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+    assertThat(tracker.trouble()).isEmpty();
+  }
+
+  @Test
+  void aProcessWithItsIdOnDiskFollowsNoSuccessor() {
+    affiliation.keepOn(id -> {}, ours);
+    ClusterId successor = found();
+    NODES.forEach(node -> start(node, successor));
+
+    ClusterTracker tracker = track(NODES);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+    assertThat(tracker.trouble()).get().asString().contains("wipe its data");
+  }
+
+  private ClusterTracker track(List<String> seeds) {
+    affiliation.stopAdopting();
+    ClusterTracker tracker =
+        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::change);
+    world.runFor(A_WHILE);
+    return tracker;
+  }
+
+  private ClusterId found() {
+    world.runFor(Duration.ofMillis(10));
+    return ClusterId.draw(world.random(), client.clock().wallMillis());
+  }
+
+  /** Starts a controller of {@code cluster} that is at work for as long as it runs. */
+  private void start(String name, ClusterId cluster) {
+    SimProcess node = world.process(name, Role.CONTROLLER);
+    node.affiliation().join(cluster);
+    ClusterQuery.serve(node, node.loop(), node.affiliation());
+    node.loop()
+        .every(
+            Duration.ofSeconds(1),
+            () ->
+                node.affiliation()
+                    .note(
+                        cluster,
+                        new Affiliation.SignOfLife(client.clock().wallMillis(), addresses(NODES))));
+  }
+
+  private static List<Address> addresses(List<String> names) {
+    return names.stream().map(SimWorld::addressOf).toList();
+  }
+}
