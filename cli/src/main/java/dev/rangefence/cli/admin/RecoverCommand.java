@@ -1,10 +1,15 @@
 package dev.rangefence.cli.admin;
 
 import dev.rangefence.cli.common.TargetedCommand;
+import dev.rangefence.cli.local.FolderLock;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -14,7 +19,7 @@ import picocli.CommandLine.Option;
 /** The controllers decide whether they need it, so it cannot harm a cluster that works. */
 @Command(name = "recover", description = "Rebuild lost or restored controllers from storage.")
 public final class RecoverCommand extends TargetedCommand {
-  private static final Duration DIAGNOSIS_LIMIT = Duration.ofSeconds(20);
+  private static final Duration DIAGNOSIS_LIMIT = Duration.ofSeconds(30);
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
   private static final String PLAN =
@@ -30,7 +35,10 @@ public final class RecoverCommand extends TargetedCommand {
   private boolean yes;
 
   @Override
-  protected void run() {
+  protected void run() throws IOException {
+    if (target.isLocal()) {
+      startControllers(target.local());
+    }
     AdminClient admin = target.admin();
     boolean empty = admin.withTimeout(DIAGNOSIS_LIMIT).diagnose().join().empty();
     System.out.println(
@@ -41,6 +49,20 @@ public final class RecoverCommand extends TargetedCommand {
     admin.withTimeout(LIMIT).recover().join();
     awaitOwners(admin);
     System.out.println("the controllers were rebuilt from storage");
+  }
+
+  /** A local controller stays down after it has been wiped. */
+  private void startControllers(LocalCluster cluster) throws IOException {
+    List<LocalNode> controllers = cluster.nodes(Role.CONTROLLER);
+    boolean othersRun = cluster.nodes().stream().anyMatch(LocalNode::isRunning);
+    if (othersRun
+        && 2 * controllers.stream().filter(LocalNode::isRunning).count() <= controllers.size()) {
+      System.out.println("Starting the controllers that are down.");
+      try (var _ = FolderLock.ofCluster(target.folder())) {
+        cluster.startProxy();
+        controllers.forEach(LocalNode::start);
+      }
+    }
   }
 
   private static boolean confirmed() {

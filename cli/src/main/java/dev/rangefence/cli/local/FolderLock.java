@@ -11,11 +11,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Makes commands that start and stop one cluster's processes take turns. */
-final class FolderLock {
+public final class FolderLock {
   private FolderLock() {}
 
   /** Locks a folder that must hold a cluster already. */
-  static Closeable ofCluster(Path folder) throws IOException {
+  public static Closeable ofCluster(Path folder) throws IOException {
     LocalCluster.open(folder).close();
     return of(folder);
   }

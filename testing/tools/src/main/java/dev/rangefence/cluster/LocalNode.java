@@ -155,6 +155,15 @@ public final class LocalNode {
     return liveState() == NodeState.UP;
   }
 
+  /** Whether it says that only an operator's 'recover' will make it ready. */
+  boolean awaitsRecovery() {
+    try {
+      return health().contains("'rangefence recover'");
+    } catch (IOException silent) {
+      return false;
+    }
+  }
+
   private NodeState liveState() {
     NodeState state = state();
     if (state == NodeState.DOWN) {

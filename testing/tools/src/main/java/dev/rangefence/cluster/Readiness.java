@@ -30,6 +30,11 @@ final class Readiness {
         LIMIT,
         () -> {
           pending.removeIf(LocalNode::isReady);
+          for (LocalNode node : pending) {
+            if (node.role() == Role.CONTROLLER && node.awaitsRecovery()) {
+              throw node.notReady();
+            }
+          }
           return pending.isEmpty() || awaitsOperator(pending.getFirst());
         });
     if (!pending.isEmpty()) {

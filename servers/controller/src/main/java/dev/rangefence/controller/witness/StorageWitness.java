@@ -13,6 +13,7 @@ import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.StoreUnavailable;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -54,6 +55,7 @@ public final class StorageWitness {
   private static final long FIRST_TOKENS = 1L << 37;
 
   private static final int MIN_SKIP = 1 << 16;
+  private static final int RECOVERY_SKIP = 1 << 28;
 
   /** The controller that this witness speaks to. */
   public interface Listener {
@@ -159,13 +161,21 @@ public final class StorageWitness {
               looking = false;
               if (failure != null) {
                 afterNextLook.addAll(waiting);
-                waitingFor = vouched ? null : Causes.unwrap(failure).getMessage();
+                waitingFor = vouched ? null : describe(Causes.unwrap(failure));
               } else if (vouched && ours != null) {
                 listener.onAgreed(ours, wallMillis);
                 waiting.forEach(Runnable::run);
               }
             },
             leaderTerm::soon);
+  }
+
+  private static String describe(Throwable failure) {
+    return failure instanceof StoreUnavailable
+        ? "no range is granted until all of storage has answered, so see to its health ("
+            + failure.getMessage()
+            + ")"
+        : String.valueOf(failure.getMessage());
   }
 
   /** Takes storage's id, or draws one for storage that is new or from before there were ids. */
@@ -246,7 +256,10 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> rebuild(Token highest) {
-    Token fence = skipFrom(highest);
+    // Storage may have gone back as well, so the versions that follow must be hard to hit by
+    // chance.
+    Token fence =
+        skipFrom(new Token(highest.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
     Recovery running = new Recovery(leaderTerm, store, fence);
     recovery = running;
     boolean begun = state.hasBegun();
