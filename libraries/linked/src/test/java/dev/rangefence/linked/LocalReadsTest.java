@@ -1,0 +1,133 @@
+package dev.rangefence.linked;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import dev.rangefence.cache.OwningServer;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import java.lang.foreign.MemorySegment;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a linked process answers itself, and what it leaves to its client, which the test plays. */
+final class LocalReadsTest extends OwningServer {
+  private static final Key GROUP = Key.of("group");
+  private static final Key SECRET = Key.of("secret");
+
+  private record Fetch(Object keys, CompletableFuture<List<Versioned>> answer) {
+    void answerWith(String... values) {
+      answer.complete(
+          Stream.of(values).map(it -> new Versioned(Bytes.utf8(it), new Version(1))).toList());
+    }
+  }
+
+  private final List<Fetch> fetches = new ArrayList<>();
+  private LocalReads reads;
+
+  @BeforeEach
+  void link() {
+    Object remote =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {RangefenceClient.class},
+            (_, method, arguments) -> {
+              assertThat(method.getName()).isEqualTo("getAllAsync");
+              fetches.add(new Fetch(arguments[0], new CompletableFuture<>()));
+              return fetches.getLast().answer();
+            });
+    reads = new LocalReads(shared(), (RangefenceClient) remote);
+  }
+
+  @Test
+  void aHitIsLentInPlaceAndOnlyForTheCall() {
+    write("group", "ada");
+
+    MemorySegment kept =
+        reads.lend(
+            List.of(GROUP),
+            values -> {
+              assertThat(values.value(0).toArray(JAVA_BYTE)).asString().isEqualTo("ada");
+              assertThat(values.value(0).isReadOnly()).isTrue();
+              return values.value(0);
+            });
+    Values escaped = reads.lend(List.of(GROUP), values -> values);
+
+    assertThatIllegalStateException().isThrownBy(() -> kept.get(JAVA_BYTE, 0));
+    assertThatIllegalStateException().isThrownBy(() -> escaped.found(0));
+    assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void aReaderMayReadAgainWithoutLosingItsValues() {
+    write("group", "ada");
+    write("secret", "shared");
+
+    String both =
+        reads.lend(
+            List.of(GROUP),
+            outer ->
+                reads.lend(List.of(SECRET), inner -> inner.copy(0).value().toUtf8())
+                    + outer.copy(0).value().toUtf8());
+
+    assertThat(both).isEqualTo("sharedada");
+  }
+
+  @Test
+  void onlyWhatIsNoHitIsFetched() {
+    write("group", "ada");
+
+    CompletableFuture<List<String>> read = read(GROUP, SECRET);
+    fetches.getFirst().answerWith("private");
+
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(SECRET));
+    assertThat(read).isCompletedWithValue(List.of("ada", "private"));
+  }
+
+  @Test
+  void aHitThatChangesWhileTheRestIsFetchedIsNotPairedWithIt() {
+    write("group", "ada");
+
+    CompletableFuture<List<String>> read = read(GROUP, SECRET);
+    write("group", "nobody");
+    fetches.getFirst().answerWith("shared");
+    fetches.getLast().answerWith("nobody", "shared");
+
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(SECRET), List.of(GROUP, SECRET));
+    assertThat(read).isCompletedWithValue(List.of("nobody", "shared"));
+  }
+
+  @Test
+  void nothingIsAHitOnceTheLeaseHasLapsed() {
+    write("group", "ada");
+    letTheLeaseLapse();
+
+    assertThat(read(GROUP)).isNotDone();
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(GROUP));
+  }
+
+  @Test
+  void whatARangeLeftBehindIsNoHit() {
+    write("group", "ada");
+    moveEverythingAway();
+
+    assertThat(read(GROUP)).isNotDone();
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(GROUP));
+  }
+
+  private CompletableFuture<List<String>> read(Key... keys) {
+    return reads
+        .copy(List.of(keys), Duration.ofSeconds(5))
+        .thenApply(answers -> answers.stream().map(it -> it.value().toUtf8()).toList());
+  }
+}
