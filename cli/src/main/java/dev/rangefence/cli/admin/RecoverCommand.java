@@ -22,15 +22,6 @@ public final class RecoverCommand extends TargetedCommand {
   private static final Duration DIAGNOSIS_LIMIT = Duration.ofSeconds(30);
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  private static final String PLAN =
-      """
-      The controllers are %s. Recovery will:
-        - take the cluster's id, its tablets and its highest token from storage, and change no key;
-        - fence every former owner, and wait 13 s until every earlier lease has ended;
-        - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
-      Make sure that no other controllers of this cluster are running.\
-      """;
-
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;
 
@@ -42,7 +33,14 @@ public final class RecoverCommand extends TargetedCommand {
     AdminClient admin = target.admin();
     boolean empty = admin.withTimeout(DIAGNOSIS_LIMIT).diagnose().join().empty();
     System.out.println(
-        PLAN.formatted(empty ? "empty, but storage holds data" : "older than storage"));
+        """
+        The controllers are %s. Recovery will:
+          - take the cluster's id, its tablets and its highest token from storage, and change no key;
+          - fence every former owner, and wait 13 s until every earlier lease has ended;
+          - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
+        Make sure that no other controllers of this cluster are running.\
+        """
+            .formatted(empty ? "empty, but storage holds data" : "older than storage"));
     if (!yes && !confirmed()) {
       throw new CommandFailure(Exit.REFUSED, "nothing was changed; answer 'yes', or give --yes");
     }
