@@ -28,6 +28,7 @@ import java.util.regex.Pattern;
  * {CATALOG}/table/SCHEMA/TABLE   the table's id, which a rename keeps
  * {CATALOG}/grant/ID/GROUP
  * {USER}/group/GROUP
+ * {USER}/left                    the group that the user last left
  * </pre>
  *
  * <p>A change returns false, having done nothing, if what it needs was not so or a rival changed it
@@ -105,19 +106,30 @@ public final class Catalog {
             new Batch().check(key, ifVersion(id.version())).put(grantKey(id, group), Bytes.EMPTY));
   }
 
+  /** It writes the table again, so that a grant that is still on its way meets a conflict. */
   public boolean revoke(String schema, String table, String group) throws WriteException {
     Key key = tableKey(schema, table);
     Versioned id = client.get(key);
     return id.found()
-        && commit(new Batch().check(key, ifVersion(id.version())).delete(grantKey(id, group)));
+        && commit(
+            new Batch()
+                .check(key, ifVersion(id.version()))
+                .put(key, id.value())
+                .delete(grantKey(id, group)));
   }
 
-  public void join(String user, String group) throws WriteException {
-    client.put(under(groupsOf(user), group), Bytes.EMPTY);
+  public boolean join(String user, String group) throws WriteException {
+    Key left = lastLeft(user);
+    return commit(
+        new Batch()
+            .check(left, ifVersion(client.get(left).version()))
+            .put(under(groupsOf(user), group), Bytes.EMPTY));
   }
 
+  /** As with a revocation, a join that is still on its way meets a conflict. */
   public void leave(String user, String group) throws WriteException {
-    client.delete(under(groupsOf(user), group));
+    client.commit(
+        new Batch().put(lastLeft(user), Bytes.utf8(group)).delete(under(groupsOf(user), group)));
   }
 
   /** Whether, at one instant during this call, the user was in a group that had a grant. */
@@ -174,6 +186,10 @@ public final class Catalog {
 
   private static Prefix groupsOf(String user) {
     return Prefix.of("{" + checked(user) + "}/group/");
+  }
+
+  private static Key lastLeft(String user) {
+    return Key.of("{" + checked(user) + "}/left");
   }
 
   private static Key under(Prefix prefix, String name) {

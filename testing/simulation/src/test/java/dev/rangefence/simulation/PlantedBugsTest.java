@@ -68,7 +68,7 @@ class PlantedBugsTest {
   @Test
   void withWritesLeftOutOfTheKeySetsAKeyThatExistsIsNotFound() {
     assertCaught(
-        "HITS_ARE_FRESH", new Mutant("cache.keys.KeyLister", "willWrite", CodeBuilder::return_));
+        "HITS_ARE_FRESH", new Mutant("cache.keys.KeySetLoader", "willWrite", CodeBuilder::return_));
   }
 
   @Test

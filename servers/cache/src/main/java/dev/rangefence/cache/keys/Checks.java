@@ -148,7 +148,7 @@ final class Checks {
             return;
           }
           if (versions.contains(Version.ABSENT)) {
-            shard.lister().readFoundNothing();
+            shard.keySetLoader().readFoundNothing();
           }
           Iterator<Version> each = versions.iterator();
           missed.values().forEach(onFound -> onFound.accept(each.next()));

@@ -77,7 +77,7 @@ final class KeyState {
   }
 
   void readFoundNothing() {
-    shard.lister().readFoundNothing();
+    shard.keySetLoader().readFoundNothing();
   }
 
   long nowNanos() {
@@ -121,7 +121,7 @@ final class KeyState {
   /** Call it before a write of the key is sent (C4). */
   void mark() {
     Invariant.check(mark == null, "a key has one commit out at a time");
-    shard.lister().willWrite(key);
+    shard.keySetLoader().willWrite(key);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();

@@ -31,7 +31,7 @@ final class Shard {
   private final Loop loop;
   private final Store store;
   private final Partition partition;
-  private final KeyLister lister;
+  private final KeySetLoader keySetLoader;
   private final RecentWrites recentWrites;
   private final Sightings sightings;
   private final Hints hints = new Hints(this);
@@ -54,7 +54,7 @@ final class Shard {
     this.loop = loop;
     this.store = store;
     this.partition = partition;
-    this.lister = new KeyLister(this, shared.keySets(), keySetBytes);
+    this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
     this.fills = budget(CONCURRENT_FILLS);
@@ -182,8 +182,8 @@ final class Shard {
     return shared.find(key);
   }
 
-  KeyLister lister() {
-    return lister;
+  KeySetLoader keySetLoader() {
+    return keySetLoader;
   }
 
   Claims claims() {

@@ -169,7 +169,7 @@ public final class Shards {
 
   public void tenureEnded(Interval interval) {
     shards.forEach(shard -> shard.loop().execute(() -> shard.tenureEnded(interval)));
-    sweep(interval, (number, part) -> shards.get(number).lister().tenureEnded(part));
+    sweep(interval, (number, part) -> shards.get(number).keySetLoader().tenureEnded(part));
   }
 
   /**
@@ -214,7 +214,7 @@ public final class Shards {
     deal(
         fresh,
         set -> set.part().first(),
-        (number, own, _) -> shards.get(number).lister().open(own));
+        (number, own, _) -> shards.get(number).keySetLoader().open(own));
   }
 
   /** Has storage check the hints in {@code interval}, whose guard is now in. */

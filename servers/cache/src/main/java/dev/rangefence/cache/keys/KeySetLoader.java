@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>No scan starts until a read has found nothing, and a set that does not fit is dropped. Both
  * cost only misses.
  */
-final class KeyLister {
+final class KeySetLoader {
   private static final int CONCURRENT_SCANS = 4;
   private static final int KEYS_PER_SCAN = 256;
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
@@ -40,7 +40,7 @@ final class KeyLister {
   private int openScans;
   private boolean wanted;
 
-  KeyLister(Shard shard, KeySets sets, long budgetBytes) {
+  KeySetLoader(Shard shard, KeySets sets, long budgetBytes) {
     this.shard = shard;
     this.sets = sets;
     this.budgetBytes = budgetBytes;
