@@ -191,7 +191,10 @@ final class SimCluster {
     });
     runningCaches.values().stream()
         .filter(cache -> !cache.process().crashed())
-        .forEach(cache -> cache.ownership().checkInvariants());
+        .forEach(cache -> {
+          cache.ownership().checkInvariants();
+          cache.cache().checkInvariants();
+        });
   }
 
   boolean servesHit(Key key) {

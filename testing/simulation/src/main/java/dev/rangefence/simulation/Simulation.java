@@ -35,6 +35,7 @@ public final class Simulation {
   private static final Duration FAULTS = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(30);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
+  private static final Duration INVARIANTS_PAUSE = Duration.ofMillis(100);
 
   /** How a seed went. Equal seeds give equal digests. */
   record Result(long seed, long digest, Tally tally, @Nullable Throwable failure) {}
@@ -93,6 +94,7 @@ public final class Simulation {
   private void play() {
     try {
       cluster.observer.loop().every(WATCH_PAUSE, () -> workload.keys.forEach(cluster::checkOwners));
+      cluster.observer.loop().every(INVARIANTS_PAUSE, cluster::checkInvariants);
       workload.start();
       world.runFor(Duration.ofMillis(world.random().nextInt(3000)));
       nemesis.start();
