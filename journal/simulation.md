@@ -62,3 +62,17 @@ Each seed passes on 9d5ead9 with only its own fix added. A fix can also shift a 
 a test of its own. The sweep has not been repeated with the fixes.
 
 With both fixes, a second sweep of 103,200 seeds, which covered the first one's, had no failure.
+
+## Snapshots and batches
+
+A history cannot tell one "not found" from another, so its checker must give a read of an absent key the benefit of the doubt. The oracle
+need not. It keeps every state of storage, and each read, page, run of a snapshot and batch must fit one state from during its call.
+
+The first 300 seeds had 12 failures, and the check was at fault. It wanted each committed batch to appear in storage, but a batch may be
+merged into a later one of the same keys (C5). With that allowed, 1,500 seeds passed.
+
+The new check fired before the history's, so four older planted bugs no longer showed that the history's checkers work. A wrong answer now
+fails the seed without ending it, and both checks must catch a torn read.
+
+A planted bug also printed broken invariants that failed no seed. The world hears of them through its thread's handler, and threads of the
+common pool ignore one. So in every sweep so far, an invariant that broke inside a future went unnoticed. Each seed now has its own thread.
