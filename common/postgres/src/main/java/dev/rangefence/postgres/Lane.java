@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -86,23 +87,40 @@ final class Lane<Q, A> implements AutoCloseable {
 
   private void work() {
     while (awaitWork()) {
-      List<Job<Q, A>> batch = List.of();
       // Jobs stay in the queue until there is a connection, so an outage leaves none in doubt.
-      try (SqlSession session = sessions.open()) {
-        batch = takeBatch();
-        if (!batch.isEmpty()) {
-          answer(session, batch);
-        }
-      } catch (NotApplied noSession) {
-        fail(takeBatch(), noSession);
-      } catch (SQLException | RuntimeException e) {
-        fail(batch, e);
+      List<Job<Q, A>> unsent = attempt(this::takeBatch, true);
+      if (!unsent.isEmpty()) {
+        sessions.dropIdleConnections();
+        attempt(() -> unsent, false);
       }
     }
   }
 
-  /** A request that the database rejects must not take its neighbours with it. */
-  private void answer(SqlSession session, List<Job<Q, A>> batch) throws SQLException {
+  /** Returns the jobs to try again: those that a cut connection certainly kept from applying. */
+  private List<Job<Q, A>> attempt(Supplier<List<Job<Q, A>>> jobs, boolean mayRepeat) {
+    List<Job<Q, A>> batch = List.of();
+    try (SqlSession session = sessions.open()) {
+      batch = jobs.get();
+      if (!batch.isEmpty() && !answer(session, batch, mayRepeat)) {
+        return batch;
+      }
+    } catch (NotApplied noSession) {
+      fail(jobs.get(), noSession);
+    } catch (SQLException | RuntimeException e) {
+      if (e instanceof SQLException error && NotApplied.by(error).mayBeOneConnection()) {
+        sessions.dropIdleConnections();
+      }
+      fail(batch, e);
+    }
+    return List.of();
+  }
+
+  /**
+   * A request that the database rejects must not take its neighbours with it. Returns false if the
+   * whole batch is to be repeated.
+   */
+  private boolean answer(SqlSession session, List<Job<Q, A>> batch, boolean mayRepeat)
+      throws SQLException {
     try {
       List<A> answers = query.run(session, batch.stream().map(job -> job.request).toList());
       for (int i = 0; i < answers.size(); i++) {
@@ -110,13 +128,16 @@ final class Lane<Q, A> implements AutoCloseable {
       }
       lastWarning = "";
     } catch (NotApplied refusal) {
-      if (batch.size() > 1 && refusal.mayBeOneRequest()) {
-        answer(session, batch.subList(0, batch.size() / 2));
-        answer(session, batch.subList(batch.size() / 2, batch.size()));
+      if (mayRepeat && refusal.mayBeOneConnection()) {
+        return false;
+      } else if (batch.size() > 1 && refusal.mayBeOneRequest()) {
+        answer(session, batch.subList(0, batch.size() / 2), false);
+        answer(session, batch.subList(batch.size() / 2, batch.size()), false);
       } else {
         fail(batch, refusal);
       }
     }
+    return true;
   }
 
   private void fail(List<Job<Q, A>> batch, Exception e) {

@@ -20,17 +20,20 @@ final class NotApplied extends Exception {
   private static final Set<String> GENERAL =
       Set.of("08", "25", "28", "3D", "3F", "42", "53", "55", "57", "58", "RF");
 
+  /** Those that say only that this one connection has been cut. */
+  private static final Set<String> CUT = Set.of("08", "57P01");
+
   private final Reason reason;
-  private final boolean general;
+  private final String state;
 
   NotApplied(Reason reason, String cause) {
-    this(reason, cause, true);
+    this(reason, cause, "RF");
   }
 
-  private NotApplied(Reason reason, String cause, boolean general) {
+  private NotApplied(Reason reason, String cause, String state) {
     super(cause, null, false, false);
     this.reason = reason;
-    this.general = general;
+    this.state = state;
   }
 
   static NotApplied by(Ruling.Closed ruling) {
@@ -44,7 +47,7 @@ final class NotApplied extends Exception {
         state.equals(DISK_FULL)
             ? Reason.DISK_FULL
             : isAmong(PASSING, state) ? Reason.UNAVAILABLE : Reason.REJECTED;
-    return new NotApplied(reason, describe(error), isAmong(GENERAL, state));
+    return new NotApplied(reason, describe(error), state);
   }
 
   /** Leaves out the server's detail and context, which may quote other users' keys and values. */
@@ -74,7 +77,11 @@ final class NotApplied extends Exception {
 
   /** Whether one request of the call may be to blame, as for a constraint that someone added. */
   boolean mayBeOneRequest() {
-    return !general;
+    return !isAmong(GENERAL, state);
+  }
+
+  boolean mayBeOneConnection() {
+    return isAmong(CUT, state);
   }
 
   private static int shownCodePoints(String line) {

@@ -51,6 +51,13 @@ final class SqlSessions implements AutoCloseable {
     }
   }
 
+  /** One connection was found cut. The pool does not test those that were used a moment ago. */
+  synchronized void dropIdleConnections() {
+    if (pool != null && !closed) {
+      pool.getHikariPoolMXBean().softEvictConnections();
+    }
+  }
+
   private synchronized HikariDataSource poolFor(long instance) throws NotApplied {
     if (closed) {
       throw new NotApplied(Reason.UNAVAILABLE, "the store is closed");
