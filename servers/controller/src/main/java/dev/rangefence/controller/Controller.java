@@ -16,6 +16,7 @@ import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Halt;
 import dev.rangefence.controller.state.WitnessState;
+import dev.rangefence.controller.witness.CacheServerWitnesses;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
@@ -68,6 +69,7 @@ public final class Controller {
   private final Affiliation affiliation;
   private final StorageSurvey survey;
   private final SoleFounder soleFounder;
+  private final CacheServerWitnesses cacheServers;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -104,7 +106,8 @@ public final class Controller {
     this.survey = storage.survey();
     this.affiliation = affiliation;
     this.soleFounder = new SoleFounder(survey, loop);
-    this.witnesses = founders.size() == 1 ? soleFounder : Witnesses.NONE;
+    this.cacheServers = new CacheServerWitnesses(loop.clock());
+    this.witnesses = founders.size() == 1 ? soleFounder : cacheServers;
     affiliation.stopAdopting();
     this.settings = settings;
     this.meters = new ControllerMeters(registry);
@@ -115,9 +118,17 @@ public final class Controller {
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
 
-  /** What the controllers' other Raft group, placement, is to ask before it is founded. */
+  /**
+   * What the controllers' other Raft group, placement, is to ask. It shares their disks, so with a
+   * voter missing it goes on only once they do.
+   */
   public Witnesses witnesses() {
-    return witnesses;
+    return question -> {
+      if (question.occasion() == Witnesses.Occasion.UNVOUCHED && replica.leader().isEmpty()) {
+        return CompletableFuture.failedFuture(new IllegalStateException("no controller leads"));
+      }
+      return (witnesses.equals(soleFounder) ? soleFounder : Witnesses.NONE).ask(question);
+    };
   }
 
   /** For any thread. */
@@ -221,7 +232,12 @@ public final class Controller {
         halt == null
             ? new LeaseMessage.NotLeader(leaderHint(), addresses())
             : new LeaseMessage.Halted(halt.advice());
-    return (call, _) -> link.send(call, refusal);
+    return (call, message) -> {
+      if (message instanceof LeaseMessage.Hello hello) {
+        cacheServers.hear(hello.seen());
+      }
+      link.send(call, refusal);
+    };
   }
 
   private CompletableFuture<AdminMessage> answerAdmin(Peer caller, AdminMessage request) {

@@ -113,6 +113,9 @@ final class Applicant {
 
   private void choose(RollCall roll) {
     if (roll.highestTerm() != watchedTerm) {
+      if (!Boot.isLeap(watchedTerm, roll.highestTerm())) {
+        electableSinceNanos = loop.clock().nanos(); // An election is under way.
+      }
       watchedTerm = roll.highestTerm();
       watchedSinceNanos = loop.clock().nanos();
     }
@@ -148,9 +151,11 @@ final class Applicant {
     Optional<Address> rival = roll.rival();
     if (rival.isPresent() || (roll.leader().isEmpty() && roll.occasion().isEmpty())) {
       vacantSinceNanos = loop.clock().nanos();
-      // At this very address it is the last run, which peers have yet to miss.
-      return rival.map(
-          at -> at.equals(roster.self().address()) ? Obstacles.STARTING : Obstacles.rival(at));
+      // At this very address it is most likely the last run, which peers have yet to miss.
+      return rival.map(at ->
+          at.equals(roster.self().address()) && isPatient()
+              ? Obstacles.STARTING
+              : Obstacles.rival(at));
     }
     boolean dispensable = roll.leader().filter(roll::canCommitWithoutThisReplica).isPresent();
     long vacantNanos = loop.clock().nanos() - vacantSinceNanos;

@@ -25,14 +25,20 @@ public sealed interface LeaseMessage {
   Protocol<LeaseMessage> PROTOCOL =
       Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
+  /** An entry of the controllers' log. */
+  record LogEntry(long raftTerm, long index) {
+    public static final LogEntry NONE = new LogEntry(0, 0);
+  }
+
   /**
    * Opens a session, and counts as a renewal.
    *
    * @param self with the id {@link CacheServer#NOBODY} to ask for a new lease
    * @param nonce drawn anew for each lease, so that asking twice yields one
+   * @param seen what the latest renewal of this lease showed
    */
   @Tag(1)
-  record Hello(CacheServer self, long nonce) implements LeaseMessage {}
+  record Hello(CacheServer self, long nonce, LogEntry seen) implements LeaseMessage {}
 
   /**
    * Asks for another term. The reply repeats the call number.
@@ -90,7 +96,7 @@ public sealed interface LeaseMessage {
    *     the lease was ended, and the term counts only for a lease that has not lapsed (I4).
    */
   @Tag(33)
-  record Renewed(Duration term, List<Address> controllers, boolean vouched)
+  record Renewed(Duration term, List<Address> controllers, boolean vouched, LogEntry applied)
       implements LeaseMessage {}
 
   /** The next committed change to the lease's ranges. Grants replace whatever they overlap. */

@@ -78,6 +78,7 @@ final class LeaseKeeper {
   private volatile HeldLease lease;
   private volatile Duration term = Duration.ZERO;
   private long nonce;
+  private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
   private @Nullable Session session;
   private @Nullable Session scout;
   private Timer ticker = Timer.NONE;
@@ -164,7 +165,7 @@ final class LeaseKeeper {
 
   private Session greet(Address controller) {
     Session greeting = new Session(controller);
-    greeting.ask(new Hello(self, nonce));
+    greeting.ask(new Hello(self, nonce, seen));
     return greeting;
   }
 
@@ -226,6 +227,7 @@ final class LeaseKeeper {
     noteValidity();
     self = new CacheServer(CacheServer.NOBODY, self.name(), self.address());
     nonce = loop.random().nextLong();
+    seen = LeaseMessage.LogEntry.NONE;
     listener.onLeaseEnded();
     lease = new HeldLease(loop.clock());
   }
@@ -279,8 +281,10 @@ final class LeaseKeeper {
           extend(answered, welcome.term(), welcome.controllers(), welcome.vouched());
           renewNow();
         }
-        case Renewed renewed ->
-            extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());
+        case Renewed renewed -> {
+          seen = renewed.applied();
+          extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());
+        }
         case NotLeader notLeader -> {
           finder.learn(notLeader.controllers());
           miss(notLeader.leader());

@@ -177,7 +177,7 @@ class OwnerAgentTest {
     } else if (answers && message instanceof Hello) {
       link.send(call, new Welcome(LEASE, TERM, changes, grants, List.of(), vouched));
     } else if (answers && message instanceof Renew) {
-      link.send(call, new Renewed(TERM, List.of(), vouched));
+      link.send(call, new Renewed(TERM, List.of(), vouched, LeaseMessage.LogEntry.NONE));
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.rangefence.controller.leader;
 
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
@@ -50,6 +52,11 @@ public final class LeaderTerm {
 
   public long raftTerm() {
     return replica.status().term();
+  }
+
+  LeaseMessage.LogEntry applied() {
+    LogPosition position = replica.position();
+    return new LeaseMessage.LogEntry(position.term(), position.index());
   }
 
   public Loop loop() {

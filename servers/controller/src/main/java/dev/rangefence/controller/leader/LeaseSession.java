@@ -141,7 +141,13 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         () -> {
           if (!from.doomed) {
             Duration term = Duration.ofNanos(from.termNanos);
-            link.send(call, new Renewed(term, leader.leaderTerm.controllers(), leader.isVouched()));
+            link.send(
+                call,
+                new Renewed(
+                    term,
+                    leader.leaderTerm.controllers(),
+                    leader.isVouched(),
+                    leader.leaderTerm.applied()));
             leader.mapFeed.catchUp(from);
           }
         },
