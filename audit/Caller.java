@@ -13,6 +13,10 @@ record Caller(PrintWriter record, String name, Door door) {
 
   private static final AtomicLong VALUES = new AtomicLong();
 
+  private interface Attempt {
+    Door.Outcome run() throws IOException;
+  }
+
   static void count(String what, long times) {
     COUNTS.merge(what, times, Long::sum);
   }
@@ -35,14 +39,7 @@ record Caller(PrintWriter record, String name, Door door) {
 
   String write(Door.Write write) {
     long startNanos = System.nanoTime();
-    Door.Outcome outcome;
-    try {
-      outcome = door.write(write);
-    } catch (ConnectException e) {
-      outcome = new Door.Outcome("unsent", Door.NONE);
-    } catch (IOException e) {
-      outcome = new Door.Outcome("closed", Door.NONE);
-    }
+    Door.Outcome outcome = outcomeOf(() -> door.write(write));
     String test = write.test().equals("is") ? "=" + write.basis().name() : write.test();
     // Redis's DEL says whether the key was there.
     boolean del = door instanceof Redis && write.name().equals(Door.NONE) && test.equals("any");
@@ -55,6 +52,53 @@ record Caller(PrintWriter record, String name, Door door) {
         System.nanoTime(),
         outcome);
     return outcome.word();
+  }
+
+  /** Writes a batch down as a write of {@code value} to each of {@code keys}. */
+  void commit(Door.Changes changes, List<String> keys, String value) {
+    long startNanos = System.nanoTime();
+    Door.Outcome outcome = outcomeOf(() -> door.commit(changes));
+    long endNanos = System.nanoTime();
+    String unguarded = door instanceof Redis && value.equals(Door.NONE) ? "present" : "any";
+    String test = changes.guard() == null ? unguarded : "=" + changes.basis().name();
+    keys.forEach(key -> note("batch", key, value, test, startNanos, endNanos, outcome));
+  }
+
+  private static Door.Outcome outcomeOf(Attempt attempt) {
+    try {
+      return attempt.run();
+    } catch (ConnectException e) {
+      return new Door.Outcome("unsent", Door.NONE);
+    } catch (IOException e) {
+      return new Door.Outcome("closed", Door.NONE);
+    }
+  }
+
+  void look(List<String> keys, String prefix) {
+    long startNanos = System.nanoTime();
+    List<Door.View> views = List.of();
+    String failure = "failed";
+    try {
+      views = door.look(keys, prefix);
+    } catch (IOException e) {
+      failure = "closed";
+    }
+    long endNanos = System.nanoTime();
+    if (views.isEmpty()) {
+      noteNoAnswer(prefix, failure, startNanos, endNanos);
+    }
+    for (Door.View view : views) {
+      endNanos++; // Lines with the same times count as one read.
+      for (int i = 0; i < view.answers().size(); i++) {
+        noteAnswer(keys.get(i), view.answers().get(i), startNanos, endNanos);
+      }
+      if (view.listed() != null) {
+        String items = String.join(",", view.listed()).replace(prefix, "");
+        String value = items.isEmpty() ? Door.NONE : items;
+        Door.Outcome ok = new Door.Outcome("ok", Door.NONE);
+        note("list", prefix, value, Door.NONE, startNanos, endNanos, ok);
+      }
+    }
   }
 
   List<Door.Seen> read(List<String> keys) {

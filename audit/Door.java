@@ -1,5 +1,6 @@
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 /** A way into the cluster. A value is known by its name, which no other write uses. */
 interface Door {
@@ -13,6 +14,20 @@ interface Door {
 
   /** {@code test} is any, present or is. The last holds if the key is still as in {@code basis}. */
   record Write(String key, String name, String test, Seen basis) {}
+
+  /**
+   * A batch, with a name or {@link #NONE} for each key. Unless null, {@code guard} must still be as
+   * in {@code basis}, and no key may begin with {@code emptyPrefix}.
+   */
+  record Changes(String guard, Seen basis, String emptyPrefix, Map<String, String> writes) {}
+
+  /** Answers for the first keys that were asked for, and a listing unless it is null. */
+  record View(List<Seen> answers, List<String> listed) {}
+
+  /** Reads and lists as of one instant. Gives what each attempt saw, and none if it failed. */
+  List<View> look(List<String> keys, String prefix) throws IOException;
+
+  Outcome commit(Changes changes) throws IOException;
 
   /** Empty if the read failed. */
   List<Seen> read(List<String> keys) throws IOException;

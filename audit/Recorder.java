@@ -111,6 +111,7 @@ public final class Recorder {
     // Each of these keys is written once, so a write that lands late cannot be covered up.
     load.repeat(1, 30, () -> new Thread(this::writeOnce).start());
     load.repeat(1, 400, () -> caller.read(doubtful.stream().limit(1024).toList()));
+    new Instants(caller).start(load);
     if (caller.door() instanceof Redis) {
       load.repeat(1, 2000, () -> Pipelines.writes(caller, "piped" + caller.fresh(), 50));
       load.repeat(2, 500, () -> Pipelines.mixed(caller.as("ordered", caller.door())));

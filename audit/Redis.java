@@ -1,27 +1,99 @@
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 
 /** Raw RESP, so that no client library retries or hides anything. */
 record Redis(int port, Queue<Wire> idle) implements Door {
+  private interface Talk<T> {
+    T over(Wire wire) throws IOException;
+  }
+
   Redis(int port) {
     this(port, new ConcurrentLinkedQueue<>());
   }
 
   @Override
   public List<Seen> read(List<String> keys) throws IOException {
-    List<String> command = new ArrayList<>(keys);
-    command.addFirst(keys.size() == 1 ? "RF.GET" : "MGET");
-    List<String> reply = call(command);
+    List<String> reply = call(command(keys.size() == 1 ? "RF.GET" : "MGET", keys));
     if (reply.getFirst().startsWith("-")) {
       return List.of();
     }
     String version = keys.size() == 1 ? reply.get(1) : NONE;
-    return reply.subList(0, keys.size()).stream()
+    return seen(reply.subList(0, keys.size()), version);
+  }
+
+  private static List<Seen> seen(List<String> values, String version) {
+    return values.stream()
         .map(value -> value.equals("_") ? ABSENT : new Seen(Door.nameOf(value), version))
         .toList();
+  }
+
+  @Override
+  public List<View> look(List<String> keys, String prefix) throws IOException {
+    List<List<String>> commands = new ArrayList<>();
+    keys.forEach(key -> commands.add(List.of("GET", key)));
+    commands.add(List.of("RF.LIST", prefix));
+    List<String> reply =
+        keys.isEmpty() ? call(commands.getFirst()) : talk(wire -> transact(wire, commands));
+    if (reply.getFirst().startsWith("-")) {
+      return List.of();
+    }
+    List<String> listed = reply.subList(keys.size() + 1, reply.size());
+    return List.of(new View(seen(reply.subList(0, keys.size()), NONE), listed));
+  }
+
+  @Override
+  public Outcome commit(Changes changes) throws IOException {
+    Map<String, String> writes = changes.writes();
+    List<String> doomed = writes.keySet().stream().filter(k -> writes.get(k).equals(NONE)).toList();
+    List<String> pairs =
+        writes.keySet().stream()
+            .filter(key -> !doomed.contains(key))
+            .flatMap(key -> Stream.of(key, Door.valueOf(writes.get(key))))
+            .toList();
+    if (changes.guard() == null && pairs.isEmpty()) {
+      List<String> reply = call(command("DEL", doomed));
+      boolean some = reply.getFirst().matches(":[1-9]");
+      boolean all = reply.getFirst().equals(":" + doomed.size());
+      return some ? new Outcome(all ? "ok" : "partial", NONE) : outcome(reply);
+    } else if (changes.guard() == null) {
+      return outcome(call(command("MSET", pairs)));
+    }
+    List<List<String>> commands = new ArrayList<>(List.of(command("MSET", pairs)));
+    if (!doomed.isEmpty()) {
+      commands.add(command("DEL", doomed));
+    }
+    return talk(wire -> watchAndTransact(wire, changes, commands));
+  }
+
+  private static Outcome watchAndTransact(Wire wire, Changes changes, List<List<String>> commands)
+      throws IOException {
+    List<String> watched = new ArrayList<>(ask(wire, List.of("WATCH", changes.guard())));
+    watched.addAll(ask(wire, List.of("RF.GET", changes.guard())));
+    if (changes.emptyPrefix() != null) {
+      watched.addAll(ask(wire, List.of("RF.WATCH", changes.emptyPrefix())));
+    }
+    boolean failed = watched.stream().anyMatch(word -> word.startsWith("-"));
+    if (failed || watched.size() > 3 || !watched.get(2).equals(changes.basis().version())) {
+      ask(wire, List.of("UNWATCH"));
+      return new Outcome(failed ? "refused" : "conflict", NONE);
+    }
+    return outcome(transact(wire, commands));
+  }
+
+  /** Returns the reply to EXEC. */
+  private static List<String> transact(Wire wire, List<List<String>> commands) throws IOException {
+    StringBuilder text = new StringBuilder(encode(List.of("MULTI")));
+    commands.forEach(command -> text.append(encode(command)));
+    wire.send(text + encode(List.of("EXEC")));
+    for (int i = 0; i <= commands.size(); i++) {
+      wire.reply();
+    }
+    return wire.reply();
   }
 
   @Override
@@ -53,14 +125,26 @@ record Redis(int port, Queue<Wire> idle) implements Door {
     };
   }
 
+  private static List<String> command(String name, List<String> arguments) {
+    return Stream.concat(Stream.of(name), arguments.stream()).toList();
+  }
+
+  private static List<String> ask(Wire wire, List<String> command) throws IOException {
+    wire.send(encode(command));
+    return wire.reply();
+  }
+
   private List<String> call(List<String> command) throws IOException {
+    return talk(wire -> ask(wire, command));
+  }
+
+  private <T> T talk(Talk<T> talk) throws IOException {
     Wire wire = idle.poll();
     wire = wire != null ? wire : Wire.open(port);
     try {
-      wire.send(encode(command));
-      List<String> reply = wire.reply();
+      T result = talk.over(wire);
       idle.add(wire);
-      return reply;
+      return result;
     } catch (IOException e) {
       wire.close();
       throw e;

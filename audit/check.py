@@ -6,13 +6,15 @@ from math import inf
 from pathlib import Path
 
 import heirlooms
+import instants
 from linearize import ABSENT, DOUBTFUL, Op, first_unexplained
 
 SECOND = 10**9
 DOORS = ("client", "linked", "gateway")
 WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a reply",
         "reads held back until a later write had passed", "copies that a backup confirmed",
-        "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3")
+        "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
+        "values withdrawn from a provisional reader", "functions that were run again")
 Event = namedtuple("Event", "what start end detail")
 
 
@@ -71,6 +73,50 @@ def applied_once(ops, _):
     return f"{len(values)} values", [pairs for pairs in values.values() if len(pairs) > 1]
 
 
+def versions_differ(ops, _):
+    """Identity: no version of a key stands for two values"""
+    versioned = (op for op in ops if op.outcome == "ok" and ABSENT not in (op.value, op.version))
+    versions = grouped({(op.key, op.version, op.value) for op in versioned}, lambda row: row[:2])
+    return f"{len(versions)} versions", [rows for rows in versions.values() if len(rows) > 1]
+
+
+def whole_reads(ops):
+    answers = (op for op in ops if op.kind == "read" and op.outcome == "ok" and op.door != "ordered")
+    return grouped(answers, lambda op: (op.door, op.start, op.end)).values()
+
+
+def by_door(firsts, faults):
+    counts = Counter("gateway" if op.door == "watcher" else op.door for op in firsts)
+    return (", ".join(f"{counts[door]} by {door}" for door in DOORS),
+            faults + [f"not exercised: {door}" for door in DOORS if not counts[door]])
+
+
+def one_instant(ops, _):
+    """Promise 5: the keys and listings of one read are as of one instant, across tags"""
+    reads = [read for read in whole_reads(ops) if len(read) > 1 and read[0].door != "export"]
+    lifetimes = instants.lifetimes(ops)
+    return by_door((read[0] for read in reads),
+                   [read for read in reads if instants.spans_two_instants(read, lifetimes)])
+
+
+def whole_batches(ops, _):
+    """Promise 5: no read, listing or count of deleted keys shows part of a batch, nor does the export"""
+    batches = {(op.door, op.start): op for op in ops if op.kind == "batch" and op.outcome == "ok"}
+    shelved = (op for op in ops if op.key.startswith(("{set", "{shelf")))
+    return by_door(batches.values(), [op for op in ops if op.outcome == "partial"]
+                   + [read for read in whole_reads(shelved) if instants.shows_part_of_a_batch(read)])
+
+
+def one_winner(ops, _):
+    """Promise 5: of "create table" and "drop if empty", racing from three doors, one at most succeeds"""
+    races = grouped((op for op in writes(ops) if op.key.startswith("{race")), lambda op: op.key).values()
+    winners = [[op for op in race if op.outcome == "ok"] for race in races]
+    close = sum(any(op.outcome == "conflict" and op.start < won[0].end for op in race)
+                for race, won in zip(races, winners) if won)
+    return (f"{close} races with overlap",
+            [won for won in winners if len(won) > 1] + ([] if close else ["not exercised"]))
+
+
 def stalled(ops, events):
     """Promise 3: writes did stall through two changes of owner, and none of them landed"""
     last = {op.key: op.value for op in ops if op.door == "export"}
@@ -110,7 +156,7 @@ def back_in_time(ops, events):
 
 
 def older_disks(ops, events):
-    """Promise 1: an older disk makes no majority with a peer that lags"""
+    """Promise 1: an older disk or a replaced process makes no majority with a peer that lags"""
     acknowledged = [op for op in writes(ops) if op.outcome == "ok"]
     figures, faults = [], []
     for lagging, outdated in spans(events, "lagging", "outdated"):
@@ -119,9 +165,9 @@ def older_disks(ops, events):
         if not at_stake:
             faults.append(f"not exercised: {lagging.detail}")
         # The controllers' turn is judged by the exit code of `status`.
-        if outdated.detail == "storage":
+        if not outdated.detail.startswith("controller"):
             faults += [op for op in acknowledged if within(op, outdated)]
-    return ", ".join(figures), faults
+    return "\n       ".join(figures), faults
 
 
 def around(op, events):
@@ -137,7 +183,7 @@ def unnoticed(ops, events):
               and any(e.start < op.start < e.end for e in spells)]
 
     def only_reconnected(op):
-        return (op.door in ("gateway", "ordered") and op.outcome in ("closed", "unsent")
+        return (op.door in ("gateway", "ordered", "watcher") and op.outcome in ("closed", "unsent")
                 and around(op, restarts) and op.value not in seen)
 
     slowest = max(op.end - op.start for op in during) / SECOND
@@ -233,15 +279,16 @@ def inherited(_, events):
 
 
 def exit_codes(_, events):
-    """Exit codes: of writes, of `status` beside an older controller disk, and of SQL past the cache"""
+    """Exit codes: of writes, `status` beside an older controller disk, `recover`, health checks and SQL past the cache"""
     pairs = [event.detail.split() for event in named(events, "exit")]
     return (" ".join(got for _, got in pairs),
             [f"{got} in place of {due}" for due, got in pairs if due != got])
 
 
-CHECKS = (linearizable, applied_once, stalled, older_disks, back_in_time, unnoticed, gateway_answers,
-          gateway_pipelines, pipeline_stalled, in_order, paused_holder, closed_client,
-          leases_given_back, exit_codes, inherited, exercised)
+CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
+          older_disks, back_in_time, unnoticed, gateway_answers, gateway_pipelines, pipeline_stalled,
+          in_order, paused_holder, closed_client, leases_given_back, exit_codes, inherited, exercised)
+NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled)
 
 
 def rows(path):
@@ -258,12 +305,22 @@ def load(folder):
     ops = [Op(*row[:5], int(row[5]), int(row[6]), *row[7:])
            for path in folder.glob("*.ops") for row in rows(path)]
     stored = {row.get("key"): row for row in map(json.loads, (folder / "export.jsonl").open())}
-    export = named(events, "export")[0]
-    for key in {op.key for op in ops}:
-        row = stored.get(key, {"value": ABSENT, "version": 0})
-        ops.append(Op("export", "read", key, row["value"].split(" ")[0], "-",
-                      export.start, export.end, "ok", str(row["version"])))
-    return ops, events
+    ops += exported(stored, {op.key for op in ops}, named(events, "export")[0])
+    return [instants.as_head(op) if op.kind == "list" else op for op in ops], events
+
+
+def exported(stored, keys, export):
+    """The export as a last read of each key. A race's key stands for all under its tag."""
+    under = grouped(sorted(key for key in stored if key), lambda key: key[:key.find("}") + 1])
+    for key in keys:
+        last = Op("export", "read", key, ABSENT, "-", export.start, export.end, "ok", "0")
+        if key.endswith("item/"):
+            items = [item[len(key):] for item in under[key[:-len("item/")]] if item.startswith(key)]
+            yield last._replace(kind="list", value=",".join(items) or ABSENT, version="-")
+            continue
+        found = [stored[each] for each in (under[key] if key.startswith("{race") else [key]) if each in stored]
+        yield from [last._replace(value=row["value"].split(" ")[0], version=str(row["version"]))
+                    for row in found] or [last]
 
 
 def main(folder):
@@ -273,6 +330,8 @@ def main(folder):
         print(f"  {door} {kind}:", dict(Counter(op.outcome for op in group).most_common()))
     failed = False
     for check in CHECKS:
+        if check in NOT_IN_SHORT_RUNS and named(events, "short"):
+            continue
         figures, faults = check(ops, events)
         print("FAIL  " if faults else "ok    ", f"{check.__doc__}\n       {figures}")
         for fault in faults[:5]:

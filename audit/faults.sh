@@ -128,6 +128,17 @@ fail_under_churn() {
   wait "$churn" || say "churn reported failed moves: $(tail -n 1 "$record/churn.log")"
 }
 
+kill_owner_under_churn() {
+  say "churn, a paused application and a killed owner"
+  give probe:1 cache-3
+  rf churn --moves-per-minute 500 --for 15s >"$record/churn.log" 2>&1 &
+  local churn=$!
+  pause_recorder holder 3
+  outage fault kill cache-3
+  wait "$churn" || say "churn reported failed moves: $(tail -n 1 "$record/churn.log")"
+  must cluster up
+}
+
 fail_owners() {
   give probe:1 cache-3
   outage fault kill cache-3
@@ -144,7 +155,7 @@ fail_owners() {
   wait "$pipeline"
 }
 
-lose_clients() {
+lose_java_clients() {
   local key
   say "an owner loses its Java clients, who ask backups while the others write through it"
   for key in hot:0 mostly:0 mostly:1 crowd:0; do
@@ -153,6 +164,9 @@ lose_clients() {
   must fault cut client cache-3 --both
   sleep 4
   must fault heal
+}
+
+lose_all_clients() {
   give probe:0 cache-2
   must fault cut cache cache-2 --both
   must fault cut gateway cache-2 --both
@@ -196,16 +210,27 @@ bypass_the_cache() {
   expect_exit 0 psql_run "select count(value) from rangefence.objects"
 }
 
-kill_nodes() {
-  local node kills=()
-  for node in $(rf status --json | jq -r '.nodes[] | select(.pid) | .name'); do
-    must fault kill "$node" &
-    kills+=($!)
+# at_once FAULT NODE...
+at_once() {
+  local node job jobs=()
+  for node in "${@:2}"; do
+    must fault "$1" "$node" &
+    jobs+=($!)
   done
+  for job in "${jobs[@]}"; do
+    wait "$job"
+  done
+}
+
+kill_nodes() {
+  local nodes
+  mapfile -t nodes < <(rf status --json | jq -r '.nodes[] | select(.pid) | .name')
+  at_once kill "${nodes[@]}" &
+  local kills=$!
   if [[ $store == postgres ]]; then
     postgres pg_ctl stop -m immediate
   fi
-  wait "${kills[@]}"
+  wait "$kills"
 }
 
 kill_everything() {

@@ -4,6 +4,7 @@ import unittest
 from itertools import combinations, permutations
 
 import check
+import instants
 from check import SECOND, Event
 from linearize import ABSENT, Op, changes, first_unexplained, fits
 
@@ -14,6 +15,10 @@ def put(value, start, end, outcome="ok", test="any", key="k", door="client", kin
 
 def get(value, start, end, **rest):
     return put(value, start, end, kind="read", **rest)
+
+
+def listing(items, start, end):
+    return instants.as_head(put(items, start, end, kind="list", key="{shelf0}item/"))
 
 
 def event(what, time, detail=""):
@@ -75,6 +80,54 @@ class PlantedViolations(unittest.TestCase):
         first = put("a", 0, 1, version="1")
         self.catches(check.applied_once, [first, get("a", 2, 3, version="1")],
                      [first, get("a", 2, 3, version="2")])
+
+    def test_version_used_again(self):
+        first = put("a", 0, 1, version="1")
+        self.catches(check.versions_differ, [first, put("b", 2, 3, version="2")],
+                     [first, put("b", 2, 3, version="1")])
+
+    def test_fresh_keys_of_two_instants(self):
+        # The member is removed, and then the secret is shared. One read overlaps both.
+        for outcome, witness in ("ok", []), ("unknown", [get("out", 3.5, 4, key="member")]):
+            story = [put("in", 0, 1, key="member"), put("out", 3, 4, outcome, key="member"), *witness,
+                     put("shared", 5, 6, key="secret")]
+
+            def seen(member, secret):
+                return story + [get(value, 2, 7, key=key, door=door) for door in check.DOORS
+                                for key, value in (("member", member), ("secret", secret))]
+
+            self.assertFalse(check.linearizable(seen("in", "shared"), [])[1])
+            for good in ("in", "-"), ("out", "-"), ("out", "shared"):
+                self.catches(check.one_instant, seen(*good), seen("in", "shared"))
+
+    def test_absence_from_an_earlier_instant(self):
+        story = [put("a", 1, 2, key="x"), put("b", 3, 4, key="y")]
+        good, bad = (story + [get(value, 0, 5, key=key, door=door) for door in check.DOORS
+                              for key, value in (("x", x), ("y", "b"))] for x in "a-")
+        self.catches(check.one_instant, good, bad)
+
+    def test_part_of_a_batch(self):
+        done = [put("a", 0, 9, kind="batch", door=door) for door in check.DOORS]
+        first, head = get("a", 1, 2, key="{set0}:0"), get("a", 1, 2, key="{shelf0}head")
+        good = done + [first, get("a", 1, 2, key="{set0}:1"), head, listing("a:0,a:1,a:2", 1, 2)]
+        for bad in ([first, get("b", 1, 2, key="{set0}:1")], [head, listing("b:0,b:1,b:2", 1, 2)],
+                    [head, listing("-", 1, 2)], [listing("a:0,a:1,b:2", 1, 2)], [listing("a:0,a:1", 1, 2)],
+                    [listing("a:1,a:0,a:2", 1, 2)], [put("-", 1, 2, "partial")]):
+            self.catches(check.whole_batches, good, done + bad)
+
+    def test_stale_listing(self):
+        before = [put(name, start, start + 1, key="{shelf0}head") for name, start in (("a", 0), ("b", 2))]
+        self.last_answer(before, listing("b:0,b:1,b:2", 4, 5), listing("a:0,a:1,a:2", 4, 5))
+
+    def test_table_in_a_dropped_schema(self):
+        create, lost, won = (put(name, 0, 2, word, "=-", key="{race1}")
+                             for name, word in (("a", "ok"), ("b", "conflict"), ("c", "ok")))
+        self.catches(check.one_winner, [create, lost], [create, lost, won])
+        table = {"{race1}table/a": {"value": "a", "version": 1}}
+        both = {**table, "{race1}dropped": {"value": "c", "version": 2}}
+        good, bad = ([create, won._replace(outcome="unknown"), *check.exported(stored, ["{race1}"], event("", 3))]
+                     for stored in (table, both))
+        self.catches(check.linearizable, good, bad)
 
     def test_stalled_write_lands(self):
         events = [event("held", 0, "before storage"), event("moved", 3), event("moved", 4),
