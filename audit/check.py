@@ -155,6 +155,12 @@ def back_in_time(ops, events):
     return "\n       ".join(figures), faults
 
 
+def unaided(_, events):
+    """Promise 4: only lost or restored controllers need `recover`"""
+    rescues = [event.detail for event in named(events, "rescued")]
+    return f"{len(rescues)} other faults needed it", rescues
+
+
 def older_disks(ops, events):
     """Promise 1: an older disk or a replaced process makes no majority with a peer that lags"""
     acknowledged = [op for op in writes(ops) if op.outcome == "ok"]
@@ -286,8 +292,9 @@ def exit_codes(_, events):
 
 
 CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
-          older_disks, back_in_time, unnoticed, gateway_answers, gateway_pipelines, pipeline_stalled,
-          in_order, paused_holder, closed_client, leases_given_back, exit_codes, inherited, exercised)
+          older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
+          pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
+          inherited, exercised)
 NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled)
 
 

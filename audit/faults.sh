@@ -6,10 +6,18 @@ outage() {
   local began
   say "$*"
   began=$(now)
-  must "$@"
+  quietly "$@" || rescue "$*${note:+, $note}"
   event fault "$began" "$*${note:+, $note}"
   await_service
   event repair "$(now)"
+}
+
+# Records that the cluster did not come back unaided, which fails the run, and helps it on to the next fault.
+rescue() {
+  say "'$1' failed; trying 'recover'"
+  event rescued "$(now)" "$1"
+  must recover --yes
+  must cluster up
 }
 
 # give KEY NODE. A node that has just failed takes no ranges for a while.

@@ -205,6 +205,9 @@ class PlantedViolations(unittest.TestCase):
         for after in {}, {b"k": (b"w", 7)}, {b"k": (b"v", 8)}, {**stored, b"deleted": (b"v", 1)}:
             self.assertTrue(faults(stored, after))
 
+    def test_outage_that_needed_an_operator(self):
+        self.assertTrue(check.unaided([], [event("rescued", 0, "cluster up")])[1])
+
     def test_wrong_exit_code(self):
         self.assertTrue(check.exit_codes([], [event("exit", 0, "4 3")])[1])
 
