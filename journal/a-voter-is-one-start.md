@@ -59,6 +59,10 @@ builds its machine again. The model still loses a write if a twin runs while a s
   disk intact, and needs nobody. Two of three whose *snapshots* have such entries still need an operator.
 - Founders deposed each other for up to four rounds of 1.6 s, each claiming on a roll call from before the witnesses had answered. A claimant
   now calls the roll again, and gives admitted peers a second to elect.
+- The controllers at first asked no witness, since storage vouches for each of their leaders. That was safe, but two of them elected from a
+  rolled-back log, overwrote the third, and waited for an operator. Cache servers now remind them of their log's position. That failed the same
+  scenario once it killed every cache server too. A file of positions on the storage nodes would lag and leave PostgreSQL out, so
+  controllers that were elected with a voter away now rebuild themselves when it returns.
 
 ## Cost
 

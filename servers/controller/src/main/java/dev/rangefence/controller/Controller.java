@@ -16,6 +16,7 @@ import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Halt;
 import dev.rangefence.controller.state.WitnessState;
+import dev.rangefence.controller.witness.AbsentVoters;
 import dev.rangefence.controller.witness.CacheServerWitnesses;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageSurvey;
@@ -70,6 +71,7 @@ public final class Controller {
   private final StorageSurvey survey;
   private final SoleFounder soleFounder;
   private final CacheServerWitnesses cacheServers;
+  private final AbsentVoters absentVoters;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -106,6 +108,7 @@ public final class Controller {
     this.survey = storage.survey();
     this.affiliation = affiliation;
     this.soleFounder = new SoleFounder(survey, loop);
+    this.absentVoters = new AbsentVoters(loop.clock());
     this.cacheServers = new CacheServerWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : cacheServers;
     affiliation.stopAdopting();
@@ -212,6 +215,14 @@ public final class Controller {
     ClusterId cluster = witnessState.cluster();
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
       sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
+    }
+    StorageWitness leading = witness;
+    if (witnessState.halt() == null && witnessState.vouchedTerm() == replica.status().term()) {
+      absentVoters.forget();
+    } else if (leading != null
+        && absentVoters.haveReturned()
+        && witnessState.halt() == Halt.STATE_OLD) {
+      leading.recover();
     }
   }
 
@@ -336,6 +347,7 @@ public final class Controller {
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
+      absentVoters.onLead(replica.onEveryVoter(replica.position()));
       witness =
           new StorageWitness(
               new LeaderTerm(replica, loop),
