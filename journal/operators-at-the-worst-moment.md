@@ -67,5 +67,6 @@ only the old leader, during the 0.4 s by which its lead outlasts a lease's margi
 | `recreated` | On a machine with a load average of 120, founders deposed each other by claims for 11 s, and writes were out for 52 s. |
 | `controller-rolled-back` | The two controllers with old logs elected a leader, which overwrote the newest log when that returned. Nothing stale was served, but two sound disks of three then needed `recover`. |
 
-Two faults were the scenario's own. It crashed everything twice with no recovery between, and the checker rightly timed that as one
-outage of 53 s. And it believed a node that "waited" after 5 s, although the reason it gave was a timer of 6 s. The full form now waits 15 s.
+Three faults were the scenario's own. It crashed everything twice with no recovery between, and the checker rightly timed that as one
+outage of 53 s. It believed a node that "waited" after 5 s, although the reason it gave was a timer of 6 s. The full form now waits 15 s.
+It also took "starting" for a reason.

@@ -14,6 +14,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Party;
 import dev.rangefence.faults.Rule;
+import dev.rangefence.verify.scenario.operators.Operators;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -25,7 +26,8 @@ import java.util.function.Function;
 
 /**
  * Faults of every kind in a seeded order, while ranges move. They are dealt like cards, so that a
- * long run has them all; a second, lighter fault strikes in the middle of each.
+ * long run has them all; a second, lighter fault strikes in the middle of each. In the full form,
+ * every third is an episode of {@link Operators}.
  */
 final class Chaos implements Scenario {
   private static final List<String> ROLES = List.of("client", "cache", "storage", "controller");
@@ -39,6 +41,7 @@ final class Chaos implements Scenario {
   public void play(Run run) throws IOException {
     Duration duration = run.settings().duration(Duration.ofMinutes(10), Duration.ofSeconds(100));
     Deque<Episode> deck = new ArrayDeque<>();
+    Deque<Episode> operations = new ArrayDeque<>();
     int played = 0;
     try (LeasingClient holder = new LeasingClient(run);
         Churner churner = run.churn(Churn.MOVES_PER_MINUTE)) {
@@ -49,10 +52,15 @@ final class Chaos implements Scenario {
           deck.addAll(shuffled(run, always(run)));
           deck.addAll(shuffled(run, others(run)));
         }
+        boolean byAnOperator = !run.settings().isShort() && played % 3 == 2;
+        if (byAnOperator && operations.isEmpty()) {
+          operations.addAll(shuffled(run, new ArrayList<>(Operators.repeatable(run.settings()))));
+        }
         // Some faults end within a lease's term, and some outlast it.
         Duration third = Duration.ofMillis(run.random().nextInt(100, 3000));
         Episode aside = run.anyOf(asides(run, holder));
-        deck.remove()
+        (byAnOperator ? operations : deck)
+            .remove()
             .play(
                 run,
                 () -> {

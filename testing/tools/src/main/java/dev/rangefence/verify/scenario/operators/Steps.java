@@ -71,12 +71,20 @@ final class Steps {
 
   /** Requires that a node which cannot safely serve is not ready, and that it gives a reason. */
   static void expectExplains(Run run, LocalNode node, String situation) {
-    Waiting.until(ELECTION, () -> !node.problems().isEmpty());
-    List<String> problems = node.problems();
+    boolean waits = Waiting.until(ELECTION, () -> !node.problems().isEmpty());
+    List<String> reasons = new ArrayList<>();
+    boolean explains = waits && Waiting.until(ALL_TIMERS, () -> reasons.addAll(reasonsOf(node)));
     run.expect(
         node + ", " + situation + ", says why it waits",
-        !problems.isEmpty(),
-        problems.isEmpty() ? "it is " + node.state().label() : problems.getFirst());
+        explains,
+        explains ? reasons.getFirst() : "it is " + node.state().label() + ": " + node.problems());
+  }
+
+  /** Leaves out what every node says for a moment, which tells an operator nothing. */
+  private static List<String> reasonsOf(LocalNode node) {
+    return node.problems().stream()
+        .filter(problem -> !problem.endsWith(": starting") && !problem.endsWith(": catching up"))
+        .toList();
   }
 
   /** Whether this very controller answers as one that has just confirmed that it leads. */
