@@ -69,6 +69,7 @@ final class SimCluster {
   private final double echoChance;
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final Map<String, Controller> runningControllers = new LinkedHashMap<>();
+  private final Map<String, Placement> runningPlacements = new LinkedHashMap<>();
 
   /** The cluster id in each node's folder. */
   private final Map<String, ClusterId> labels = new LinkedHashMap<>();
@@ -187,6 +188,7 @@ final class SimCluster {
     runningControllers.forEach((name, controller) -> {
       if (!process(name).crashed()) {
         controller.checkInvariants();
+        requireNonNull(runningPlacements.get(name)).checkInvariants();
       }
     });
     runningCaches.values().stream()
@@ -238,16 +240,18 @@ final class SimCluster {
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);
     runningControllers.put(process.name(), controller);
-    Placement.start(
-        consensus,
-        founders,
-        controller::voters,
-        survey,
-        controller.witnesses(),
-        process,
-        process,
-        process.newLoop(),
-        placement);
+    runningPlacements.put(
+        process.name(),
+        Placement.start(
+            consensus,
+            founders,
+            controller::voters,
+            survey,
+            controller.witnesses(),
+            process,
+            process,
+            process.newLoop(),
+            placement));
   }
 
   private void startStorage(SimProcess process) {

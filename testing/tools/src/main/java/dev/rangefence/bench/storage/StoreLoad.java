@@ -33,7 +33,7 @@ import java.util.stream.Stream;
  * its work is on one loop; its methods may be called from any thread, one run at a time.
  */
 final class StoreLoad {
-  private static final Token OWNER = new Token(1 << 20);
+  private static final Token OWNER = new Token((1L << 39) - (1L << 30));
   private static final Duration STEP = Duration.ofNanos(250_000);
   private static final long INSTALL_GAP_NANOS = Duration.ofMillis(20).toNanos();
   private static final int NOISE_BYTES = 32 << 20;
@@ -88,6 +88,9 @@ final class StoreLoad {
     return store
         .install(interval, OWNER, HolderId.NOBODY)
         .thenCompose(result -> {
+          if (result instanceof InstallResult.Outranked) {
+            throw new IllegalStateException("storage refuses the benchmark's token: " + result);
+          }
           List<Interval> rest =
               result instanceof InstallResult.Covered(Interval part)
                   ? interval.minus(part)
