@@ -30,11 +30,7 @@ final class Readiness {
         LIMIT,
         () -> {
           pending.removeIf(LocalNode::isReady);
-          for (LocalNode node : pending) {
-            if (node.role() == Role.CONTROLLER && node.awaitsRecovery()) {
-              throw node.notReady();
-            }
-          }
+          requireNoRecovery(cluster);
           return pending.isEmpty() || awaitsOperator(pending.getFirst());
         });
     if (!pending.isEmpty()) {
@@ -50,6 +46,14 @@ final class Readiness {
     return node.problems().stream().anyMatch(problem -> problem.contains("rangefence accept-loss"));
   }
 
+  /** An empty controller counts as ready until storage reports, so this asks them all each time. */
+  private static void requireNoRecovery(LocalCluster cluster) {
+    List<LocalNode> controllers = cluster.nodes(Role.CONTROLLER);
+    if (!controllers.isEmpty() && controllers.stream().allMatch(LocalNode::awaitsRecovery)) {
+      throw controllers.getFirst().notReady();
+    }
+  }
+
   private void awaitService() {
     try (RangefenceClient client = cluster.newClient()) {
       if (!Waiting.until(LIMIT, () -> works(client))) {
@@ -63,6 +67,7 @@ final class Readiness {
       return rangesAreSettled() && takesWrites(client);
     } catch (CompletionException e) {
       missing = ClusterAccess.messageOf(e);
+      requireNoRecovery(cluster);
       return false;
     }
   }
