@@ -1,0 +1,209 @@
+# Figures, by release
+
+The docs hold the figures of one commit. This page keeps every run behind them, and those of earlier releases, so that a
+change can be told from noise. The baseline is commit d693291.
+
+## Release 0.1.0
+
+All figures are from virtual machines with 32 AMD EPYC cores and one disk, on loopback, with JDK 25, Valkey 9.1,
+memcached 1.6 and PostgreSQL 15. Two cores ran the servers and two the clients. The hosts had other tenants: like runs
+differ by 10 to 25% in rate, and severalfold in p99.
+
+### The catalog
+
+    bin/rangefence bench catalog --against valkey,memcached --without valkey-tracking --runs 1
+
+Commit `b9f948d`, 4 GB of data and steps of 60 s, with nothing else on the machine. Each cell has all three runs, in order.
+The baseline ran in turn with them, with steps of 15 s and a common load of 18,000.
+
+| | Rangefence | Valkey | memcached | d693291 |
+|---|---|---|---|---|
+| Queries/s per core | 8,720; 8,600; 8,360 | 7,240; 5,980; 6,260 | 6,170; 7,970; 7,250 | 6,310; 4,890; 6,220 |
+| Highest sustained load, thousand queries/s | 31.1; 30.5; 28.4 | 25.9; 20.2; 21.2 | 21.8; 28.9; 24.4 | 21.3; 14.5; 21.4 |
+| Query p50 at the common load, ms | 0.32; 0.25; 0.29 | 0.70; 0.44; 0.40 | 0.79; 0.34; 0.34 | 2.9; 4.2; 1.4 |
+| Query p99, ms | 12; 2.1; 5.0 | 12; 4.3; 1.9 | 38; 1.9; 3.2 | 47; 90; 56 |
+| Query p99.9, ms | 45; 6.0; 13 | 39; 32; 4.5 | 77; 8.4; 13 | 113; 180; 89 |
+| Write p99, ms | 27; 9.6; 15 | 12; 3.8; 1.7 | 38; 1.8; 3.0 | 93; 162; 70 |
+| Move p99, ms | 33; 19; 26 | | | 79; 125; 62 |
+| Storage's CPU for a write, ms | 1.0; 1.2; 1.0 | | | 2.9; 3.9; 2.8 |
+| Stale reads, errors | 0 | 0 | 0 | 0 |
+
+The common loads were 18,100, 14,100 and 14,900 queries/s. At its highest load Rangefence used another 2.3 to 3.1 cores for storage and
+0.3 for controllers. Of its reads, 57% were local, 0.3% revalidated and 43% sent whole, and 0.02% reached storage. Its clients used
+`readInPlace`, while the peers' clients return arrays.
+
+On another such machine, where plain Valkey did 6,760 per core, these had one run each with steps of 20 s:
+
+| | Queries/s per core | Query p99 at 18,000 a second | Stale reads |
+|---|---|---|---|
+| Valkey with its client-side cache | 8,490 | 21 ms | 108 |
+| PostgreSQL | 1,470 | sustains only 3,100 a second | 0 |
+
+### Against the targets
+
+Several figures in a cell are separate runs. None had a stale read.
+
+| Case | Target | Measured | Met |
+|---|---|---|---|
+| `catalog`, by the medians above | 2x the best peer per core | 1.19x | no |
+| | half its p99 | 1.6x | no |
+| | 10x PostgreSQL per core | about 6x, across two machines | no |
+| | move p99 of 20 ms | 26 ms | no |
+| | half the baseline's CPU for a write | 0.36x | yes |
+| `permissions` (a) | 2x Valkey per core | 0.62x, 0.68x, 0.73x; its median was 51,100 | no |
+| `contended` (b) | Valkey's rate per core | 0.84x, 0.87x, 0.93x, with a p99 of 45 to 70 ms against 7 to 19 | no |
+| `hot-key`, 36,000 reads/s of it (b) | under 1% reach storage | at most 0.04% | yes |
+| | p99 within a commit's plus 1 ms | 14, 11 and 13 ms, where the clients' writes took 21, 18 and 18 | yes |
+| One of three servers killed at 15,000 queries/s (b) | other ranges' p99 at most doubles | from 3.8, 2.5 and 6.7 ms to 43, 22 and 44; no query failed, and 350 to 530 writes did | no |
+| Linked, owned keys, on 1, 2, 4 and 8 threads (d) | 80% of Caffeine | 134%, 120%, 109%, 101% | yes |
+| | 20x the remote path | 121 to 211x blocking calls; 5, 6, 16 and 21x pipelined ones | for blocking calls |
+| | scales with cores | 4.9, 11, 19 and 42 M reads/s | yes |
+| Hit rate under moves (c) | within 0.2 points | 99.97%, or 99.86% with 256 ranges, against 99.98% with no moves | yes |
+| Writes, at 2,000 a second | p99 within 5x the median | 2x: see storage | yes |
+| Memory, 2 GB of data (c) | 1.2x the limit plus 300 MB | 373 MB with a limit of 100 MB | yes |
+
+- (a) Commit `1781a0e`, full size, steps of 15 s, beside another benchmark on a host that was short of CPU.
+- (b) Commit `bc7b0da`, 40,000 objects, steps of 8 to 15 s, alone on the machine.
+- (c) Commit `613daaa`, one run each, with two to four benchmarks on the machine at once.
+- (d) `bin/rangefence bench linked` at `bc7b0da`, with 200-byte values: medians of three runs of 3 s. The worst run on one thread had 2.2 M reads/s.
+
+The journal says what stands in the way of each miss.
+
+### When each mode pays
+
+`catalog --objects 40000 --rate 150000 --flood`: one run of 15 s each, on `613daaa`, four at once, with
+storage in memory. A flood batches better than a sustained load, so compare these rows only with each other.
+
+| Mode | Queries/s per core | It pays | It does not |
+|---|---|---|---|
+| `--copies none` | 6,820 | when no key is read twice by one client | otherwise |
+| `--copies revalidate` | 8,260 | for large values, if a write must never wait for a client | for small values: it saves bytes, not messages |
+| `--copies lease` | 10,500 | for keys read much more often than written | when writes follow reads; and a paused client delays writes to its keys by up to half a second |
+| `--copies both`, the default | 9,270 | as leases do, and it still saves bytes on keys too busy to lease | it is no better than leases alone on this workload |
+| `--interface linked` | 39,500 | if you can route each query to the server that owns its keys | if a query's keys are spread over servers |
+| `--interface gateway` | 5,680 | for other languages | in Java: it adds a hop, even with one large set of copies for all 16 clients |
+
+### What TLS costs
+
+The same flood on `9ad1291`, one run each, side by side: 11,400 queries/s per core without TLS, and 7,840 with it on every
+link. That is **31%**. Both ends used BoringSSL, which the servers bring along. With the JDK's own TLS at both ends the cost was
+64%, so add `io.netty:netty-tcnative-boringssl-static` to an application that uses the Java client with TLS.
+
+### The gateway
+
+One connection from a Python socket client that compares every answer, on a default local cluster with its data in memory. All
+processes shared four cores of a busy 32-core AMD EPYC machine. Each figure is the median of three runs, with the worst in brackets; that was
+mostly the first, on cold JVMs. performance.md has the gateway under a whole workload.
+
+| Command | Values | One at a time | In one pipeline |
+|---|---|---|---|
+| `GET` | 1 to 9 B | 0.4 ms (0.6) | 200,000 in 0.15 s (0.27) |
+| `GET` | 50 KB | | 10,000 in 0.23 s (0.31) |
+| `GET` | 16 MiB | 19 ms (45) | 100 in 1.8 s (1.8) |
+| `MGET` of 1,024 keys | 1 to 9 B | 1.4 ms (7.1) | |
+| `MGET` of 1,024 keys | 50 KB | 80 ms (101) | 30 in 2.2 s (2.3) |
+| `SET` | 1 to 9 B | 3.5 ms (5.0) | 2,000 in 5.9 s (7.4) |
+| `SET` | 16 MiB | 213 ms (219) | |
+
+### The command line
+
+On four shared cores of a busy 32-core AMD EPYC machine, with a default local cluster whose data was in memory, three runs of each took:
+
+| Command | Seconds |
+|---|---|
+| `get` or `put`, of one byte or of 16 MiB | 0.7 to 1.0 |
+| `import` of 50,000 tiny values | 4.9 to 6.9 |
+| `import` of eight values of 16 MiB | 3.6 to 4.4 |
+| `export` of 55,000 keys and 270 MB | 5.0 to 5.3 |
+
+### Storage
+
+Three storage nodes share one 32-core AMD EPYC machine and one disk. Values are 20 KB, a tenth of the
+writes are deletes, and the load is open loop. CPU and bytes are sums over the three nodes.
+
+`rangefence bench storage --keys 40000 --round 15s --rounds 2`, at 2,000 writes/s on a quiet machine,
+over three runs:
+
+| Figure | Range |
+|---|---|
+| Write p50 / p99 / p99.9 | 3.9–4.1 / 7.7–8.3 / 10.4–12.2 ms |
+| Install p50 / p99 | 1.9–2.2 / 5.3–7.3 ms |
+| CPU for each write | 1.11–1.23 ms |
+| Written to disk for each write | 190–202 KB |
+| Filling, with 128 writes open | 9,400–9,700 writes/s |
+
+With 10 GB a node, a restart takes about 5 s and a refill from an empty disk about 140 s, at 70 to
+110 MB/s. At 8,000 writes/s, a node that is away for more than half a minute needs a whole new copy,
+and a change of leader starts a copy afresh. The journal has
+the method.
+
+### A thousand servers
+
+    bin/rangefence verify thousand-servers
+
+This starts 1,000 real cache servers in 13 processes, with 64,000 ranges, three controllers and three storage nodes.
+Four clients send 500 queries and 100 writes a second over all keys. Another 596 follow the map, and each reads six
+keys a second. Every answer is checked, and each rate of moves lasts a minute. `--short` has 50 servers.
+
+The whole run keeps about seven cores busy, so give it at least 16: on 8, moves mostly wait for a core. The figures are
+from one run, with seed 504149, on an idle 32-core AMD EPYC virtual machine. On a busy one, the moves' p99 has passed its limit.
+
+| | Measured | Target |
+|---|---|---|
+| The four promises | held, over 1.43 million answers | |
+| Growing from 3 servers to 1,000 | 167 s, 63,779 moves | |
+| Move p50, p99 at 500 a minute | 8.3 ms, 17.1 ms | p99 within 20 ms |
+| Move p50, p99 at 5,000 a minute | 6.7 ms, 10.7 ms | p99 within 20 ms |
+| The leader's CPU at those rates | 0.25 and 0.44 cores | under 1 |
+| Leases lost or lapsed when the leader is killed | 0; the closest had 4.1 s left | 0 |
+| 100 servers killed at once, until each of their 6,394 ranges has taken a write | 6.6 s | 15 s |
+
+Four fifths of a move is its three commits in a row. The journal has the steps'
+times, and the designs that would overlap them.
+
+### Faults on separate machines
+
+Three controllers, three storage nodes and two cache servers, at commit `b9f948d`, took these faults within five minutes, while
+ranges moved and two machines ran `verify record` (verification.md):
+
+1. One storage machine lost power, and with it all that it had not synced. Then all three did.
+2. A partition of 15 s put a controller, a storage node, a cache server and a client on one side.
+3. Wall clocks stepped an hour back on the controllers and a cache server, and an hour forward on the other
+   cache server and a client. The first cache server was then cut off from all but the clients, and its clock set back again.
+4. All three controllers lost power.
+5. A storage machine was destroyed, and replaced by an empty one.
+
+All four promises held over 1,388,834 answers and 53,988 acknowledged writes. The longest outage of a key was 16.6 s.
+
+### Scaling on separate machines
+
+The figures come from small virtual machines: 2 AMD EPYC cores and 8 GiB each, one process per machine, TLS on every link, and a
+round trip of about 2 ms. Their network is tunnelled in software on the same two cores, and their hosts took up to 45% of the
+CPU time from some. So the figures show how the system scales, not how fast it is; performance.md has that.
+
+A cluster of size N has three controllers, N storage nodes, N cache servers with one thread each, and N load generators. It holds
+20,000 `catalog` objects per cache server, and ranges move 500 times a minute. Every answer was checked, and none was stale or wrong.
+The commit is `6520e92`. Steps lasted 14 to 20 s, and a cell with two figures has two runs.
+
+| | 12 machines | 33 machines | 129 machines |
+|---|---|---|---|
+| N | 3 | 10 | 42 |
+| Reads/s, flooded by one client per generator | 72,000; 69,500 | 471,000; 463,000 | 1,730,000; 2,040,000 |
+| ... per cache machine | 24,000; 23,200 | 47,100; 46,300 | **41,200; 48,600** |
+| Reads/s per cache machine, from eight shallow clients per generator | 39,700 | 41,300 | **25,700** |
+| Writes/s of 20 KB, flooded | 4,210 | 14,900 | 57,600 |
+| ... per storage machine | 1,400 | 1,490 | 1,370 |
+| ... that failed | 0 | 0.03% | 0.3% |
+| Query p50 at 700 queries/s per generator, ms | 2.3; 3.1 | 2.3; 2.5 | 2.1; 2.0 |
+| Query p99 at that load, ms | 10; 39 | 13; 13 | 12; 9.8 |
+| Move p50 at that load, ms | 25; 26 | 27; 25 | 26; 22 |
+
+- **Reads scale if a client has enough of them open to fill its messages.** With 512 queries open, the largest size keeps 88 to 104%
+  of the rate per machine at 33. The smallest is held back by its few connections, each of which the tunnel limits.
+- **Otherwise they are limited by packets.** With 32 queries open in each of eight clients, nearly every key travels alone at the
+  largest size, and the rate per machine falls to 65% of the smallest's. Use one client for each process. Keys that a query reads
+  together can also share a `{tag}`, and so a message.
+- **The median query takes one round trip, and the p99 about five**, at every size. The goal of a round trip plus 1 ms is not met.
+  A query waits for the slowest of its servers, and these share two cores with their tunnel, collector and compiler.
+
+The second runs at the two smaller sizes used CUBIC between clients and servers, and all others BBR.
