@@ -114,6 +114,7 @@ final class FolderProcess {
     }
     Waiting.until(patience, () -> running.stream().allMatch(p -> p.handle().isEmpty()));
     killAll(running);
+    running.forEach(FolderProcess::awaitDeath);
   }
 
   /** A dying process loses its command line first, and its port and file locks a moment later. */
