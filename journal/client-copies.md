@@ -85,3 +85,8 @@ on an otherwise quiet connection.
 | Cores for the clients' loops | 1.6 | 1.0 |
 
 We had expected to save 2.5 cores. Pings are cheap beside the reads and map updates that remain.
+
+## When to ask for a lease
+
+A new copy asks for a lease at its next read. Once the key has been seen to change, it asks only while it averages four unchanged reads
+for each version. A client that closes a link ends its leases first and says so, so that no write waits for it.

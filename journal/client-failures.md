@@ -43,3 +43,5 @@ held. Its map epochs start over too, so the client would have kept its old map f
 A random identity in every handshake would have needed each cache server to learn it before taking a link. The client can do
 without: it offers a copy only on connections that were already open when the copy was confirmed. That costs one
 more transfer of each copy after a reconnect.
+
+It was not enough, and every handshake now carries such an identity: see [which-cluster-is-this.md](which-cluster-is-this.md).

@@ -7,7 +7,7 @@ steadily to 210 MB, while storage's open files crept from 192 to 250.
 
 We first read the code and the libraries for whatever grows with the data or with time, and changed that.
 Then we ran 40 GB on twelve machines, three of them on the code from before for the first twenty minutes.
-[storage.md](../docs/internals/storage.md) has the method and the results. Everything here is from that one run,
+[The last run](#the-last-run) has the method and the results. Everything here is from that one run,
 unless it says otherwise.
 
 ## The controller's folder

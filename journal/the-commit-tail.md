@@ -79,3 +79,9 @@ now checked at each start, and every file of a snapshot has a checksum of ours, 
 
 Filling a real 600 MB file system under a cluster found one more fault. Writes were refused and reads went on, as planned, but a
 replica that had failed three times for want of space counted that as damage, and fetched a new copy. Such faults no longer count.
+
+## Snapshots between cuts
+
+Besides keeping a restart short, a snapshot between two cuts of the log lets go of files that RocksDB has deleted and the last snapshot
+still links to. So one is also taken when over 256 MiB of the latest is such files. While a peer is copying a snapshot, cuts are up to
+16 times further apart, so that the log it needs next is still there.

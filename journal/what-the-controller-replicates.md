@@ -47,3 +47,9 @@ its own numbered stream of grants.
 
 Deadlines are the leader's, but the term is replicated with each lease. Otherwise a leader configured with 6 s, taking
 over from one configured with 12 s, would grant ranges that a server still rightly serves.
+
+## Sessions that resend nothing
+
+A session between the leader and a cache server starts with each side's whole state, and then sends changes in order. So nothing is ever
+resent: after any trouble the link is closed, and a new session begins. A range that is written to takes a fresh token every five to ten
+minutes, because storage can drop a tombstone only once the guard has passed its token.
