@@ -76,3 +76,6 @@ fails the seed without ending it, and both checks must catch a torn read.
 
 A planted bug also printed broken invariants that failed no seed. The world hears of them through its thread's handler, and threads of the
 common pool ignore one. So in every sweep so far, an invariant that broke inside a future went unnoticed. Each seed now has its own thread.
+
+Of 3,000 further seeds, one found a torn snapshot. A backup dates a page by seeing it twice with the same highest tombstone. The only key *after* the
+page had been deleted and put again, which leaves no tombstone, so "more keys follow" seemed to have been true all along. The backup now also compares that key's version.

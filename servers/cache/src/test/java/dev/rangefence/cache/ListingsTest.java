@@ -241,6 +241,22 @@ final class ListingsTest extends Story {
   }
 
   @Test
+  void aBackupGivesAPageNoAgeIfTheOnlyKeyAfterItWentAndCameBack() {
+    RawClient atBackup = clientOf(b);
+    Request request = new Request.ListKeys(epoch(), true, true, page(null, 1));
+    committed(client.put(PREFIX + "a", "v"));
+    committed(client.put(PREFIX + "b", "v"));
+    assertThat(names(atBackup.call(request))).containsExactly("a", "...");
+
+    committed(client.put(PREFIX + "b", null));
+    committed(client.put(PREFIX + "b", "back"));
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(listed(atBackup.call(request)).ageNanos())
+        .isLessThan(Duration.ofMillis(500).toNanos());
+  }
+
+  @Test
   void aListingThatIsLargerThanItsMemoryLeavesTheHotPageThere() {
     Node small = node("small", new CacheSettings(8 << 20, 2, 0));
     move(a, small);

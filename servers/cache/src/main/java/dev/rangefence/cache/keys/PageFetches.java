@@ -114,7 +114,8 @@ final class PageFetches {
       shard.counters().add(Count.STORAGE_LISTINGS);
       Key prefix = request.prefix().asKey();
       if (needsStamp) {
-        await(shard.store().listStamped(prefix, request.after(), request.limit()), this::stamped);
+        await(
+            shard.store().listStamped(prefix, request.after(), request.limit() + 1), this::stamped);
       } else {
         filling = shard.unbrokenTenureAt(prefix.position());
         int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
@@ -135,16 +136,21 @@ final class PageFetches {
           });
     }
 
+    /**
+     * The answer reaches one key past the page. That key may have gone and come back, which leaves
+     * no tombstone, so only its version shows whether the page had more to follow all along.
+     */
     private void stamped(StampedPage answer) {
       Fingerprint contents = Fingerprint.EMPTY;
       for (KeyPage.Entry row : answer.page().entries()) {
         contents = contents.plus(row.key(), row.version());
       }
-      long hash = answer.page().more() ? ~contents.hash() : contents.hash();
+      KeyPage page = KeyPage.of(answer.page().entries(), request.limit());
       Key after = request.after();
       int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
-      long sinceNanos = shard.sightings().sinceNanos(request, bytes, answer.absences(), hash);
-      end(reader -> reader.found(answer.page(), sinceNanos));
+      long sinceNanos =
+          shard.sightings().sinceNanos(request, bytes, answer.absences(), contents.hash());
+      end(reader -> reader.found(page, sinceNanos));
     }
 
     /** Answers from memory if it now can, as that knows the page's age. */
