@@ -1,12 +1,12 @@
 # The baseline
 
-The tag `baseline` is commit `d693291`: the first on which the demo, the crash tests and the benchmark all held.
+The baseline is commit `d693291`: the first on which the demo, the crash tests and the benchmark all held.
 Later speed is measured against it.
 
 The benchmark itself first passed a little earlier, on `0f2064a`. These are that run's figures, from plain
 `bin/rangefence bench catalog`: one run, 60 s for each step, on an otherwise idle virtual machine with 32 AMD EPYC cores.
-The tag already has three small changes for speed: huge pages for entries, a reused buffer for each loop, and
-hand-written codecs for reads. [docs/performance.md](../docs/performance.md) has the tag's own figures beside today's.
+The baseline already has three small changes for speed: huge pages for entries, a reused buffer for each loop, and
+hand-written codecs for reads. [figures-by-release.md](figures-by-release.md) has its own figures.
 
 | Figure | `0f2064a` |
 |---|---|

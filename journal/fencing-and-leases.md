@@ -17,7 +17,7 @@ We could not open the papers themselves, only what is listed here, so we claim n
 | An excerpt of Kleppmann's *Designing Data-Intensive Applications*, and several write-ups of its fencing tokens | Every grant gets a higher number, every write carries it, and storage does the checking. | That storage learns the new number from the new holder's first write. |
 | The abstract of *Centrifuge* (Adya, Dunagan, Wolman) | Leases and partitioning belong in one manager, for pools of in-memory servers. | |
 
-The starting design credits the idea of installing a guard per range to *WriteGuards* (Mao et al., OSDI
+The idea of installing a guard per range is credited to *WriteGuards* (Mao et al., OSDI
 2026). We found no copy of it.
 
 ## The step that matters

@@ -62,3 +62,8 @@ An earlier sitting of the old code, with three runs, gave 96% and 142%, which sh
 
 In the last sitting a hit was 69 and 108 times as fast as blocking calls, on 1 and 4 threads, and 9 and 29 times as fast as pipelined ones. Twenty
 times the pipelined rate on one thread would take about twice Caffeine's speed, and the pipelined client has its own loop and the server's threads working beside that one.
+
+## Garbage
+
+A query of hits makes about 200 bytes of garbage, whatever its number of keys. Where the JIT cannot remove the segment that
+`values.value(i)` returns, each key adds about 45 more. `bench linked` prints the figure.

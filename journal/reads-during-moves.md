@@ -2,7 +2,7 @@
 
 ## Holding or asking storage
 
-For a few milliseconds of each move nobody serves the range. The design allowed holding requests
+For a few milliseconds of each move nobody serves the range. It would be safe to hold requests
 through that gap. Writes are held. Reads are not, because rule C2 already lets any server answer from
 storage, and one storage read is quicker than a controller commit plus an install. The same path
 covers a lapsed lease, a client whose map is ahead of the server's, a stalled write and a silent

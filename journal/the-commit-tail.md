@@ -4,7 +4,7 @@
 
 Early measurements with JRaft's log on RocksDB gave a p99 of 140 to 300 ms, because the log flushed 220 MB at a time.
 Smaller memtables, `bytes_per_sync` and no compression left 70 to 117 ms at 2,000 writes/s, and JRaft's own segment storage
-was far worse. The tag `baseline` has the log on RocksDB with those options. The goals were a p99 within five times the
+was far worse. The [baseline](baseline.md), `d693291`, has the log on RocksDB with those options. The goals were a p99 within five times the
 median, and half the CPU.
 
 A log needs none of what an LSM tree does. RocksDB writes each entry twice, syncs a file that is growing, and then flushes and

@@ -49,11 +49,11 @@ long as the gap between writes. Keeping entries 4 ms apart gathers three or four
 - Flushes that wait for each megabyte to reach the disk, and one RocksDB write for each batch of
   entries. We did not measure these apart.
 
-Together with the log of preallocated files, in one session on the same machine:
+Together with the log of preallocated files, on the same machine:
 
 | | CPU a write, ms | p50, ms | p99, ms | Install p99, ms | Fill, writes/s |
 |---|---|---|---|---|---|
-| `baseline` (one run) | 2.26–2.42 | 2.2–2.5 | 22–36 | 23–38 | 5,100 |
+| `d693291` (one run) | 2.26–2.42 | 2.2–2.5 | 22–36 | 23–38 | 5,100 |
 | `2e642a3` (three runs) | 1.11–1.23 | 3.9–4.1 | 7.7–8.3 | 5.3–7.3 | 9,400–9,700 |
 
 The price is 1.7 ms on the median write under load. That also flatters the ratio of p99 to median,
