@@ -206,4 +206,12 @@ The commit is `6520e92`. Steps lasted 14 to 20 s, and a cell with two figures ha
 - **The median query takes one round trip, and the p99 about five**, at every size. The goal of a round trip plus 1 ms is not met.
   A query waits for the slowest of its servers, and these share two cores with their tunnel, collector and compiler.
 
-The second runs at the two smaller sizes used CUBIC between clients and servers, and all others BBR.
+The second runs at the two smaller sizes used CUBIC between clients and servers, and all others BBR. Generator `I` ran these, after loading:
+
+```sh
+W="catalog --connect ... --credentials ... --seed 7 --objects $((N * 20000)) --no-load --generator $I/$N"
+rangefence bench $W --clients 1 --rate 40000 --flood --flood-depth 512 --warm-up 40s --duration 14s
+rangefence bench $W --clients 8 --rate 20000 --flood --warm-up 30s --duration 14s
+rangefence bench $W --clients 8 --rate 2000 --flood --warm-up 10s --duration 14s --write-share 0.95 --zipf 0.1 --copies none
+rangefence bench $W --clients 1 --rate 700 --warm-up 36s --duration 20s
+```

@@ -45,7 +45,7 @@ Setting the heap in the benchmark would have hidden this, and the application's 
 
 The second row was a wrong guess. Building the entry inside `Values.value` made that method too large to inline, so the segment that it returns,
 which escape analysis had been removing, now reached the heap. What is left is about 200 bytes a query, mostly the loan itself. It must be a new object
-each time, or a reference kept from one query would show the next one's values.
+each time, or a reference kept from one query would show the next one's values. Where the JIT cannot remove a value's segment, each key adds about 45 bytes.
 
 Medians of five runs of 1 s, on four cores of a busy machine, with no heap flags but the launcher's. Rates swung by a factor of two from
 minute to minute, so each is given as a share of Caffeine's in the same process.
@@ -62,8 +62,3 @@ An earlier sitting of the old code, with three runs, gave 96% and 142%, which sh
 
 In the last sitting a hit was 69 and 108 times as fast as blocking calls, on 1 and 4 threads, and 9 and 29 times as fast as pipelined ones. Twenty
 times the pipelined rate on one thread would take about twice Caffeine's speed, and the pipelined client has its own loop and the server's threads working beside that one.
-
-## Garbage
-
-A query of hits makes about 200 bytes of garbage, whatever its number of keys. Where the JIT cannot remove the segment that
-`values.value(i)` returns, each key adds about 45 more. `bench linked` prints the figure.
