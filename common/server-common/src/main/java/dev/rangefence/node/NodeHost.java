@@ -1,7 +1,6 @@
 package dev.rangefence.node;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.ClusterQuery;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -84,7 +83,7 @@ public final class NodeHost implements Host, AutoCloseable {
     if (server == null) {
       server =
           NettyServer.bind(settings.listen(), identity(), network.affiliation(), security(), own);
-      ClusterQuery.serve(server, loop(), network.affiliation());
+
       server.answer(About.PROTOCOL, loop(), (_, _) -> CompletableFuture.completedFuture(about()));
     }
     return server;

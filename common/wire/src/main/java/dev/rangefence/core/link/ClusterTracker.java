@@ -6,6 +6,7 @@ import dev.rangefence.core.time.Timer;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,7 +36,10 @@ public final class ClusterTracker implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** How long a silent node can hold up a count in which others have named a cluster. */
-  private static final Duration GRACE = Duration.ofMillis(500);
+  private static final Duration GRACE = Duration.ofMillis(250);
+
+  /** A first count that nobody has answered for this long goes on to twice as many seeds. */
+  private static final Duration WIDENING_PAUSE = Duration.ofMillis(50);
 
   /** Signs of life are passed on from node to node, so an answer may well repeat the last. */
   private static final int MAX_ANSWERS_WITHOUT_NEWS = 2;
@@ -118,7 +122,7 @@ public final class ClusterTracker implements AutoCloseable {
     for (int i = 0; i < SAMPLE; i++) {
       all.add(seeds.get((firstSeed + i) % seeds.size()));
     }
-    firstSeed = (firstSeed + SAMPLE) % seeds.size();
+
     affiliation.signOfLife().controllers().stream().limit(SAMPLE).forEach(all::add);
     follower.servers().stream().limit(SAMPLE).forEach(all::add);
     return List.copyOf(all);
@@ -200,12 +204,29 @@ public final class ClusterTracker implements AutoCloseable {
     private boolean over;
 
     Count(List<Address> asked) {
-      this.asked = asked;
-      this.open = asked.size();
+      this.asked = new ArrayList<>(asked);
     }
 
     void start() {
-      for (Address address : asked) {
+      call(asked);
+      loop.schedule(WIDENING_PAUSE, this::widen);
+    }
+
+    private void widen() {
+      if (!over && !closed && answers.isEmpty() && affiliation.id() == null) {
+        List<Address> more =
+            seeds.stream().filter(seed -> !asked.contains(seed)).limit(asked.size()).toList();
+        if (!more.isEmpty()) {
+          asked.addAll(more);
+          call(more);
+          loop.schedule(WIDENING_PAUSE, this::widen);
+        }
+      }
+    }
+
+    private void call(List<Address> addresses) {
+      open += addresses.size();
+      for (Address address : addresses) {
         caller
             .call(address, new ClusterQuery.Ask(), TIMEOUT)
             .whenComplete((reply, failure) -> onReply(address, reply, failure));
@@ -225,6 +246,9 @@ public final class ClusterTracker implements AutoCloseable {
         }
       }
       if (--open == 0) {
+        widen();
+      }
+      if (open == 0) {
         end();
       }
     }
@@ -246,7 +270,12 @@ public final class ClusterTracker implements AutoCloseable {
       }
       if (contact != null) {
         report(null);
+      }
+      if (contact != null || (first && affiliation.id() != null)) {
         asked.stream().filter(address -> !address.equals(contact)).forEach(caller::disconnect);
+      }
+      if (ofEveryone && answers.isEmpty()) {
+        firstSeed = (firstSeed + SAMPLE) % seeds.size();
       }
       boolean hurry = affiliation.id() == null && !rejected;
       next = loop.schedule(hurry ? PAUSE_WITHOUT_ID : PAUSE, ClusterTracker.this::ask);

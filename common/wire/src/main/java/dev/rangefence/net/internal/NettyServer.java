@@ -2,6 +2,7 @@ package dev.rangefence.net.internal;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.ClusterQuery;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
@@ -31,6 +32,7 @@ public final class NettyServer implements Server, AutoCloseable {
 
   private NettyServer(Address requested, AccessCheck access, Loops loops) {
     this.access = access;
+    ClusterQuery.serve(this, loops.next(), access.affiliation());
     listener =
         Sockets.listen(
             requested, Tls.of(access.security()).accepting() != null, loops, this::receive);

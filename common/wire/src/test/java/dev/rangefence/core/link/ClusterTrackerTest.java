@@ -6,7 +6,9 @@ import dev.rangefence.core.Address;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ClusterTrackerTest {
@@ -29,6 +31,22 @@ class ClusterTrackerTest {
     track(NODES);
 
     assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  void aNewProcessJoinsQuicklyThoughNearlyAllSeedsAreDeadOrSilent() {
+    List<String> seeds = new ArrayList<>();
+    IntStream.range(0, 25).forEach(i -> seeds.addAll(List.of("dead-" + i, "silent-" + i)));
+    seeds.add("node-1");
+    world.wires().hold("client", "silent-*");
+    start("node-1", ours);
+    affiliation.stopAdopting();
+
+    try (ClusterTracker tracker =
+        new ClusterTracker(client, client.loop(), addresses(seeds), affiliation::change)) {
+      world.runUntil(() -> ours.equals(affiliation.id()), Duration.ofMillis(500));
+      assertThat(tracker.trouble()).isEmpty();
+    }
   }
 
   @Test
