@@ -221,7 +221,7 @@ public final class Controller {
       absentVoters.forget();
     } else if (leading != null
         && absentVoters.haveReturned()
-        && witnessState.halt() == Halt.STATE_OLD) {
+        && witnessState.halt() == Halt.VOTER_AWAY) {
       leading.recover();
     }
   }
@@ -362,6 +362,11 @@ public final class Controller {
       if (sawVouchedLeader && witnessState().halt() == null) {
         startLeader();
       }
+    }
+
+    @Override
+    public boolean missedAVoter() {
+      return absentVoters.missedOne();
     }
 
     @Override

@@ -66,6 +66,22 @@ class WitnessTest extends Story {
   }
 
   @Test
+  void restoredControllersThatMissAVoterAskForItAndThenRebuildByThemselves() {
+    long copy = cluster.group().end().index();
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    restore(copy);
+    cluster.crashController("controller-1");
+    cluster.runFor(seconds(5));
+    assertThatThrownBy(cluster::status).hasMessageContaining("one of them is away");
+
+    cluster.startController("controller-1");
+    cluster.runFor(seconds(3));
+    assertThatThrownBy(cluster::status).hasMessageContaining("being rebuilt");
+    cluster.runFor(seconds(12));
+    cluster.settle(seconds(10));
+  }
+
+  @Test
   void aClusterThatWorksIsNotRecovered() {
     Tenure tenure = a.agent.tenureAt(POSITION);
 

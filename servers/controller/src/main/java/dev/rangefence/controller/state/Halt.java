@@ -16,7 +16,15 @@ public enum Halt {
   /** Storage has another id, or none. */
   OTHER_STORAGE(
       "storage is empty or another cluster's, and not the one that these controllers ran on. Bring"
-          + " that one back, or wipe the controllers' folders to start again with what is there");
+          + " that one back, or wipe the controllers' folders to start again with what is there"),
+
+  /** As {@link #STATE_OLD}, but a voter that may have the newer state has yet to answer. */
+  VOTER_AWAY(
+      "these controllers are older than storage, and one of them is away. Start it: they then go on"
+          + " by themselves. If it is gone for good, use the command 'recover'"),
+
+  /** A recovery is under way, which any later leader carries on. */
+  REBUILDING("the controllers are being rebuilt from storage, which takes about 15 s");
 
   private final String advice;
 

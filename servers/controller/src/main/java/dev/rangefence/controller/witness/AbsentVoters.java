@@ -29,6 +29,11 @@ public final class AbsentVoters {
     leadingSinceNanos = clock.nanos();
   }
 
+  /** Whether a voter is away, or was for long. */
+  public boolean missedOne() {
+    return oneWasAway || !allPresent.isDone();
+  }
+
   /** Storage has vouched for some leader, so earlier absences cost nothing. */
   public void forget() {
     oneWasAway = false;

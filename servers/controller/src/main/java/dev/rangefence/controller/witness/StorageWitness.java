@@ -65,6 +65,9 @@ public final class StorageWitness {
     /** A look that began at {@code wallMillis} found the cluster at work (I3). */
     void onAgreed(ClusterId cluster, long wallMillis);
 
+    /** Whether some voter has yet to answer this leader, or was away for long before it did. */
+    boolean missedAVoter();
+
     /** Whether the next leader may have forgotten map epochs that are still in use. */
     boolean needsNewMap();
   }
@@ -205,9 +208,11 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> judge(Token highest) {
     if (isBehind(highest)) {
-      return recoveryWanted
-          ? rebuild(highest)
-          : halt(state.hasBegun() ? Halt.STATE_OLD : Halt.STATE_LOST);
+      if (recoveryWanted || state.witnessState().halt() == Halt.REBUILDING) {
+        return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
+      }
+      Halt old = listener.missedAVoter() ? Halt.VOTER_AWAY : Halt.STATE_OLD;
+      return halt(state.hasBegun() ? old : Halt.STATE_LOST);
     } else if (!state.hasBegun()) {
       return commit(new Command.Reset(settings.ranges(), settings.sharder(), firstToken()));
     } else if (vouched) {
@@ -252,7 +257,7 @@ public final class StorageWitness {
     }
     return leaderTerm
         .commit(new Command.SetHalt(cause))
-        .thenRun(() -> LOG.log(Level.ERROR, cause.advice()));
+        .thenRun(() -> LOG.log(Level.WARNING, cause.advice()));
   }
 
   private CompletableFuture<Void> rebuild(Token highest) {
