@@ -39,6 +39,7 @@ otherwise. The last column is where our code deals with it.
 | ReadIndex always counts the leader, and asks nobody if the newest configuration has one voter, even another one. | A barrier passed by a leader that is removing itself, after its successor has committed (reproduced) | A leader hands over instead; `LeaderTerm` does not lead outside the configuration |
 | A pre-vote from a candidate that the voter's own log does not name is ignored. | No leader, where an empty log must vote | `Gate` answers it while below the floor |
 | A follower asked to cut back entries that it has applied logs an error and goes on. After a restart it cuts them. | A machine that silently differs | `ForkCheck` |
+| A follower calls an entry before its snapshot a mismatch, and a leader only steps back. | A follower with a newer snapshot than its new leader's never catches up in an idle group (reproduced) | `Appends` drops what the snapshot has |
 | To learn an entry's term it reads the whole entry from storage, for each append, heartbeat and ReadIndex. | Reading up to 16 MiB for a heartbeat | `LogAdapter` keeps the newest entries |
 | Memory for entries is unbounded by default, and the queues count entries. | Running out of heap behind a slow disk | 64 MiB pending on a leader, 192 MiB on a follower |
 | It dials peers synchronously while holding its lock. | A dead peer stalls the group | `PeerClient` calls every peer connected |

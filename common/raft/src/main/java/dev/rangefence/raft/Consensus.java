@@ -31,12 +31,6 @@ public interface Consensus extends AutoCloseable {
       Loop loop,
       Witnesses witnesses);
 
-  /** Opens a group that has no witnesses. */
-  default <C, R> Replica<C, R> open(
-      String group, List<Member> members, StateMachine<C, R> machine, Loop loop) {
-    return open(group, members, machine, loop, Witnesses.NONE);
-  }
-
   /**
    * Closes this node's replica of {@code group}, if it is open, and deletes its data. Call it once
    * the node has been {@linkplain Replica#remove removed}. It may join again afterwards.

@@ -5,7 +5,6 @@ import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
-import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
@@ -42,9 +41,10 @@ final class ForkCheck {
       settledIndex = committedIndex.getAsLong();
     }
     long previous = append.getPrevLogIndex();
-    for (int i = 0; i <= append.getEntriesCount() && previous + i <= settledIndex; i++) {
+    long lastChecked = Math.max(settledIndex, snapshotEnd().index());
+    for (int i = 0; i <= append.getEntriesCount() && previous + i <= lastChecked; i++) {
       long term = i == 0 ? append.getPrevLogTerm() : append.getEntries(i - 1).getTerm();
-      if (ownEntry(previous + i).filter(own -> own.term() != term).isPresent()) {
+      if (differs(previous + i, term)) {
         onFork.accept(leaderTerm);
         return true;
       }
@@ -52,11 +52,19 @@ final class ForkCheck {
     return false;
   }
 
-  private Optional<LogPosition> ownEntry(long index) {
-    return shelf
-        .latest()
-        .map(Manifest::position)
-        .filter(end -> end.index() == index)
-        .or(() -> log.positionAt(index));
+  LogPosition snapshotEnd() {
+    return shelf.latest().map(Manifest::position).orElse(LogPosition.START);
+  }
+
+  /**
+   * Of an entry inside the snapshot, it is only known that its term is no later than the last
+   * one's.
+   */
+  private boolean differs(long index, long term) {
+    LogPosition snapshot = snapshotEnd();
+    if (index <= snapshot.index()) {
+      return index == snapshot.index() ? term != snapshot.term() : term > snapshot.term();
+    }
+    return log.positionAt(index).filter(own -> own.term() != term).isPresent();
   }
 }

@@ -127,7 +127,8 @@ final class Gate {
         pacer.heardFrom(from);
         vitals.catchUp.onLeaderCommitted(append.getCommittedIndex());
       }
-      response.handle(done -> node.handleAppendEntriesRequest(append, done));
+      AppendEntriesRequest news = Appends.beyond(forks.snapshotEnd().index(), append);
+      response.handle(done -> node.handleAppendEntriesRequest(news, done));
     } else {
       // These wait for the disk, or for a whole snapshot.
       context.workers().execute(() -> response.handle(done -> handleSlowly(request, done)));
