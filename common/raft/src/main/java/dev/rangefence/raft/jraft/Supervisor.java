@@ -49,6 +49,7 @@ final class Supervisor<C, R> {
   private volatile @Nullable Roster roster;
   private volatile @Nullable Run<C, R> run;
   private volatile Supplier<LogPosition> position = () -> LogPosition.START;
+  private volatile List<Member> hints = List.of();
   private volatile String whyDown = "starting";
   private volatile boolean damageReported;
   private long nextReportNanos = System.nanoTime();
@@ -109,10 +110,16 @@ final class Supervisor<C, R> {
     return Optional.ofNullable(roster).flatMap(known -> known.addresses().find(name));
   }
 
+  /** Hints that come before the roster has been read are kept for it. */
   void locate(List<Member> peers) {
+    hints = List.copyOf(peers);
+    passOnHints();
+  }
+
+  private void passOnHints() {
     Roster known = roster;
     if (known != null) {
-      context.loop().execute(() -> peers.forEach(known.addresses()::suggest));
+      context.loop().execute(() -> hints.forEach(known.addresses()::suggest));
     }
   }
 
@@ -201,6 +208,7 @@ final class Supervisor<C, R> {
               members,
               context.loop().clock(),
               this::store);
+      passOnHints();
     }
     return roster;
   }
