@@ -61,8 +61,9 @@ builds its machine again. The model still loses a write if a twin runs while a s
   now calls the roll again, and gives admitted peers a second to elect.
 - The controllers at first asked no witness, since storage vouches for each of their leaders. That was safe, but two of them elected from a
   rolled-back log, overwrote the third, and waited for an operator. Cache servers now remind them of their log's position. That failed the same
-  scenario once it killed every cache server too. A file of positions on the storage nodes would lag and leave PostgreSQL out, so
-  controllers that were elected with a voter away now rebuild themselves when it returns.
+  scenario once it killed every cache server too. So controllers that were elected with a voter away
+  rebuild themselves when it returns. That took 35 s on an overloaded machine, and still overwrote a sound disk, so storage nodes now keep
+  the position in a file too. The rebuild remains for PostgreSQL, and for a rollback shorter than that file's lag.
 
 ## Cost
 

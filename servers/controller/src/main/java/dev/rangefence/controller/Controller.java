@@ -17,7 +17,7 @@ import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Halt;
 import dev.rangefence.controller.state.WitnessState;
 import dev.rangefence.controller.witness.AbsentVoters;
-import dev.rangefence.controller.witness.CacheServerWitnesses;
+import dev.rangefence.controller.witness.LogWitnesses;
 import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
@@ -33,11 +33,13 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -70,7 +72,7 @@ public final class Controller {
   private final Affiliation affiliation;
   private final StorageSurvey survey;
   private final SoleFounder soleFounder;
-  private final CacheServerWitnesses cacheServers;
+  private final LogWitnesses logWitnesses;
   private final AbsentVoters absentVoters;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
@@ -109,8 +111,8 @@ public final class Controller {
     this.affiliation = affiliation;
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
-    this.cacheServers = new CacheServerWitnesses(loop.clock());
-    this.witnesses = founders.size() == 1 ? soleFounder : cacheServers;
+    this.logWitnesses = new LogWitnesses(loop.clock());
+    this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
     affiliation.stopAdopting();
     this.settings = settings;
     this.meters = new ControllerMeters(registry);
@@ -160,6 +162,16 @@ public final class Controller {
   /** Says where to see the members of placement's group, which follow the controllers'. */
   public void watchPlacement(Supplier<Membership> members) {
     placementMembers = members;
+  }
+
+  /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
+  public ControllerLog exchangeLog(ControllerLog remembered) {
+    logWitnesses.hear(new LogPosition(remembered.term(), remembered.index()));
+    LogPosition applied = replica.position();
+    WitnessState state = witnessState();
+    return replica.leading() && state.halt() == null && state.vouchedTerm() == applied.term()
+        ? new ControllerLog(applied.term(), applied.index())
+        : ControllerLog.NONE;
   }
 
   /** This replica's range map. For any thread. */
@@ -245,7 +257,7 @@ public final class Controller {
             : new LeaseMessage.Halted(halt.advice());
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
-        cacheServers.hear(hello.seen());
+        logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
       }
       link.send(call, refusal);
     };

@@ -72,6 +72,7 @@ public final class ControllerNode implements RunningNode {
                 loop)
             .join();
     nodes.follow(controller::witnessState);
+    nodes.exchangeWith(controller::exchangeLog);
     this.placement =
         placementSettings == null
             ? null

@@ -21,6 +21,7 @@ import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.AskWitnesses;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
 import dev.rangefence.store.directory.PlacementMessage.FindGroup;
@@ -134,7 +135,9 @@ public final class Placement implements AutoCloseable {
       return completedFuture(new NotLeader(null, addresses()));
     }
     PlacementLeader leader = this.leader;
-    if (request instanceof Lookup(long position)) {
+    if (request instanceof ControllerLog remembered && caller.role() == Role.STORAGE) {
+      return completedFuture(gate.exchange(remembered));
+    } else if (request instanceof Lookup(long position)) {
       return completedFuture(routesFrom(position));
     } else if (request instanceof FindGroup(int group)) {
       return completedFuture(new Routes(List.of(), routesOf(Stream.of(group)), addresses()));

@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 
 /** What placement must ask of the controllers beside it. It calls from its own loop. */
 public interface PlacementGate {
@@ -21,6 +22,11 @@ public interface PlacementGate {
 
   /** Whether the caller is known to belong to this cluster (I1). */
   boolean admits(Peer caller, PlacementMessage request);
+
+  /** Hears what a storage node remembers, and says what it is to remember now (G9). */
+  default ControllerLog exchange(ControllerLog remembered) {
+    return ControllerLog.NONE;
+  }
 
   /** Whether an empty plan means a new cluster. If not, empty tablets would hide lost data. */
   boolean storageIsNew();

@@ -35,6 +35,7 @@ public final class StorageNode implements RunningNode {
   private final ExecutorService readers;
   private final Consensus consensus;
   private final StorageServer server;
+  private final ControllerLogWitness controllerLog;
   private final ClusterTracker tracker;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
@@ -67,6 +68,9 @@ public final class StorageNode implements RunningNode {
             host.controllers(),
             host.meters());
 
+    controllerLog =
+        new ControllerLogWitness(
+            settings.folder(), host.network(), first, readers, server::controllers);
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     host.addHealthCheck("cluster", tracker::trouble);
     host.addHealthCheck("replicas", server::trouble);
@@ -96,6 +100,7 @@ public final class StorageNode implements RunningNode {
   @Override
   public void close() {
     tracker.close();
+    controllerLog.close();
     server.close();
     consensus.close();
     readers.close();

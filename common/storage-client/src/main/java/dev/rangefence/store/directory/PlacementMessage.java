@@ -37,6 +37,15 @@ public sealed interface PlacementMessage {
   record Duties(List<Duty> hold, List<Integer> delete, boolean needed, List<Address> controllers)
       implements PlacementMessage {}
 
+  /**
+   * An entry of the controllers' log. A storage node shows each controller the last that it was
+   * shown. A leader that storage has vouched for answers with its latest, and any other with zeros.
+   */
+  @Tag(60)
+  record ControllerLog(long term, long index) implements PlacementMessage {
+    public static final ControllerLog NONE = new ControllerLog(0, 0);
+  }
+
   /** A replica to hold. {@code peers} includes the node itself only while the group is forming. */
   record Duty(int group, List<NodeName> peers) {}
 

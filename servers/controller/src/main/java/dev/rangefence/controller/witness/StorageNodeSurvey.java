@@ -11,12 +11,14 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,7 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
   private final int initialNodes;
   private final Map<String, Heard> heard = new TreeMap<>();
   private volatile Supplier<WitnessState> witnessState = () -> WitnessState.NONE;
+  private volatile UnaryOperator<ControllerLog> logExchange = _ -> ControllerLog.NONE;
   private long hearingSinceNanos;
 
   /** A new cluster is founded only on at least {@code initialNodes} empty nodes. */
@@ -65,6 +68,16 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
       return false;
     }
     return ours != null && ours.equals(caller.clusterId());
+  }
+
+  /** Names who hears what storage nodes remember of the controllers' log. */
+  public void exchangeWith(UnaryOperator<ControllerLog> controller) {
+    logExchange = controller;
+  }
+
+  @Override
+  public ControllerLog exchange(ControllerLog remembered) {
+    return logExchange.apply(remembered);
   }
 
   @Override

@@ -2,8 +2,7 @@ package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.control.lease.LeaseMessage.LogEntry;
-import dev.rangefence.controller.witness.CacheServerWitnesses;
+import dev.rangefence.controller.witness.LogWitnesses;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses.Occasion;
@@ -12,29 +11,29 @@ import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-class CacheServerWitnessesTest {
+class LogWitnessesTest {
   private static final Question VOTER_MISSING = new Question(Occasion.UNVOUCHED, 0);
 
   private final SimWorld world = new SimWorld(1);
-  private final CacheServerWitnesses witnesses =
-      new CacheServerWitnesses(world.process("controller", Role.CONTROLLER).loop().clock());
+  private final LogWitnesses witnesses =
+      new LogWitnesses(world.process("controller", Role.CONTROLLER).loop().clock());
 
   @Test
   void theyNameTheFurthestEntryThatAServerStillSpeaksOf() {
-    witnesses.hear(new LogEntry(7, 40));
-    witnesses.hear(new LogEntry(6, 90));
+    witnesses.hear(new LogPosition(7, 40));
+    witnesses.hear(new LogPosition(6, 90));
     assertThat(witnesses.ask(VOTER_MISSING).join().acknowledged())
         .isEqualTo(new LogPosition(7, 40));
 
     world.runFor(Duration.ofSeconds(11));
-    witnesses.hear(new LogEntry(6, 90));
+    witnesses.hear(new LogPosition(6, 90));
     assertThat(witnesses.ask(VOTER_MISSING).join().acknowledged())
         .isEqualTo(new LogPosition(6, 90));
   }
 
   @Test
   void serversThatKnowNothingDelayAStartOnlyBriefly() {
-    witnesses.hear(LogEntry.NONE);
+    witnesses.hear(LogPosition.START);
     assertThat(witnesses.ask(VOTER_MISSING)).isCompletedExceptionally();
 
     world.runFor(Duration.ofSeconds(3));
@@ -44,7 +43,7 @@ class CacheServerWitnessesTest {
   /** Nothing newer can return, and only a leader can carry out 'recover'. */
   @Test
   void withEveryVoterPresentTheyHoldNobodyBack() {
-    witnesses.hear(new LogEntry(7, 40));
+    witnesses.hear(new LogPosition(7, 40));
     Question question = new Question(Occasion.EVERY_VOTER_ANSWERED, 0);
     assertThat(witnesses.ask(question).join().acknowledged()).isEqualTo(LogPosition.START);
   }

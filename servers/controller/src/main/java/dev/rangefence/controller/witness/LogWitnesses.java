@@ -1,6 +1,5 @@
 package dev.rangefence.controller.witness;
 
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Witnesses;
@@ -8,16 +7,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds a starting controller back while a voter is missing and a cache server remembers more of
- * the log than those who are present (G9). Cache servers without a leader greet every controller in
- * turn.
+ * Holds a starting controller back while a voter is missing and some other node remembers more of
+ * the log than those who are present (G9). Storage nodes keep a position on disk, and show it to
+ * every controller. Cache servers keep one in memory, and greet each in turn while none leads.
  *
  * <p>No safety rests on this, since storage vouches for each leader: see {@link StorageWitness}.
  * But a leader that is elected from a rolled-back log overwrites the missing voter's, and the
- * cluster then needs 'recover', where waiting for that voter needs nobody. It lives on the
- * controller's loop.
+ * controllers must then be rebuilt. Any thread may call it.
  */
-public final class CacheServerWitnesses implements Witnesses {
+public final class LogWitnesses implements Witnesses {
   /** Long enough for a server to come round to this controller. */
   private static final long LISTENING_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -28,14 +26,13 @@ public final class CacheServerWitnesses implements Witnesses {
   private LogPosition furthest = LogPosition.START;
   private long heardNanos;
 
-  public CacheServerWitnesses(Clock clock) {
+  public LogWitnesses(Clock clock) {
     this.clock = clock;
     this.startNanos = clock.nanos();
   }
 
-  /** Takes what a server's greeting says that it has seen. */
-  public void hear(LeaseMessage.LogEntry seen) {
-    LogPosition position = new LogPosition(seen.raftTerm(), seen.index());
+  /** Takes what one node remembers. */
+  public synchronized void hear(LogPosition position) {
     if (position.reaches(remembered())) {
       furthest = position;
       heardNanos = clock.nanos();
@@ -43,12 +40,12 @@ public final class CacheServerWitnesses implements Witnesses {
   }
 
   @Override
-  public CompletableFuture<Answer> ask(Question question) {
+  public synchronized CompletableFuture<Answer> ask(Question question) {
     if (question.occasion() != Occasion.UNVOUCHED) {
       return Witnesses.NONE.ask(question);
     }
     return remembered().equals(LogPosition.START) && clock.nanos() - startNanos < LISTENING_NANOS
-        ? CompletableFuture.failedFuture(new IllegalStateException("listening for cache servers"))
+        ? CompletableFuture.failedFuture(new IllegalStateException("listening for the other nodes"))
         : CompletableFuture.completedFuture(new Answer(remembered(), 0));
   }
 
