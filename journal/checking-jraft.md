@@ -19,8 +19,8 @@ otherwise. The last column is where our code deals with it.
 
 | Finding | What it would have cost | Ours |
 |---|---|---|
-| `EPERM` means both "never taken" and "in the log when the leader fell". | A refused write that is applied | `Leadership`: only `EBUSY` is a refusal |
-| When a handover times out, `onLeaderStart` fires again at once, with entries still unapplied. | A controller deciding on old state | `Leadership` leads only after a marker of its own |
+| `EPERM` means both "never taken" and "in the log when the leader fell". | A refused write that is applied | `LeaderTerm`: only `EBUSY` is a refusal |
+| When a handover times out, `onLeaderStart` fires again at once, with entries still unapplied. | A controller deciding on old state | `LeaderTerm` leads only after a marker of its own |
 | `readIndex` on a follower is forwarded, and succeeds. | A barrier that proves no leadership | `Gate` never sends it |
 | ReadIndex keeps one response field for all followers, and sets it outside its lock. | With five voters, one "yes" counted twice | `Gate` delivers those answers on one thread |
 | `syncMeta` is off by default, and the file has no checksum. | A second vote after a loss of power | `VoteFile` |
