@@ -22,6 +22,7 @@ final class Conversation {
   private int failedLogins;
   private boolean resp3;
   private boolean wantsOtherDatabase;
+  private boolean wantedOtherDatabaseAtMulti;
   private boolean over;
 
   Conversation(LoopContext shard, MemoryPool.Account memory, long id) {
@@ -62,15 +63,27 @@ final class Conversation {
 
   /**
    * Hears of each command before any check can turn it down. Some clients carry on after a failed
-   * SELECT, and would then overwrite the keys of database 0.
+   * SELECT, and would then overwrite the keys of database 0. A SELECT 0 inside a transaction cannot
+   * undo one from before it, since the transaction may never run.
    */
   void expect(Command command) {
+    if (!transaction.isOpen()) {
+      wantedOtherDatabaseAtMulti = wantsOtherDatabase;
+    }
     if (command.keyword(0).equals("SELECT")) {
-      wantsOtherDatabase = command.size() != 2 || !command.keyword(1).equals("0");
+      wantsOtherDatabase =
+          command.size() != 2 || !command.keyword(1).equals("0") || selectIsHeldBack();
     }
   }
 
+  private boolean selectIsHeldBack() {
+    return transaction.isOpen() && wantedOtherDatabaseAtMulti;
+  }
+
   Resp select() {
+    if (selectIsHeldBack()) {
+      return new Resp.Problem("ERR this connection's SELECT failed: send SELECT 0 outside MULTI");
+    }
     return wantsOtherDatabase
         ? new Resp.Problem("ERR DB index is out of range: there is only database 0")
         : Resp.Status.OK;

@@ -34,6 +34,16 @@ sealed interface DataCommand {
   /** A command that touches no key, and whose reply is known already. */
   record Answered(Resp reply) implements DataCommand {}
 
+  /** The most keys that it names or lists, counting repeats. */
+  default int maxKeys() {
+    return switch (this) {
+      case Read read -> read.keys().size();
+      case ListKeys list -> list.cursor().limit();
+      case Write write -> write.changes().size();
+      case Answered _ -> 0;
+    };
+  }
+
   /** The reply to a write that was applied. */
   @FunctionalInterface
   interface OnCommit {

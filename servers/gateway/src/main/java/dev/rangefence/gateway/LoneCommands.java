@@ -30,8 +30,13 @@ final class LoneCommands {
       case DataCommand.ListKeys list ->
           client
               .listAsync(list.cursor(), timeout)
-              .handle((page, failure) ->
-                  failure == null ? list.reply().apply(page) : Failures.ofRead(failure));
+              .handle((page, failure) -> {
+                if (failure != null) {
+                  return Failures.ofRead(failure);
+                }
+                from.transaction().noticeListing(page);
+                return list.reply().apply(page);
+              });
       case Write write when write.changes().size() == 1 -> writeOne(client, write, timeout);
       case Write write -> writeAll(client, write, timeout);
       case DataCommand.Answered(Resp reply) -> CompletableFuture.completedFuture(reply);

@@ -9,9 +9,11 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,11 +26,15 @@ final class Transaction {
   private static final int MAX_COMMANDS = 8192;
   private static final int COMMAND_OVERHEAD_BYTES = 160;
 
+  /** The objects that stand for one key in a command, a listing or a reply. */
+  private static final int KEY_OVERHEAD_BYTES = 96;
+
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final List<DataCommand> queued = new ArrayList<>();
   private final Map<Key, Version> watchedKeys = new LinkedHashMap<>();
   private final Map<Prefix, Listing> watchedPrefixes = new LinkedHashMap<>();
+  private final Set<Key> keysUnderWatchedPrefixes = new HashSet<>();
   private long heldBytes;
   private boolean open;
   private boolean broken;
@@ -56,7 +62,14 @@ final class Transaction {
         broken = true;
       }
       case "WATCH", "RF.WATCH" -> broken = true;
-      case "EXEC", "DISCARD" -> {
+      case "DISCARD" -> {
+        if (command.size() > 1 || command.dropped() != null) {
+          broken |= open; // As in Redis, the commands after it are still held back.
+        } else if (open) {
+          clear();
+        }
+      }
+      case "EXEC" -> {
         if (open) {
           clear();
         }
@@ -70,10 +83,29 @@ final class Transaction {
    * unless this connection saw it in between.
    */
   void noticeRead(List<Key> keys, List<Versioned> answers) {
-    for (int i = 0; i < keys.size() && !watchedKeys.isEmpty(); i++) {
-      Version watched = watchedKeys.get(keys.get(i));
-      sawAChange |= watched != null && !watched.equals(answers.get(i).version());
+    for (int i = 0; i < keys.size() && isWatching(); i++) {
+      noticeKey(keys.get(i), answers.get(i).version());
     }
+  }
+
+  /** As {@link #noticeRead}, for the keys that a listing showed. */
+  void noticeListing(Listing page) {
+    if (isWatching()) {
+      page.items().forEach(item -> noticeKey(item.key(), item.version()));
+    }
+  }
+
+  private boolean isWatching() {
+    return !watchedKeys.isEmpty() || !watchedPrefixes.isEmpty();
+  }
+
+  private void noticeKey(Key key, Version seen) {
+    Version watched = watchedKeys.get(key);
+    sawAChange |= watched != null && !watched.equals(seen);
+    sawAChange |=
+        !seen.isAbsent()
+            && !keysUnderWatchedPrefixes.contains(key)
+            && watchedPrefixes.keySet().stream().anyMatch(prefix -> prefix.matches(key));
   }
 
   Resp multi() {
@@ -86,7 +118,7 @@ final class Transaction {
     if (queued.size() == MAX_COMMANDS) {
       throw new BadCommand("ERR a transaction has too many commands; the limit is " + MAX_COMMANDS);
     }
-    hold(bytes + COMMAND_OVERHEAD_BYTES);
+    hold(bytes + COMMAND_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * command.maxKeys());
     queued.add(command);
     return new Resp.Status("QUEUED");
   }
@@ -119,7 +151,8 @@ final class Transaction {
   CompletableFuture<Resp> watchPrefix(Command command, Duration timeout) {
     requireClosed("RF.WATCH");
     Prefix prefix = command.prefix(1);
-    if (watchedPrefixes.size() == Limits.MAX_BATCH_PREFIXES) {
+    if (watchedPrefixes.size() == Limits.MAX_BATCH_PREFIXES
+        && !watchedPrefixes.containsKey(prefix)) {
       throw new BadCommand(
           "ERR too many prefixes are watched; the limit is " + Limits.MAX_BATCH_PREFIXES);
     }
@@ -137,11 +170,17 @@ final class Transaction {
           new Resp.Problem(
               "ERR the prefix has too many keys to watch; the limit is "
                   + Limits.MAX_KEYS_PER_PAGE));
-    } else if (!tryHold(keys.maxBytes())) {
+    }
+    noticeListing(page);
+    Listing earlier = watchedPrefixes.get(prefix);
+    if (earlier != null) {
+      sawAChange |= !earlier.items().equals(page.items());
+    } else if (tryHold(keys.maxBytes() + (long) KEY_OVERHEAD_BYTES * page.items().size())) {
+      watchedPrefixes.put(prefix, page);
+      keysUnderWatchedPrefixes.addAll(page.keys());
+    } else {
       return breakWith(Failures.unavailable("the gateway has no memory left for transactions"));
     }
-    Listing earlier = watchedPrefixes.putIfAbsent(prefix, page);
-    sawAChange |= earlier != null && !earlier.items().equals(page.items());
     return keys;
   }
 
@@ -182,6 +221,7 @@ final class Transaction {
     queued.clear();
     watchedKeys.clear();
     watchedPrefixes.clear();
+    keysUnderWatchedPrefixes.clear();
     memory.release(heldBytes);
     heldBytes = 0;
     open = false;

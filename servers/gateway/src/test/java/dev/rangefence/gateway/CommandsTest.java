@@ -69,7 +69,16 @@ class CommandsTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"HSET k f v", "SET k", "SET k v EX 1", "SELECT 1", "MULTI", "WATCH k", "EVAL x 0"})
+      strings = {
+        "HSET k f v",
+        "SET k",
+        "SET k v EX 1",
+        "SELECT 1",
+        "MULTI",
+        "WATCH k",
+        "EVAL x 0",
+        "DISCARD x"
+      })
   void anErrorInATransactionDiscardsAllOfIt(String wrong) {
     assertThat(rig.ask("MULTI", "SET k v", wrong, "SELECT 0", "SET k w", "EXEC", "SET other v"))
         .matches("\\+OK\\|\\+QUEUED\\|-ERR[^|]+\\|(\\+QUEUED\\|){2}-EXECABORT[^|]+\\|\\+OK\\|");
@@ -98,6 +107,50 @@ class CommandsTest {
     assertThat(rig.ask("WATCH k", "SET k v", "GET k", "DEL k", "MULTI", "SET k w", "EXEC"))
         .endsWith("*-1|");
     assertThat(rig.client.table).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RF.WATCH {t}/;GET {t}/k",
+        "RF.WATCH {t}/;RF.LIST {t}",
+        "RF.WATCH {t}/;WATCH {t}/k",
+        "WATCH {t}/k;RF.LIST {t}",
+        "WATCH {t}/k;RF.WATCH {t}/k"
+      })
+  void aKeyThatCameAndWentStopsTheTransactionHoweverItWasWatchedAndSeen(String commands) {
+    String[] watchAndLook = commands.split(";", -1);
+    assertThat(
+            rig.ask(watchAndLook[0], "SET {t}/k v", watchAndLook[1], "DEL {t}/k", "MULTI", "EXEC"))
+        .endsWith("*-1|");
+  }
+
+  @Test
+  void readingWhatIsWatchedOrBesideItStopsNothing() {
+    rig.ask("SET {t}/k v", "RF.WATCH {t}/", "SET {t}beside v", "MGET {t}/k {t}/none {t}beside");
+    // Only a transaction that no watch has stopped gets as far as the check of its tags.
+    assertThat(rig.ask("RF.LIST {t}", "MULTI", "SET elsewhere v", "EXEC")).contains("-CROSSSLOT");
+  }
+
+  @Test
+  void aPrefixThatIsWatchedAgainTakesNoMoreMemory() {
+    rig.ask("SET {t}/k v", "RF.WATCH {t}/");
+    long once = rig.memory.usedBytes();
+    rig.ask("RF.WATCH {t}/");
+    assertThat(rig.memory.usedBytes()).isEqualTo(once);
+  }
+
+  @Test
+  void aTransactionWhoseKeysWouldFillTheHeapIsTurnedDownAsItIsQueued() {
+    for (String command : List.of("RF.LIST {t}", "MGET" + " k".repeat(1024))) {
+      Rig small = new Rig(null, 1 << 20);
+      small.ask("MULTI");
+      for (int i = 0; i < 20; i++) {
+        small.ask(command);
+      }
+      assertThat(small.ask(command, "EXEC")).matches("-ERR[^|]+no memory[^|]+\\|-EXECABORT.*");
+      assertThat(small.memory.usedBytes()).isZero();
+    }
   }
 
   @Test
@@ -186,6 +239,12 @@ class CommandsTest {
 
     assertThat(rig.ask(select, "SET k mine", "DEL k", "GET k", "SELECT 0", "GET k"))
         .matches("-ERR[^|]+\\|(-REFUSED[^|]+\\|){2}-ERR[^|]+\\|\\+OK\\|\\$6\\|theirs\\|");
+  }
+
+  @Test
+  void aSelectThatWasDiscardedDoesNotUndoOneThatFailed() {
+    assertThat(rig.ask("SELECT 1", "MULTI", "SELECT 0", "DISCARD", "SET k v", "SELECT 0", "GET k"))
+        .matches("-ERR[^|]+\\|\\+OK\\|-ERR[^|]+\\|\\+OK\\|-REFUSED[^|]+\\|\\+OK\\|\\$-1\\|");
   }
 
   @Test

@@ -76,12 +76,22 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
-    throw new AssertionError("the gateway sends no batch");
+    throw new AssertionError("these tests send no batch");
   }
 
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
-    throw new AssertionError("the gateway does not list");
+    return run(
+        timeout,
+        () ->
+            new Listing(
+                cursor,
+                table.keySet().stream()
+                    .filter(cursor.prefix()::matches)
+                    .sorted()
+                    .map(key -> new Listing.Item(key, find(key).version()))
+                    .toList(),
+                false));
   }
 
   @Override
@@ -92,7 +102,7 @@ final class ScriptedClient implements RangefenceClient {
   @Override
   public <T> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    throw new AssertionError("the gateway does not read in steps");
+    throw new AssertionError("these tests do not read in steps");
   }
 
   @Override
