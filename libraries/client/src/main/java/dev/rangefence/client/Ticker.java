@@ -8,12 +8,15 @@ import java.util.function.BooleanSupplier;
  *
  * <p>Patience with a server is counted in ticks and not by the clock. Missed ticks are not made up
  * for, so a client that was itself paused or starved does not blame its servers for the gap.
+ *
+ * <p>Ticks fall on whole multiples of their length, so that all the clients of a loop wake it once.
  */
 final class Ticker {
   static final long TICK_NANOS = 20_000_000;
 
   private final Loop loop;
   private final BooleanSupplier work;
+  private final Runnable tick = this::tick;
   private boolean armed;
 
   /** Takes the work of a tick, which says whether it needs another. */
@@ -25,8 +28,14 @@ final class Ticker {
   void wake() {
     if (!armed) {
       armed = true;
-      loop.schedule(TICK_NANOS, this::tick);
+      loop.schedule(nanosToNextTick(), tick);
     }
+  }
+
+  /** At least half a tick, so that a late tick is not followed at once by another. */
+  private long nanosToNextTick() {
+    long earliestNanos = loop.clock().nanos() + TICK_NANOS / 2;
+    return TICK_NANOS / 2 + Math.floorMod(-earliestNanos, TICK_NANOS);
   }
 
   private void tick() {
