@@ -82,6 +82,11 @@ final class Copy {
     return Arrays.equals(key, Raw.array(other));
   }
 
+  /** Loads this object and the start of both its arrays. */
+  int touch() {
+    return key.length + value.length;
+  }
+
   /** 0 if the key has no value. */
   long version() {
     return version;

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Key;
 import java.util.Arrays;
 import java.util.List;
@@ -89,6 +90,11 @@ final class CopyIndex {
       Copy likely = now.first(keys[i].hashCode(), matches);
       found[i] = matches == 0 ? null : likely;
     }
+    long touched = 0;
+    for (Copy likely : found) {
+      touched += likely == null ? 0 : likely.touch();
+    }
+    Touch.keep(touched);
     for (int i = 0; i < keys.length; i++) {
       Copy likely = found[i];
       if (likely != null && !likely.isOf(keys[i])) {
@@ -96,6 +102,11 @@ final class CopyIndex {
       }
     }
     return found;
+  }
+
+  /** See {@link Touch}. */
+  long touch(int hash) {
+    return table.matches(hash);
   }
 
   /** The copies of which one must go before a key with this hash can come in: usually none. */

@@ -1,5 +1,8 @@
 package dev.rangefence.client;
 
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import java.util.ArrayList;
@@ -20,8 +23,8 @@ final class CopyTable {
   /** Only a table of very small values gets near this share for its sketch. */
   private static final int MAX_SKETCH_SHARE = 8;
 
-  private static final int SAMPLES_PER_VICTIM = 8;
-  private static final int LOSERS_PER_SAMPLE = 4;
+  private static final int COPIES_PER_SAMPLE = 8;
+  private static final int LOSERS_PER_SAMPLE = 32;
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
@@ -107,6 +110,16 @@ final class CopyTable {
 
   boolean wantsLease(@Nullable Copy copy) {
     return leases && copy != null && copy.leasePays();
+  }
+
+  /** Makes it quicker to {@link #learn} these keys. See {@link Touch}. */
+  void prepareToLearn(AskBatch asks, AnswerBatch answers) {
+    long touched = 0;
+    for (int row = 0; row < answers.size(); row++) {
+      int hash = asks.key(answers.index(row)).hashCode();
+      touched += index.touch(hash) + popularity.touch(hash);
+    }
+    Touch.keep(touched);
   }
 
   /**
@@ -222,18 +235,20 @@ final class CopyTable {
 
   /** Most candidates lose, and some of those draw a sample, so a victim is the weakest of many. */
   private Copy sampleWeakest(float unit) {
-    Copy found = weakest == null ? sample() : weakest;
-    int further = sampler.nextInt(LOSERS_PER_SAMPLE) == 0 ? 1 : 0;
-    for (int left = weakest == null ? SAMPLES_PER_VICTIM : further; left > 0; left--) {
-      Copy other = sample();
+    if (weakest != null && sampler.nextInt(LOSERS_PER_SAMPLE) != 0) {
+      return weakest;
+    }
+    // All are drawn before any is judged, so that their cache misses overlap.
+    Copy[] sample = new Copy[COPIES_PER_SAMPLE];
+    for (int i = 0; i < sample.length; i++) {
+      sample[i] = slots.get(sampler.nextInt(slots.size()));
+    }
+    Copy found = weakest == null ? sample[0] : weakest;
+    for (Copy other : sample) {
       found = other.worth(unit) < found.worth(unit) ? other : found;
     }
     weakest = found;
     return found;
-  }
-
-  private Copy sample() {
-    return slots.get(sampler.nextInt(slots.size()));
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.

@@ -59,8 +59,8 @@ final class Popularity {
 
   /** Raises only the counters that are below the new estimate, which keeps collisions small. */
   private float raise(int keyHash, float atLeast, float by) {
-    long hash = new SplittableRandom(keyHash).nextLong();
-    int block = BLOCK * (int) (((hash >>> 32) * (counters.length / BLOCK)) >>> 32);
+    long hash = spread(keyHash);
+    int block = blockOf(hash);
     int first = block + (int) (hash & 7);
     int second = block + 8 + (int) ((hash >>> 3) & 7);
     float before = Math.min(counters[first], counters[second]);
@@ -68,6 +68,20 @@ final class Popularity {
     counters[first] = Math.max(counters[first], after);
     counters[second] = Math.max(counters[second], after);
     return before;
+  }
+
+  /** Loads a key's block, which may lie across two cache lines. */
+  int touch(int keyHash) {
+    int block = blockOf(spread(keyHash));
+    return Float.floatToRawIntBits(counters[block] + counters[block + BLOCK - 1]);
+  }
+
+  private static long spread(int keyHash) {
+    return new SplittableRandom(keyHash).nextLong();
+  }
+
+  private int blockOf(long hash) {
+    return BLOCK * (int) (((hash >>> 32) * (counters.length / BLOCK)) >>> 32);
   }
 
   /**

@@ -71,10 +71,8 @@ final class Query<T> extends Operation<T> {
     }
     reads.counters().queries.increment();
     reads.counters().local.add(newKeys.length - openCount);
-    for (int slot : set.pageSlots()) {
-      if (!set.isAnswered(slot)) {
-        open(slot);
-      }
+    if (set.hasPages()) {
+      set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).forEach(this::open);
     }
     if (openCount == 0 && !done() && set.isSnapshot()) {
       deliver();

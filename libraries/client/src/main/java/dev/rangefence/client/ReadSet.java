@@ -86,13 +86,17 @@ final class ReadSet {
     return keys.length - 1;
   }
 
+  boolean hasPages() {
+    return !pages.isEmpty();
+  }
+
   Set<Integer> pageSlots() {
     return pages.keySet();
   }
 
   /** Null if the slot is a key's. */
   @Nullable PageRequest pageRequest(int slot) {
-    PageSlot page = pages.isEmpty() ? null : pages.get(slot);
+    PageSlot page = hasPages() ? pages.get(slot) : null;
     return page == null ? null : page.request;
   }
 
@@ -124,10 +128,7 @@ final class ReadSet {
     for (int slot = 0; slot < keys.length; slot++) {
       bytes += value(slot).length();
     }
-    for (PageSlot page : pages.values()) {
-      bytes += page.bytes;
-    }
-    return bytes;
+    return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
   }
 
   /** Takes an answer, with the times and the group that {@link Spans} describes. */
@@ -201,7 +202,7 @@ final class ReadSet {
   int lendTo(ValueReader reader) {
     int found = 0;
     for (int slot = 0; slot < keys.length; slot++) {
-      found += versions[slot] == 0 ? 0 : 1;
+      found += Long.signum(versions[slot]);
       if (holdsValues()) {
         show(reader, slot, value(slot));
       }

@@ -248,6 +248,7 @@ final class Reads {
     }
 
     private void takeAll(AnswerBatch answers, long group) {
+      copies.prepareToLearn(asks, answers);
       int row = 0;
       try {
         for (; row < answers.size(); row++) {

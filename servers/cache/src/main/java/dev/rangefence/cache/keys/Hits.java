@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.core.internal.Touch;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
@@ -31,9 +32,20 @@ public final class Hits implements AutoCloseable {
    * Call it first with all the keys of the query. It changes nothing but the time that they take.
    */
   public void prefetch(List<Key> keys) {
-    if (keys.size() > 1) {
-      entries.prefetch(keys);
+    if (keys.size() < 2) {
+      return;
     }
+    long touched = 0;
+    for (int i = 0; i < keys.size(); i++) {
+      touched += entries.touchSlot(keys.get(i));
+    }
+    for (int i = 0; i < keys.size(); i++) {
+      touched += shared.keySets().touch(keys.get(i));
+    }
+    for (int i = 0; i < keys.size(); i++) {
+      touched += entries.touchEntry(keys.get(i));
+    }
+    Touch.keep(touched);
   }
 
   /** Returns what is known of the key in the tenure that still holds it, if anything. */

@@ -60,6 +60,12 @@ final class KeySet {
     }
   }
 
+  /** Loads the slot at which the search for {@code key} would start. */
+  int touch(Key key) {
+    int[] table = hashes;
+    return table[hashOf(key) & (table.length - 1)];
+  }
+
   void add(Key key) {
     int[] table = hashes;
     if (insert(table, hashOf(key)) && ++size * 4L > table.length * 3L) {

@@ -28,6 +28,12 @@ public final class KeySets {
     return false;
   }
 
+  /** Loads what {@link #ruleOut} will most likely need. */
+  long touch(Key key) {
+    KeySet[] sets = at(key.position());
+    return sets.length == 0 ? 0 : sets[0].touch(key);
+  }
+
   /**
    * Since when a key that was just ruled out has had no value (S2). Its set has noted every write
    * since it was made, and is no newer than this.

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.memory;
 
+import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.lang.foreign.MemorySegment;
@@ -82,21 +83,14 @@ public final class Entries {
     return index.entryOf(place);
   }
 
-  /**
-   * Makes it quicker to {@link #find} these keys. A lookup waits for memory twice, for its slot and
-   * then for its entry. Loads that don't depend on each other wait side by side.
-   */
-  public void prefetch(List<Key> keys) {
-    long sum = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      sum += index.touchSlot(keys.get(i));
-    }
-    for (int i = 0; i < keys.size(); i++) {
-      sum += index.touchEntry(keys.get(i));
-    }
-    if (sum == Long.MIN_VALUE) {
-      Thread.onSpinWait(); // The compiler would drop loads that nothing depends on.
-    }
+  /** Loads the key's slot in the index. This is the first step of a {@link Touch}. */
+  public long touchSlot(Key key) {
+    return index.touchSlot(key);
+  }
+
+  /** Loads the start of what is most likely the key's entry. This is the second step. */
+  public long touchEntry(Key key) {
+    return index.touchEntry(key);
   }
 
   /**

@@ -28,6 +28,9 @@ public final class Entry implements Payload.OffHeap {
 
   static final int ALIGNMENT = Long.BYTES;
 
+  private static final long CACHE_LINE_BYTES = 64;
+  private static final int TOUCHED_LINES = 5;
+
   private static final int VERSION = 0;
   private static final int TENURE = 8;
   private static final int SINCE = 16;
@@ -143,9 +146,14 @@ public final class Entry implements Payload.OffHeap {
     out.writeBytes(memory.asSlice(valueOffset(), length()).asByteBuffer());
   }
 
-  /** Reads from both cache lines that the header may lie in. */
+  /** Loads the header, the key and a small value, without waiting to learn where they end. */
   long touch() {
-    return tenureId() + memory.get(JAVA_BYTE, offset + KEY);
+    long last = memory.byteSize() - 1;
+    long sum = 0;
+    for (int line = 0; line < TOUCHED_LINES; line++) {
+      sum += memory.get(JAVA_BYTE, Math.min(last, offset + line * CACHE_LINE_BYTES));
+    }
+    return sum;
   }
 
   /** Static, as it is too large to inline, and would force each entry onto the heap. */
