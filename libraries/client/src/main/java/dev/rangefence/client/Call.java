@@ -10,8 +10,10 @@ abstract class Call {
 
   long sentMillis;
 
-  /** The clock once the reply in hand had arrived. */
+  /** The clocks once the reply in hand had arrived, the wall clock read last. */
   long repliedNanos;
+
+  long repliedMillis;
 
   /** Called once, at the moment of sending. */
   abstract Request send();

@@ -238,12 +238,13 @@ final class Connection implements Receiver<CacheMessage> {
       return;
     }
     call.repliedNanos = nowNanos;
+    call.repliedMillis = clock.wallMillis();
     window.replyTook(nowNanos - call.sentNanos);
     if (reply instanceof Reply.Answers answers) {
-      leases.extend(call, answers.leaseNanos(), nowNanos);
+      leases.extend(call, answers.leaseNanos());
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {
-      leases.extend(call, pong.leaseNanos(), nowNanos);
+      leases.extend(call, pong.leaseNanos());
       listener.onEpochSeen(this, pong.mapEpoch());
     } else if (reply instanceof Reply.Listed listed) {
       listener.onEpochSeen(this, listed.mapEpoch());

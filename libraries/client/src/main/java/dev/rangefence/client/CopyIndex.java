@@ -1,7 +1,7 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Touch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

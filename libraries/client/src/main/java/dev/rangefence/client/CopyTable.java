@@ -1,10 +1,10 @@
 package dev.rangefence.client;
 
-import dev.rangefence.protocol.AnswerBatch;
-import dev.rangefence.protocol.AskBatch;
-import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Touch;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,14 +1,15 @@
 package dev.rangefence.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The running totals behind {@link ClientStats}. */
 final class Counters {
   final LongAdder local = new LongAdder();
-  final LongAdder revalidated = new LongAdder();
-  final LongAdder sentWhole = new LongAdder();
-  final LongAdder throughBackup = new LongAdder();
-  final LongAdder valueBytesReceived = new LongAdder();
+  final LoopCounter revalidated = new LoopCounter();
+  final LoopCounter sentWhole = new LoopCounter();
+  final LoopCounter throughBackup = new LoopCounter();
+  final LoopCounter valueBytesReceived = new LoopCounter();
   final LongAdder redirects = new LongAdder();
   final LongAdder recalls = new LongAdder();
   final LongAdder queries = new LongAdder();
@@ -29,5 +30,18 @@ final class Counters {
         queries.sum(),
         secondRounds.sum(),
         reruns.sum());
+  }
+
+  /** Only the loop adds, so a key costs no locked instruction. Any thread reads. */
+  static final class LoopCounter {
+    private final AtomicLong total = new AtomicLong();
+
+    void add(long amount) {
+      total.setRelease(total.getPlain() + amount);
+    }
+
+    long sum() {
+      return total.get();
+    }
   }
 }

@@ -39,7 +39,7 @@ final class PageCall extends Call {
       return true;
     }
     if (reply instanceof Reply.Listed listed) {
-      want.query().answer(want.slot(), listed, repliedNanos - listed.ageNanos(), sentNanos);
+      want.query().answer(want.slot(), listed, repliedNanos - listed.ageNanos(), this);
     } else if (responsible && reply instanceof Reply.Refused refused) {
       reads.declined(want, connection, backup, mapEpoch, refused.why(), refused.cause());
     } else if (responsible) {

@@ -92,7 +92,7 @@ final class Query<T> extends Operation<T> {
       return;
     }
     if (openCount == 0) {
-      endRound();
+      endRound(reads.clock().nanos(), reads.clock().wallMillis());
     } else {
       ask();
     }
@@ -108,28 +108,28 @@ final class Query<T> extends Operation<T> {
     }
   }
 
-  /** The key in {@code slot}, or null if this round needs no answer for it. */
-  @Nullable Key needed(int slot) {
-    return done() || !open[slot] ? null : set.key(slot);
+  /** Whether this round still waits for an answer in {@code slot}. */
+  boolean needs(int slot) {
+    return open[slot] && !done();
   }
 
   int round() {
     return round;
   }
 
-  /** To be used only while some key is {@link #needed}. */
+  /** To be used only while it {@link #needs} some answer. */
   ReadSet set() {
     return set;
   }
 
   /**
-   * Takes an answer that is {@link #needed}. Once the frame that it came in has been gone through,
+   * Takes an answer that it {@link #needs}. Once the frame that it came in has been gone through,
    * the caller must call {@link #outliveFrame}.
    */
-  void answer(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+  void answer(int slot, long version, Payload value, long fromNanos, Call call, long group) {
     int heldBytes = set.value(slot).length();
-    record(slot, version, value, fromNanos, untilNanos, group);
-    answered(slot, (long) set.value(slot).length() - heldBytes);
+    record(slot, version, value, fromNanos, call.sentNanos, group);
+    answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
@@ -146,16 +146,16 @@ final class Query<T> extends Operation<T> {
     }
   }
 
-  /** Takes a page that is {@link #needed}. */
-  void answer(int slot, Reply.Listed page, long fromNanos, long untilNanos) {
-    answered(slot, set.record(slot, page, fromNanos, untilNanos));
+  /** Takes a page that it {@link #needs}. */
+  void answer(int slot, Reply.Listed page, long fromNanos, Call call) {
+    answered(slot, set.record(slot, page, fromNanos, call.sentNanos), call);
   }
 
-  private void answered(int slot, long grownBytes) {
+  private void answered(int slot, long grownBytes, Call call) {
     open[slot] = false;
     gather(grownBytes);
     if (!done() && (--openCount == 0 || set.isContradicted())) {
-      endRound();
+      endRound(call.repliedNanos, call.repliedMillis);
     }
   }
 
@@ -166,13 +166,12 @@ final class Query<T> extends Operation<T> {
     }
   }
 
-  private void endRound() {
+  /** Takes the clocks as they were once the last answer had arrived, the wall clock read last. */
+  private void endRound(long nowNanos, long nowMillis) {
     if (set.mayMixClusters(reads.clusterNumber())) {
       fail(new Failure(Reason.UNAVAILABLE, "the cluster was created anew during the read"));
       return;
     }
-    long nowNanos = reads.clock().nanos();
-    long nowMillis = reads.clock().wallMillis();
     set.checkClocks(nowNanos, nowMillis);
     if (set.isContradicted() || set.isSnapshot() || confirmByLeases(nowNanos, nowMillis)) {
       deliver();

@@ -32,10 +32,10 @@ final class ReadLeases {
   }
 
   /** R1: counts from when {@code call} was sent, and first drops all leases if they have lapsed. */
-  void extend(Call call, long leaseNanos, long nowNanos) {
+  void extend(Call call, long leaseNanos) {
     long toNanos = call.sentNanos + leaseNanos;
     long toMillis = call.sentMillis + TimeUnit.NANOSECONDS.toMillis(leaseNanos);
-    if (term.covers(nowNanos, clock.wallMillis())) {
+    if (term.covers(call.repliedNanos, call.repliedMillis)) {
       term.extend(toNanos, toMillis);
     } else {
       term.end();

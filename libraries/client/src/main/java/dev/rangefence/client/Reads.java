@@ -41,7 +41,7 @@ final class Reads {
    */
   record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held) {
     boolean needed() {
-      return query.needed(slot) != null && query.round() == round;
+      return query.needs(slot) && query.round() == round;
     }
   }
 
@@ -104,10 +104,10 @@ final class Reads {
 
   /** Makes one attempt at a key or page of {@code query}, unless it has its answer by now. */
   void route(Query<?> query, int slot, int refusals, boolean avoidOwner) {
-    Key key = query.needed(slot);
-    if (key == null) {
+    if (!query.needs(slot)) {
       return;
     }
+    Key key = query.set().key(slot);
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
       ask(owner, false, query, slot, refusals);
@@ -291,16 +291,14 @@ final class Reads {
           fromNanos = copy.sinceNanos;
         }
         Payload best = copy != null ? copy.value() : Objects.requireNonNullElse(whole, value);
-        want.query.answer(want.slot, version, best, fromNanos, sentNanos, group);
+        want.query.answer(want.slot, version, best, fromNanos, this, group);
       }
     }
 
     private void count(Want want, boolean revalidated) {
       if (!want.query.set().isAnswered(want.slot)) {
-        (revalidated ? counters.revalidated : counters.sentWhole).increment();
-        if (backup) {
-          counters.throughBackup.increment();
-        }
+        (revalidated ? counters.revalidated : counters.sentWhole).add(1);
+        counters.throughBackup.add(backup ? 1 : 0);
       }
     }
 

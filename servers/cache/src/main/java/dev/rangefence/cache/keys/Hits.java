@@ -1,12 +1,12 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.core.internal.Touch;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Touch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.rangefence.cache.memory;
 
-import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Touch;
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
