@@ -81,30 +81,22 @@ final class CopyIndex {
     return null;
   }
 
-  /** As {@link #find}, but a step at a time for all keys, so that their cache misses overlap. */
-  @Nullable Copy[] findAll(Key[] keys) {
+  /** Makes it quicker to {@link #find} these keys. See {@link Touch}. */
+  void touch(Key[] keys) {
     Table now = table;
-    @Nullable Copy[] found = new Copy[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      long matches = now.matches(keys[i].hashCode());
-      Copy likely = now.first(keys[i].hashCode(), matches);
-      found[i] = matches == 0 ? null : likely;
-    }
     long touched = 0;
-    for (Copy likely : found) {
+    for (Key key : keys) {
+      touched += now.matches(key.hashCode());
+    }
+    for (Key key : keys) {
+      long matches = now.matches(key.hashCode());
+      Copy likely = matches == 0 ? null : now.first(key.hashCode(), matches);
       touched += likely == null ? 0 : likely.touch();
     }
     Touch.keep(touched);
-    for (int i = 0; i < keys.length; i++) {
-      Copy likely = found[i];
-      if (likely != null && !likely.isOf(keys[i])) {
-        found[i] = find(keys[i]);
-      }
-    }
-    return found;
   }
 
-  /** See {@link Touch}. */
+  /** Loads what tells whether a key with this hash is held. */
   long touch(int hash) {
     return table.matches(hash);
   }

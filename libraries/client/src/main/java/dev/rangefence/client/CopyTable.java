@@ -29,8 +29,6 @@ final class CopyTable {
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
 
-  private static final Copy[] NO_COPIES = {};
-
   private final boolean revalidates;
   private final boolean leases;
   private final long limitBytes;
@@ -54,31 +52,31 @@ final class CopyTable {
     this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
   }
 
+  /** Makes it quicker to {@link #findLeased} these keys. Any thread may call this. */
+  void prepareToFind(Key[] keys) {
+    if (leases && keys.length > 1) {
+      index.touch(keys);
+    }
+  }
+
   /**
-   * Finds the copy that may answer each key with no message, or null. Any thread may call this.
+   * Finds the copy that may answer the key with no message. Any thread may call this.
    *
-   * <p>Takes the clocks as they were before the call. Each copy found was storage's latest at that
+   * <p>Takes the clocks as they were before the call. A copy found was storage's latest at that
    * time or later.
    */
-  @Nullable Copy[] findLeased(Key[] keys, long nowNanos, long nowMillis) {
-    if (!leases) {
-      return NO_COPIES;
+  @Nullable Copy findLeased(Key key, long nowNanos, long nowMillis) {
+    Copy copy = leases ? index.find(key) : null;
+    if (copy == null) {
+      return null;
     }
-    float unit = popularity.unit();
-    @Nullable Copy[] found = index.findAll(keys);
-    for (int i = 0; i < found.length; i++) {
-      Copy copy = found[i];
-      if (copy != null) {
-        LeaseTerm term = copy.term;
-        if (term != null && term.covers(nowNanos, nowMillis)) {
-          term.markUsed();
-          copy.countRead(unit);
-        } else {
-          found[i] = null;
-        }
-      }
+    LeaseTerm term = copy.term;
+    if (term == null || !term.covers(nowNanos, nowMillis)) {
+      return null;
     }
-    return found;
+    term.markUsed();
+    copy.countRead(popularity.unit());
+    return copy;
   }
 
   /** Takes the leases off these keys' copies (R2), and returns how many had one. */

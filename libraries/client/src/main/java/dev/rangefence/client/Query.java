@@ -59,10 +59,11 @@ final class Query<T> extends Operation<T> {
    * ends if nothing more is needed. On the caller's thread, before the query is handed in.
    */
   void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
-    @Nullable Copy[] leased = reads.copies().findLeased(newKeys, nowNanos, nowMillis);
+    CopyTable copies = reads.copies();
+    copies.prepareToFind(newKeys);
     int first = set.size() - newKeys.length;
     for (int i = 0; i < newKeys.length && !done(); i++) {
-      Copy copy = i < leased.length ? leased[i] : null;
+      Copy copy = copies.findLeased(newKeys[i], nowNanos, nowMillis);
       if (copy == null) {
         open(first + i);
       } else {

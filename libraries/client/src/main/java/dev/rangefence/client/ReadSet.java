@@ -28,12 +28,14 @@ final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
   private static final long WALL_SLACK_MILLIS = 2;
 
+  private static final Payload[] NO_VALUES = {};
+
   private final Spans spans;
   private final int clusterNumber;
   private Key[] keys;
   private long[] versions;
 
-  /** Null until the slot's first answer. Empty for no value. */
+  /** Null where there is no answer yet, and for a page. Empty if the set holds no values. */
   private @Nullable Payload[] values;
 
   /** By slot. Most sets have none. */
@@ -43,7 +45,7 @@ final class ReadSet {
   private @Nullable BitSet shown;
 
   /** If there is one, it gets each answer at once, and the set holds no value. */
-  private @Nullable ProvisionalReader provisional;
+  private final @Nullable ProvisionalReader provisional;
 
   private boolean contradicted;
   private long clockCheckNanos;
@@ -51,18 +53,24 @@ final class ReadSet {
 
   /** Takes the clocks as they were at the start of the read, the wall clock read first. */
   ReadSet(Key[] keys, int clusterNumber, long startNanos, long startMillis) {
+    this(keys, null, clusterNumber, startNanos, startMillis);
+  }
+
+  /** What {@code provisional} throws is thrown from {@code record}. */
+  ReadSet(
+      Key[] keys,
+      @Nullable ProvisionalReader provisional,
+      int clusterNumber,
+      long startNanos,
+      long startMillis) {
     this.clusterNumber = clusterNumber;
     this.keys = keys;
     this.versions = new long[keys.length];
-    this.values = new Payload[keys.length];
+    this.values = provisional == null ? new Payload[keys.length] : NO_VALUES;
+    this.provisional = provisional;
     this.spans = new Spans(keys.length, startNanos);
     this.clockCheckNanos = startNanos;
     this.clockCheckMillis = startMillis;
-  }
-
-  /** Call it before the first answer. What {@code reader} throws is thrown from {@code record}. */
-  void lendAtOnceTo(ProvisionalReader reader) {
-    provisional = reader;
   }
 
   boolean holdsValues() {
@@ -109,7 +117,7 @@ final class ReadSet {
   }
 
   boolean isAnswered(int slot) {
-    return values[slot] != null;
+    return spans.isSet(slot);
   }
 
   /** 0 if the key has no value, or no answer yet. */
@@ -119,13 +127,13 @@ final class ReadSet {
 
   /** Empty if the key has no value, or no answer yet. It may be {@link LentBytes}. */
   Payload value(int slot) {
-    Payload value = values[slot];
+    Payload value = holdsValues() ? values[slot] : null;
     return value == null ? Bytes.EMPTY : value;
   }
 
   long heldBytes() {
     long bytes = 0;
-    for (int slot = 0; slot < keys.length; slot++) {
+    for (int slot = 0; slot < values.length; slot++) {
       bytes += value(slot).length();
     }
     return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
@@ -133,7 +141,8 @@ final class ReadSet {
 
   /** Takes an answer, with the times and the group that {@link Spans} describes. */
   void record(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
-    boolean same = isAnswered(slot) && versions[slot] == version;
+    boolean replaces = isAnswered(slot);
+    boolean same = replaces && versions[slot] == version;
     // A version never comes back, but between two absences the key may have had a value.
     if (same && version != 0) {
       spans.extend(slot, fromNanos, untilNanos, group);
@@ -142,10 +151,10 @@ final class ReadSet {
     }
     if (!same) {
       contradicted |= shown != null && shown.get(slot);
-      boolean replaces = isAnswered(slot);
       versions[slot] = version;
-      values[slot] = provisional == null ? value : Bytes.EMPTY;
-      if (provisional != null) {
+      if (provisional == null) {
+        values[slot] = value;
+      } else {
         if (replaces) {
           provisional.withdrawn(slot);
         }
@@ -162,7 +171,6 @@ final class ReadSet {
     PageSlot page = Objects.requireNonNull(pages.get(slot));
     long bytesBefore = page.bytes;
     spans.set(slot, fromNanos, untilNanos, Spans.ALONE);
-    values[slot] = Bytes.EMPTY;
     contradicted |= page.replace(answer) && shown != null && shown.get(slot);
     return page.bytes - bytesBefore;
   }

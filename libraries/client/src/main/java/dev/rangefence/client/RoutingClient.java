@@ -83,10 +83,7 @@ final class RoutingClient implements RangefenceClient {
     }
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
-    ReadSet set = new ReadSet(keys, reads.clusterNumber(), nowNanos, nowMillis);
-    if (atOnce != null) {
-      set.lendAtOnceTo(atOnce);
-    }
+    ReadSet set = new ReadSet(keys, atOnce, reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
     return read(query, keys, nowNanos, nowMillis);
   }

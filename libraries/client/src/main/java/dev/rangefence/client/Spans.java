@@ -50,6 +50,10 @@ final class Spans {
     rows[slot * ROW + GROUP] = group == ALONE ? -1L - slot : group;
   }
 
+  boolean isSet(int slot) {
+    return rows[slot * ROW + GROUP] != 0;
+  }
+
   /** As {@link #set}, for a later answer that is known to be of the same span. */
   void extend(int slot, long fromNanos, long untilNanos, long group) {
     long earlierFrom = rows[slot * ROW + FROM];

@@ -32,7 +32,7 @@ final class ClientRacesTest {
             index.add(new Copy(NEIGHBOUR, 2, Bytes.EMPTY, 0, 1, 1));
           },
           () -> {
-            Copy found = index.findAll(new Key[] {KEY})[0];
+            Copy found = index.find(KEY);
             require(found == null || found.version() == 1, "the copy is the key's own");
           });
     });

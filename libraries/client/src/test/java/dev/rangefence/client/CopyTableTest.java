@@ -99,16 +99,16 @@ class CopyTableTest {
    */
   @Example
   void aReaderOnAnotherThreadNeverSeesARecalledVersion() {
-    Key[] one = {keys[0]};
+    Key one = keys[0];
     LeaseTerm endless = new LeaseTerm(CLOCK.nanos() + (1L << 60), Long.MAX_VALUE);
     AtomicLong committed = new AtomicLong(1);
-    learn(table, one[0], value(1, 1), endless);
+    learn(table, one, value(1, 1), endless);
     CompletableFuture<Void> reader =
         CompletableFuture.runAsync(
             () -> {
               for (int hits = 0; hits < 200_000; ) {
                 long atLeast = committed.get();
-                Copy answer = table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis())[0];
+                Copy answer = table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis());
                 if (answer != null) {
                   assertThat(answer.version()).isGreaterThanOrEqualTo(atLeast);
                   hits++;
@@ -119,9 +119,9 @@ class CopyTableTest {
     while (!reader.isDone()) {
       table.recall(List.of(one));
       long version = committed.incrementAndGet();
-      learn(table, one[0], value(1, version), endless);
-      learn(table, one[0], value(1, version - 1), null);
-      learn(table, one[0], value(1, version), endless);
+      learn(table, one, value(1, version), endless);
+      learn(table, one, value(1, version - 1), null);
+      learn(table, one, value(1, version), endless);
     }
     reader.join();
   }
