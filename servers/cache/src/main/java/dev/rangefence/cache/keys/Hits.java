@@ -40,10 +40,9 @@ public final class Hits implements AutoCloseable {
       touched += entries.touchSlot(keys.get(i));
     }
     for (int i = 0; i < keys.size(); i++) {
-      touched += shared.keySets().touch(keys.get(i));
-    }
-    for (int i = 0; i < keys.size(); i++) {
-      touched += entries.touchEntry(keys.get(i));
+      Key key = keys.get(i);
+      long place = entries.guess(key);
+      touched += place == Entries.NOWHERE ? shared.keySets().touch(key) : entries.at(place).touch();
     }
     Touch.keep(touched);
   }

@@ -88,9 +88,9 @@ public final class Entries {
     return index.touchSlot(key);
   }
 
-  /** Loads the start of what is most likely the key's entry. This is the second step. */
-  public long touchEntry(Key key) {
-    return index.touchEntry(key);
+  /** The place that {@link #locate} will most likely give. It may be another key's. */
+  public long guess(Key key) {
+    return index.guess(key);
   }
 
   /**

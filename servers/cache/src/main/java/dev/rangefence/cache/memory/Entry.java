@@ -147,7 +147,7 @@ public final class Entry implements Payload.OffHeap {
   }
 
   /** Loads the header, the key and a small value, without waiting to learn where they end. */
-  long touch() {
+  public long touch() {
     long last = memory.byteSize() - 1;
     long sum = 0;
     for (int line = 0; line < TOUCHED_LINES; line++) {

@@ -75,15 +75,15 @@ final class Index {
     return (long) SLOT.getAcquire(table, home(hashBits(key.hashCode()), table.length - 1));
   }
 
-  /** Loads the start of what is most likely the key's entry. Returns nothing of meaning. */
-  long touchEntry(Key key) {
+  /** As {@link #locate}, but by the hash alone, so that it reads no entry. */
+  long guess(Key key) {
     long[] table = tables.get(Slices.of(key.position()));
     int mask = table.length - 1;
     int hash = hashBits(key.hashCode());
     for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getAcquire(table, at);
       if (slot == 0 || hashOf(slot) == hash) {
-        return slot == 0 ? 0 : entryOf(slot).touch();
+        return slot;
       }
     }
   }
