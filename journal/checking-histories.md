@@ -76,7 +76,14 @@ page is a look at each of them within its bounds, and a phantom is a wrong "abse
 "Absent" is the weak spot again. For one key, taking the earliest delete that fits is exact. Across keys it is not, since that choice
 can close a cycle which a later delete would not. So such an answer is only held to lie between the first and the last delete that
 real time allows. Against an exhaustive search of 20,000 histories of eight transactions, the checker is exact without deletes. Half of the
-histories have deletes, packed far more tightly than in any run, and it missed 212 of the 11,727 anomalies. The guess had been fewer than 200.
+histories have deletes, packed far more tightly than in any run, and it missed 212 of the 11,727 anomalies. The test allowed 1% of the histories, and
+was wrongly loosened to 2% for that. It is back at 1%, because the checker now narrows each answer's choice of deletes by what the graph shows:
+
+| A delete is ruled out | Histories with a missed anomaly, of 20,000 |
+|---|---|
+| By the answer's own call and return | 212 |
+| Also by the earliest and latest instants that other keys impose | 172 |
+| Also by a short way in the graph, which would close a cycle | 0 |
 
 Bugs planted in a copy of the jars, under `verify snapshots --short --seed 1`:
 

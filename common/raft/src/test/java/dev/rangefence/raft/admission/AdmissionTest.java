@@ -292,6 +292,20 @@ class AdmissionTest {
   }
 
   @Test
+  void aDiskThatLostOnlyItsLastVoteDoesNotCastItAgain() {
+    found(3);
+    nodes.forEach(node -> node.leader = null);
+    node(0).kill();
+    long votedTerm = node(1).disk.term() + 1;
+    node(1).disk = new Disk(node(1).disk.roster(), votedTerm, node(1).disk.last());
+    node(0).start();
+    settle();
+
+    assertThat(node(0).admission.mayStand()).isTrue();
+    assertThat(node(0).disk.term()).isGreaterThan(votedTerm);
+  }
+
+  @Test
   void aFloorThatDiedWithItsHolderIsGivenUp() {
     found(3);
     nodes.forEach(Node::kill);

@@ -68,6 +68,13 @@ final class Absences {
   @Nullable Candidates candidatesFor(Operation answer) {
     int first = firstWhere(order.size(), i -> endsBefore[i] >= answer.startNanos());
     int last = firstWhere(order.size(), i -> beginsAfter[i] > answer.endNanos()) - 1;
+    return candidatesAmong(first, last, answer);
+  }
+
+  /** The spans from {@code from} to {@code to}, less those at either end that had a value. */
+  @Nullable Candidates candidatesAmong(int from, int to, Operation answer) {
+    int first = from;
+    int last = to;
     if (!deletesBegunBy(answer.endNanos(), 1)) {
       first = absent.nextSetBit(first);
       last = absent.previousSetBit(last);
@@ -136,7 +143,7 @@ final class Absences {
   }
 
   /** The first index of which {@code holds} is true, or {@code count}. It stays true from there. */
-  private static int firstWhere(int count, IntPredicate holds) {
+  static int firstWhere(int count, IntPredicate holds) {
     int low = 0;
     int high = count;
     while (low < high) {

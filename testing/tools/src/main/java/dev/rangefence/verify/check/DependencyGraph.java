@@ -1,9 +1,12 @@
 package dev.rangefence.verify.check;
 
 import dev.rangefence.verify.history.Operation;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 final class DependencyGraph {
   private static final int NONE = -1;
   private static final int MAX_PROOF = 12;
+  private static final int MAX_SEARCH_STEPS = 128;
 
   private final Map<Long, Integer> nodesByTransaction = new HashMap<>();
 
   // By node.
   private int nodes;
-  private long[] earliestNanos = new long[1];
-  private long[] latestNanos = new long[1];
+  private long[] startNanos = new long[1];
+  private long[] endNanos = new long[1];
   private int[] firstEdgeOut = new int[1];
-  private int[] edgesIn = new int[1];
+
+  // By node, as of the last call of violations.
+  private long[] earliestNanos = {};
+  private long[] latestNanos = {};
 
   // By edge. One between two moments has no operation.
   private final List<@Nullable Operation> reasons = new ArrayList<>();
@@ -47,21 +54,52 @@ final class DependencyGraph {
     return first;
   }
 
-  /** Requires that the transaction of {@code operation} lies between two moments. */
-  void place(Operation operation, int after, int before) {
-    int node =
-        operation.transaction() == Operation.ALONE
-            ? addNode(operation.startNanos(), operation.endNanos())
-            : nodesByTransaction.computeIfAbsent(
-                operation.transaction(),
-                _ -> addNode(operation.startNanos(), operation.endNanos()));
+  /** The node of the transaction that {@code operation} is part of. */
+  int addTransaction(Operation operation) {
+    return operation.transaction() == Operation.ALONE
+        ? addNode(operation.startNanos(), operation.endNanos())
+        : nodesByTransaction.computeIfAbsent(
+            operation.transaction(), _ -> addNode(operation.startNanos(), operation.endNanos()));
+  }
+
+  /** Requires that {@code node} lies between two moments, because of {@code operation}. */
+  void place(int node, Operation operation, int after, int before) {
     addEdge(after, node, operation);
     addEdge(node, before, operation);
   }
 
-  /** Uses the graph up. What follows a cycle is not examined. */
+  /** False only if {@code second} must come first. Call it after finding no violations. */
+  boolean mayPrecede(int first, int second) {
+    return earliestNanos[first] <= latestNanos[second] && !findsWay(second, first);
+  }
+
+  /** Gives up on a long way, since time usually shows those. */
+  private boolean findsWay(int from, int to) {
+    Set<Integer> seen = new HashSet<>();
+    Deque<Integer> open = new ArrayDeque<>(List.of(from));
+    int steps = 0;
+    while (!open.isEmpty()) {
+      for (int edge = firstEdgeOut[open.remove()]; edge != NONE; edge = nextEdgeOut[edge]) {
+        int next = targets[edge];
+        steps++;
+        if (next == to || steps > MAX_SEARCH_STEPS) {
+          return next == to;
+        } else if (earliestNanos[next] <= earliestNanos[to] && seen.add(next)) {
+          open.add(next);
+        }
+      }
+    }
+    return false;
+  }
+
+  /** What follows a cycle is not examined. */
   List<Violation> violations() {
     List<Violation> violations = new ArrayList<>();
+    earliestNanos = Arrays.copyOf(startNanos, nodes);
+    int[] edgesIn = new int[nodes];
+    for (int edge = 0; edge < reasons.size(); edge++) {
+      edgesIn[targets[edge]]++;
+    }
     int[] delayedBy = new int[nodes];
     Arrays.fill(delayedBy, NONE);
     int[] ready = new int[nodes];
@@ -73,7 +111,7 @@ final class DependencyGraph {
     }
     for (int done = 0; done < found; done++) {
       int node = ready[done];
-      if (earliestNanos[node] > latestNanos[node]) {
+      if (earliestNanos[node] > endNanos[node]) {
         violations.add(
             violation("returned before something began that it depends on", delayedBy, node));
         // Those who depend on it are not blamed as well.
@@ -92,13 +130,25 @@ final class DependencyGraph {
       }
     }
     if (found < nodes) {
-      violations.add(cycle());
+      violations.add(cycle(edgesIn));
+    } else {
+      findLatestInstants(ready);
     }
     return violations;
   }
 
+  private void findLatestInstants(int[] topologicalOrder) {
+    latestNanos = Arrays.copyOf(endNanos, nodes);
+    for (int i = nodes - 1; i >= 0; i--) {
+      int node = topologicalOrder[i];
+      for (int edge = firstEdgeOut[node]; edge != NONE; edge = nextEdgeOut[edge]) {
+        latestNanos[node] = Math.min(latestNanos[node], latestNanos[targets[edge]]);
+      }
+    }
+  }
+
   /** Each node that is left has a predecessor that is left too, so a walk back ends in a cycle. */
-  private Violation cycle() {
+  private Violation cycle(int[] edgesIn) {
     int[] blockedBy = new int[nodes];
     int node = NONE;
     for (int edge = 0; edge < reasons.size(); edge++) {
@@ -132,15 +182,14 @@ final class DependencyGraph {
     return new Violation(what, way.stream().limit(MAX_PROOF).toList().reversed());
   }
 
-  private int addNode(long startNanos, long endNanos) {
-    if (nodes == edgesIn.length) {
-      earliestNanos = Arrays.copyOf(earliestNanos, 2 * nodes);
-      latestNanos = Arrays.copyOf(latestNanos, 2 * nodes);
+  private int addNode(long fromNanos, long toNanos) {
+    if (nodes == firstEdgeOut.length) {
+      startNanos = Arrays.copyOf(startNanos, 2 * nodes);
+      endNanos = Arrays.copyOf(endNanos, 2 * nodes);
       firstEdgeOut = Arrays.copyOf(firstEdgeOut, 2 * nodes);
-      edgesIn = Arrays.copyOf(edgesIn, 2 * nodes);
     }
-    earliestNanos[nodes] = startNanos;
-    latestNanos[nodes] = endNanos;
+    startNanos[nodes] = fromNanos;
+    endNanos[nodes] = toNanos;
     firstEdgeOut[nodes] = NONE;
     nodes++;
     return nodes - 1;
@@ -158,6 +207,5 @@ final class DependencyGraph {
     targets[edge] = target;
     nextEdgeOut[edge] = firstEdgeOut[source];
     firstEdgeOut[source] = edge;
-    edgesIn[target]++;
   }
 }

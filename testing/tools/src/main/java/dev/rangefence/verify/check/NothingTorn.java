@@ -19,20 +19,23 @@ import java.util.Map;
  * DependencyGraph}, which finds out whether any choice of instants meets them all.
  *
  * <p>It never rejects a history that is strictly serializable in the order of its versions. It is
- * exact but for answers of "absent", which name no version: one that real time lets belong to
- * several deletes must only follow the first of them and precede the put after the last. A delete
- * of unknown outcome may land at any time, so it leaves such answers about its key to real time.
+ * exact but for answers of "absent", which name no version: see {@link PlacedAbsence}. A delete of
+ * unknown outcome may land at any time, so it leaves such answers about its key to real time.
  */
 public final class NothingTorn implements Checker {
+  /** Each round takes linear time, and hardly any history gains from more than two. */
+  private static final int MAX_NARROWINGS = 8;
+
   @Override
   public Verdict check(History history) {
     List<Violation> violations = new ArrayList<>();
     for (History life : history.lives()) {
       DependencyGraph graph = new DependencyGraph();
+      List<PlacedAbsence> ambiguous = new ArrayList<>();
       new History(withSeenWritesApplied(life.operations()), List.of())
           .byKey()
-          .forEach(operations -> addKey(operations, graph));
-      violations.addAll(graph.violations());
+          .forEach(operations -> addKey(operations, graph, ambiguous));
+      violations.addAll(violationsOf(graph, ambiguous));
     }
     String evidence =
         "%,d reads of several keys, %,d listings or checks, %,d batches"
@@ -42,6 +45,22 @@ public final class NothingTorn implements Checker {
                 transactions(history, Kind.PUT));
     return new Verdict(
         "no read or batch is torn: all are strictly serializable", evidence, violations);
+  }
+
+  private static List<Violation> violationsOf(
+      DependencyGraph graph, List<PlacedAbsence> ambiguous) {
+    List<Violation> violations = graph.violations();
+    for (int round = 0; round < MAX_NARROWINGS && violations.isEmpty(); round++) {
+      boolean narrowed = false;
+      for (PlacedAbsence absence : ambiguous) {
+        narrowed |= absence.narrow();
+      }
+      if (!narrowed) {
+        break;
+      }
+      violations = graph.violations();
+    }
+    return violations;
   }
 
   private static long transactions(History history, Kind kind) {
@@ -86,7 +105,8 @@ public final class NothingTorn implements Checker {
    * keeps the edges as few as the operations. A write's condition needs none: {@link NothingStale}
    * checks it against the version just before the write's own.
    */
-  private static void addKey(List<Operation> operations, DependencyGraph graph) {
+  private static void addKey(
+      List<Operation> operations, DependencyGraph graph, List<PlacedAbsence> ambiguous) {
     Linearizability key = Linearizability.of(operations);
     long[] versions = key.order().stream().mapToLong(span -> span.version).toArray();
     Absences absences = key.absences();
@@ -94,12 +114,17 @@ public final class NothingTorn implements Checker {
     for (Operation operation : operations) {
       int span = Arrays.binarySearch(versions, operation.version());
       if (operation.isCommit()) {
-        graph.place(operation, first + 2 * span, first + 2 * span + 1);
+        graph.place(
+            graph.addTransaction(operation), operation, first + 2 * span, first + 2 * span + 1);
       } else if (operation.isObservation() && span > 0) {
-        graph.place(operation, first + 2 * span + 1, first + 2 * span + 2);
+        graph.place(
+            graph.addTransaction(operation), operation, first + 2 * span + 1, first + 2 * span + 2);
       } else if (operation.isObservation()
-          && absences.candidatesFor(operation) instanceof Absences.Candidates(int from, int to)) {
-        graph.place(operation, first + 2 * from + 1, first + 2 * to + 2);
+          && absences.candidatesFor(operation) instanceof Absences.Candidates candidates) {
+        PlacedAbsence absence = new PlacedAbsence(graph, operation, absences, first, candidates);
+        if (absence.isAmbiguous()) {
+          ambiguous.add(absence);
+        }
       }
     }
   }

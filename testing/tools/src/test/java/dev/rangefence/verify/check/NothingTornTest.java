@@ -129,7 +129,7 @@ class NothingTornTest {
     Statistics.coverage(coverage -> {
       coverage.check("serializable").percentage(share -> share > 10);
       coverage.check("caught").percentage(share -> share > 10);
-      coverage.check("missed").percentage(share -> share < 2);
+      coverage.check("missed").percentage(share -> share < 1);
     });
   }
 
