@@ -23,9 +23,8 @@ import java.util.stream.Stream;
 /**
  * Gathers a leader's writes and installs into log entries.
  *
- * <p>An entry costs several times what a write in it does, in syncs and wake-ups on three nodes. So
- * while writes overlap, entries keep a few milliseconds apart and each takes more of them. A writer
- * that has the group to itself never waits, and neither does an install.
+ * <p>An entry leaves as soon as the loop has nothing more to add to it, since reads of its keys and
+ * moves wait for it. Under load, entries grow by themselves.
  *
  * <p>Only a few megabytes of writes are in the log's pipeline at once, and the rest wait here. That
  * is what keeps an install quick under any write load, for it goes ahead of those that wait. It is
@@ -41,9 +40,6 @@ final class Committer {
 
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long GAP_NANOS = Duration.ofMillis(4).toNanos();
-  private static final long CROWD_MEMORY_NANOS = 3 * GAP_NANOS;
-
   private record Waiting<T>(T request, long sinceNanos, CompletableFuture<Reply> reply) {}
 
   private final LeaderTerm term;
@@ -54,25 +50,15 @@ final class Committer {
   private long pipelineBytes;
   private int entriesInFlight;
   private boolean flushing;
-  private boolean lingering;
-  private long submittedNanos;
-
-  /** When a write last arrived to find another one open. */
-  private long crowdedNanos;
 
   Committer(LeaderTerm term, Supplier<Reply> notLeader) {
     this.term = term;
     this.notLeader = notLeader;
-    submittedNanos = term.loop.clock().nanos() - GAP_NANOS;
-    crowdedNanos = submittedNanos - CROWD_MEMORY_NANOS;
   }
 
   CompletableFuture<Reply> write(Write write) {
     if (queuedBytes + write.cost() > QUEUE_BYTES) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
-    }
-    if (queuedBytes + pipelineBytes > 0) {
-      crowdedNanos = term.loop.clock().nanos();
     }
     queuedBytes += write.cost();
     return enqueue(writes, write);
@@ -91,8 +77,7 @@ final class Committer {
     while (!writes.isEmpty() && now - writes.element().sinceNanos() > MAX_WAIT_NANOS) {
       takeWrite().reply().complete(new Shed(WriteResult.Reason.OVERLOADED));
     }
-    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT
-        && (!installs.isEmpty() || (mayTakeWrite() && isDue()))) {
+    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT && (!installs.isEmpty() || mayTakeWrite())) {
       submitEntry();
     }
   }
@@ -115,25 +100,6 @@ final class Committer {
       term.loop.execute(this::flush);
     }
     return waiting.reply();
-  }
-
-  /** Whether the waiting writes should go now. If not, this sees to it that they go later. */
-  private boolean isDue() {
-    long now = term.loop.clock().nanos();
-    long waitNanos = submittedNanos + GAP_NANOS - now;
-    if (waitNanos <= 0 || now - crowdedNanos > CROWD_MEMORY_NANOS || queuedBytes >= ENTRY_BYTES) {
-      return true;
-    }
-    if (!lingering) {
-      lingering = true;
-      term.loop.schedule(
-          waitNanos,
-          () -> {
-            lingering = false;
-            flush();
-          });
-    }
-    return false;
   }
 
   private boolean mayTakeWrite() {
@@ -163,7 +129,6 @@ final class Committer {
     }
     long bytes = pipelineBytes - before;
     entriesInFlight++;
-    submittedNanos = term.loop.clock().nanos();
     term.submit(changes)
         .thenAccept(outcome -> {
           entriesInFlight--;
