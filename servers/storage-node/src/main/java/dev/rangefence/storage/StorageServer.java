@@ -3,6 +3,8 @@ package dev.rangefence.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Consensus;
@@ -14,6 +16,7 @@ import dev.rangefence.storage.group.PlacementQueries;
 import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
+import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
@@ -84,6 +87,7 @@ public final class StorageServer {
     server.answer(NodeMessage.PROTOCOL, node.loop, (_, request) -> node.answer(request));
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));
+    server.answer(BackupMessage.PROTOCOL, threads.links().getLast(), node::backUp);
     meters.gauge("rangefence.storage.replicas", node, n -> n.groups.all().size());
     meters.gauge("rangefence.storage.leaders", node, n -> n.led().count());
     meters.gauge(
@@ -157,5 +161,17 @@ public final class StorageServer {
       }
     }
     return completedFuture(new TryAgain(null));
+  }
+
+  private CompletableFuture<BackupMessage> backUp(Peer caller, BackupMessage request) {
+    if (!caller.may(Right.READ) || !caller.may(Right.ADMIN)) {
+      return completedFuture(
+          new BackupMessage.Failed(Kind.REFUSED, "a backup needs the rights 'read' and 'admin'"));
+    }
+    return request instanceof BackupMessage.ToGroup(int id, long view, BackupMessage.Step step)
+            && groups.get(id) instanceof Group group
+        ? group.backUp(view, step)
+        : completedFuture(
+            new BackupMessage.Failed(Kind.UNAVAILABLE, self.name() + " has no such group"));
   }
 }

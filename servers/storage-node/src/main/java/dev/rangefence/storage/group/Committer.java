@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a leader's writes and installs into log entries.
@@ -51,6 +52,9 @@ final class Committer {
   private int entriesInFlight;
   private boolean flushing;
 
+  /** Set while writes are paused. */
+  private @Nullable CompletableFuture<Void> drained;
+
   Committer(LeaderTerm term, Supplier<Reply> notLeader) {
     this.term = term;
     this.notLeader = notLeader;
@@ -80,6 +84,22 @@ final class Committer {
     while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT && (!installs.isEmpty() || mayTakeWrite())) {
       submitEntry();
     }
+    if (drained != null && pipelineBytes == 0) {
+      drained.complete(null);
+    }
+  }
+
+  /** Keeps writes waiting until {@link #resume}. Completes once none is in the log's pipeline. */
+  CompletableFuture<Void> pause() {
+    CompletableFuture<Void> empty = new CompletableFuture<>();
+    drained = empty;
+    flush();
+    return empty;
+  }
+
+  void resume() {
+    drained = null;
+    flush();
   }
 
   /** Turns away all that has not been submitted. */
@@ -103,7 +123,7 @@ final class Committer {
   }
 
   private boolean mayTakeWrite() {
-    return !writes.isEmpty() && pipelineBytes < PIPELINE_BYTES;
+    return drained == null && !writes.isEmpty() && pipelineBytes < PIPELINE_BYTES;
   }
 
   private Waiting<Write> takeWrite() {

@@ -22,6 +22,7 @@ import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.store.Write;
+import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
@@ -77,6 +78,7 @@ public final class Group {
   private final Outside outside;
   private final TabletMachine machine;
   private final Caller<TransferMessage> transfers;
+  private final BackupViews backups;
   private final CompletableFuture<Replica<Command, Result>> replica = new CompletableFuture<>();
   private @Nullable Leading leading;
   private volatile @Nullable LeaderReport leaderReport;
@@ -89,6 +91,7 @@ public final class Group {
     this.context = context;
     this.transfers = new Caller<>(context.network(), TransferMessage.PROTOCOL, loop);
     this.machine = new TabletMachine(id, context.engines(), this::setLeading);
+    this.backups = new BackupViews(loop, machine, context.readers());
     replica.complete(
         context
             .consensus()
@@ -183,6 +186,14 @@ public final class Group {
               publish();
               return tabletInfos();
             }));
+  }
+
+  public CompletableFuture<BackupMessage> backUp(long view, BackupMessage.Step step) {
+    return onLoop(() ->
+        backups.answer(
+            view,
+            step,
+            leading == null ? null : new BackupViews.Lead(leading.term(), leading.committer())));
   }
 
   public CompletableFuture<?> handOver() {

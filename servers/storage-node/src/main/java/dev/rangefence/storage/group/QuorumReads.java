@@ -3,10 +3,8 @@ package dev.rangefence.storage.group;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
-import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
@@ -146,23 +144,8 @@ final class QuorumReads {
               Math.min(
                   cursor.interval().last(),
                   requireNonNull(term.tablets().at(first)).bounds().last());
-          return records -> new Scanned(page(records, scan, last));
+          return records -> new Scanned(records.page(cursor, last, scan.values()));
         });
-  }
-
-  private static Page page(Records records, Scan scan, long last) {
-    Cursor cursor = scan.cursor();
-    Cursor here = new Cursor(new Interval(cursor.interval().first(), last), cursor.after());
-    Records.Slice slice = scan.values() ? records.records(here) : records.keys(here);
-    List<Page.Entry> entries = new ArrayList<>();
-    for (RecordCopy record : slice.records()) {
-      if (record.value() != null) {
-        entries.add(new Page.Entry(record.key(), record.version(), record.value()));
-      }
-    }
-    return new Page(
-        entries,
-        slice.next() == null ? cursor.beyond(last) : cursor.past(slice.records().getLast().key()));
   }
 
   /** {@code plan} runs on the loop, once all of {@code positions} are known to be here. */

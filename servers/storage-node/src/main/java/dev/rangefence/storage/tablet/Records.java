@@ -139,9 +139,19 @@ public final class Records implements AutoCloseable {
     return slice(Rows.HEAD, cursor, true);
   }
 
-  /** The same, with every value left empty. */
-  public Slice keys(Cursor cursor) {
-    return slice(Rows.HEAD, cursor, false);
+  /** The next keys that have a value, up to position {@code last}. */
+  public Page page(Cursor cursor, long last, boolean values) {
+    Cursor here = new Cursor(new Interval(cursor.interval().first(), last), cursor.after());
+    Slice slice = slice(Rows.HEAD, here, values);
+    List<Page.Entry> entries = new ArrayList<>();
+    for (RecordCopy record : slice.records()) {
+      if (record.value() != null) {
+        entries.add(new Page.Entry(record.key(), record.version(), record.value()));
+      }
+    }
+    return new Page(
+        entries,
+        slice.next() == null ? cursor.beyond(last) : cursor.past(slice.records().getLast().key()));
   }
 
   public Slice tombstones(Cursor cursor) {

@@ -29,6 +29,9 @@ public final class Tablet {
   /** Not replicated: lets the leader note which keys change while it copies the tablet. */
   private Consumer<Key> watcher = _ -> {};
 
+  /** Not replicated: how many records this process has seen written here. */
+  private long changes;
+
   Tablet(Image image) {
     route = image.route();
     phase = image.phase();
@@ -58,6 +61,10 @@ public final class Tablet {
 
   public long bytes() {
     return Math.max(0, bytes);
+  }
+
+  public long changes() {
+    return changes;
   }
 
   public boolean isFloorLost() {
@@ -95,6 +102,7 @@ public final class Tablet {
   }
 
   void noteChange(Key key) {
+    changes++;
     watcher.accept(key);
   }
 

@@ -24,6 +24,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   private final int group;
   private final Engine.Opener engines;
   private final Consumer<Boolean> onLeading;
+  private final List<KeptRecords> kept = new ArrayList<>();
   private Tablets tablets = new Tablets();
   private @Nullable Engine engine;
 
@@ -41,6 +42,17 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   /** The records as of the same entry as {@link #tablets}. The caller must close them. */
   public Records records() {
     return new Records(engine().view());
+  }
+
+  /** Like {@link #records}, for a caller that needs them long. It must {@link #release} them. */
+  public KeptRecords keepRecords() {
+    kept.add(new KeptRecords(records()));
+    return kept.getLast();
+  }
+
+  public void release(KeptRecords records) {
+    records.close();
+    kept.remove(records);
   }
 
   @Override
@@ -83,6 +95,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
 
   @Override
   public void restore(Path folder) throws IOException {
+    List.copyOf(kept).forEach(this::release);
     engine().restore(folder);
     load();
   }
@@ -99,6 +112,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
 
   @Override
   public void close() {
+    List.copyOf(kept).forEach(this::release);
     if (engine != null) {
       engine.close();
       engine = null;
