@@ -36,9 +36,11 @@ public sealed interface Reply extends CacheMessage
    * Some of a read's answers. Hits come first, so that a miss never delays them.
    *
    * @param simultaneous whether they were all storage's latest at one instant (S3)
+   * @param trace see {@link Trace}
    */
   @Tag(65)
-  record Answers(long mapEpoch, long leaseNanos, boolean simultaneous, AnswerBatch answers)
+  record Answers(
+      long mapEpoch, long leaseNanos, boolean simultaneous, long trace, AnswerBatch answers)
       implements Reply {}
 
   /**
@@ -58,12 +60,12 @@ public sealed interface Reply extends CacheMessage
     public Answers to(Asker asker) {
       AnswerBatch one =
           new AnswerBatch(1).found(asker.index(), false, ageNanos, version.value(), value);
-      return new Answers(mapEpoch, leaseNanos, false, one);
+      return new Answers(mapEpoch, leaseNanos, false, asker.trace(), one);
     }
   }
 
   /** The key at {@code index} of the read with the number {@code call}. */
-  record Asker(long call, int index) {}
+  record Asker(long call, int index, long trace) {}
 
   /**
    * Storage has committed the write. A delete gets a version too, though reads never show it.

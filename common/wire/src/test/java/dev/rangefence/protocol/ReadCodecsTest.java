@@ -52,7 +52,8 @@ final class ReadCodecsTest {
             .declined(index, why, "a cause");
 
     AnswerBatch got =
-        ((Reply.Answers) CODEC.decode(CODEC.encode(new Reply.Answers(7, 1000, true, sent))))
+        ((Reply.Answers)
+                CODEC.decode(CODEC.encode(new Reply.Answers(7, 1000, true, Trace.NONE, sent))))
             .answers();
 
     assertThat(IntStream.range(0, got.size()).mapToObj(got::kind))

@@ -15,6 +15,12 @@ abstract class Call {
 
   long repliedMillis;
 
+  /** For {@link SlowQueries}: what the reply in hand tells of its time, and the link's best. */
+  long trace;
+
+  long queuedNanos;
+  long fastestNanos;
+
   /** Called once, at the moment of sending. */
   abstract Request send();
 

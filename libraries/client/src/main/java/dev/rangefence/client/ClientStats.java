@@ -1,5 +1,7 @@
 package dev.rangefence.client;
 
+import java.util.Map;
+
 /**
  * Totals since the client was built. Each key that a read answered counts in exactly one of the
  * first three.
@@ -16,6 +18,7 @@ package dev.rangefence.client;
  * @param queries reads, counting each step of a {@link Snapshot} that read new keys
  * @param secondRounds those of the queries that had to ask servers again, to be sure of one instant
  * @param reruns times that the function of a {@link Snapshot} was run again
+ * @param slowQueries where the time of slow queries went
  */
 public record ClientStats(
     long local,
@@ -29,4 +32,5 @@ public record ClientStats(
     long copyBytes,
     long queries,
     long secondRounds,
-    long reruns) {}
+    long reruns,
+    Map<Delay, Delay.Total> slowQueries) {}

@@ -51,6 +51,7 @@ final class Connection implements Receiver<CacheMessage> {
   private final ReadLeases leases;
   private final Link<CacheMessage> link;
   private final ReadWindow window = new ReadWindow();
+  private final Transits transits = new Transits();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Queue<Call> waitingReads = new ArrayDeque<>();
   private final Map<Long, Call> sent = new LinkedHashMap<>();
@@ -240,7 +241,10 @@ final class Connection implements Receiver<CacheMessage> {
     call.repliedNanos = nowNanos;
     call.repliedMillis = clock.wallMillis();
     window.replyTook(nowNanos - call.sentNanos);
+    call.fastestNanos = window.fastestReplyNanos();
     if (reply instanceof Reply.Answers answers) {
+      call.trace = answers.trace();
+      call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
       leases.extend(call, answers.leaseNanos());
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {

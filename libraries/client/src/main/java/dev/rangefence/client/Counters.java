@@ -15,6 +15,7 @@ final class Counters {
   final LongAdder queries = new LongAdder();
   final LongAdder secondRounds = new LongAdder();
   final LongAdder reruns = new LongAdder();
+  final SlowQueries slowQueries = new SlowQueries();
 
   ClientStats toStats(CopyTable copies) {
     return new ClientStats(
@@ -29,7 +30,8 @@ final class Counters {
         copies.usedBytes(),
         queries.sum(),
         secondRounds.sum(),
-        reruns.sum());
+        reruns.sum(),
+        slowQueries.totals());
   }
 
   /** Only the loop adds, so a key costs no locked instruction. Any thread reads. */

@@ -35,6 +35,14 @@ final class Query<T> extends Operation<T> {
   private int round = 1;
   private @Nullable PauseRequests pauses;
 
+  private long startNanos;
+  private long firstRoundNanos;
+
+  /** Once the query is slow: why, and how long it had taken at the end of its last round. */
+  private @Nullable Delay delay;
+
+  private long slowNanos;
+
   /**
    * @param result runs once the set is a snapshot, or is contradicted. Values that are lent last
    *     until it returns.
@@ -59,6 +67,7 @@ final class Query<T> extends Operation<T> {
    * ends if nothing more is needed. On the caller's thread, before the query is handed in.
    */
   void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
+    startNanos = nowNanos;
     CopyTable copies = reads.copies();
     copies.prepareToFind(newKeys);
     int first = set.size() - newKeys.length;
@@ -80,8 +89,14 @@ final class Query<T> extends Operation<T> {
     }
   }
 
+  /** In place of {@link #tryLocally}: has a server asked for every key. */
+  void skipCopies(long nowNanos) {
+    startNanos = nowNanos;
+    IntStream.range(0, open.length).forEach(this::open);
+  }
+
   /** Has this round ask a server for the key in {@code slot}. */
-  void open(int slot) {
+  private void open(int slot) {
     open[slot] = true;
     openCount++;
   }
@@ -156,7 +171,22 @@ final class Query<T> extends Operation<T> {
     open[slot] = false;
     gather(grownBytes);
     if (!done() && (--openCount == 0 || set.isContradicted())) {
+      if (round == 1) {
+        firstRoundNanos = call.repliedNanos - startNanos;
+      }
+      if (SlowQueries.isSlow(startNanos, call)) {
+        blame(call);
+      }
       endRound(call.repliedNanos, call.repliedMillis);
+    }
+  }
+
+  private void blame(Call last) {
+    slowNanos = last.repliedNanos - startNanos;
+    if (round == 1) {
+      delay = SlowQueries.blame(startNanos, last, obstacle != null);
+    } else if (delay == null || slowNanos > 2 * firstRoundNanos) {
+      delay = Delay.SECOND_ROUND;
     }
   }
 
@@ -208,6 +238,9 @@ final class Query<T> extends Operation<T> {
   private void deliver() {
     if (done()) {
       return;
+    }
+    if (delay != null) {
+      reads.counters().slowQueries.add(delay, slowNanos);
     }
     try {
       finish(result.apply(set));

@@ -217,7 +217,7 @@ final class RoutingClient implements RangefenceClient {
       Key[] keys = {key};
       ReadSet set = new ReadSet(keys, reads.clusterNumber(), nowNanos, clock.wallMillis());
       Query<Integer> query = new Query<>(reads, set, ReadSet::size, null, nextReportNanos);
-      query.open(0);
+      query.skipCopies(nowNanos);
       submit(query);
     }
   }

@@ -15,6 +15,7 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
@@ -151,7 +152,9 @@ final class FakeCluster {
       } else if (message instanceof Request.Read read) {
         // One reply a key, last key first: the client must put them in order.
         for (int i = read.asks().size() - 1; i >= 0; i--) {
-          link.send(call, new Reply.Answers(map.epoch(), LEASE.toNanos(), false, answer(read, i)));
+          link.send(
+              call,
+              new Reply.Answers(map.epoch(), LEASE.toNanos(), false, Trace.NONE, answer(read, i)));
         }
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));

@@ -127,7 +127,7 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public ClientStats stats() {
-    return new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+    return new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
   }
 
   @Override

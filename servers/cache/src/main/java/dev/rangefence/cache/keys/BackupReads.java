@@ -5,6 +5,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ final class BackupReads {
   }
 
   void read(Key key, Reader reader) {
+    reader.waitsFor(Trace.Wait.OWNERSHIP);
     Rounds rounds = byKey.computeIfAbsent(key, Rounds::new);
     rounds.gathering.add(reader);
     if (!rounds.running) {

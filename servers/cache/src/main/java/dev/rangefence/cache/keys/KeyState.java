@@ -7,6 +7,7 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ final class KeyState {
   private final Key key;
   private final Tenure tenure;
   private @Nullable Fill fill;
+  private boolean fillIsCheck;
   private @Nullable Mark mark;
   private int usesBeforeWrite;
 
@@ -54,9 +56,12 @@ final class KeyState {
     if (mark != null) {
       mark.join(reader);
     } else if (fill != null) {
+      reader.waitsFor(fillIsCheck ? Trace.Wait.OWNERSHIP : Trace.Wait.MISS);
       fill.join(reader);
     } else {
       Fill started = startFill();
+      fillIsCheck = false;
+      reader.waitsFor(Trace.Wait.MISS);
       started.join(reader);
       shard.fills().read(key, started);
     }
@@ -66,6 +71,7 @@ final class KeyState {
   Fill startFill() {
     Invariant.check(fill == null && mark == null, "a fill starts on a quiet key");
     fill = new Fill(this);
+    fillIsCheck = true;
     return fill;
   }
 

@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,7 @@ final class Mark {
   }
 
   void join(Reader reader) {
+    reader.waitsFor(Trace.Wait.WRITE);
     readers.add(reader);
     if (stalled) {
       askStorage(reader);

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Version;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 
 /** Waits for one key that was not a hit. It gets exactly one answer, on any thread. */
@@ -11,6 +12,9 @@ public interface Reader {
   default Version held() {
     return Version.ABSENT;
   }
+
+  /** Says why the answer will take a while. The last word counts. */
+  default void waitsFor(Trace.Wait wait) {}
 
   /**
    * @param sinceNanos a time by which this had become storage's latest (S1)

@@ -11,6 +11,7 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
@@ -71,6 +72,11 @@ public final class Shards {
           @Override
           public Version held() {
             return reader.held();
+          }
+
+          @Override
+          public void waitsFor(Trace.Wait wait) {
+            reader.waitsFor(wait);
           }
 
           @Override

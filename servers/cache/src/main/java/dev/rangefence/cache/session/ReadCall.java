@@ -19,6 +19,7 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
 import java.util.Objects;
@@ -68,7 +69,7 @@ final class ReadCall {
     shared.counters().add(Count.READS, size);
     int firstSample = link.loop().random().nextInt(SAMPLE_ONE_IN);
     timed = firstSample == 0;
-    startNanos = timed ? shared.readLatencies().start() : 0;
+    startNanos = shared.clock().nanos();
     for (int i = firstSample; i < size; i += SAMPLE_ONE_IN) {
       shared.samples().record(asks.key(i), SAMPLE_ONE_IN);
     }
@@ -81,7 +82,7 @@ final class ReadCall {
     advance();
     if (!replied && !awaitingRoom) {
       // The client takes a read with no reply for a queue at the server, and holds others back.
-      send(new AnswerBatch(0), false, 0);
+      send(new AnswerBatch(0), false, 0, Trace.of(startNanos));
     }
   }
 
@@ -136,7 +137,7 @@ final class ReadCall {
         }
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
-        send(answers, true, leaseNanosLeft);
+        send(answers, true, leaseNanosLeft, Trace.of(startNanos));
       }
     }
     if (!misses.isEmpty()) {
@@ -187,22 +188,27 @@ final class ReadCall {
     }
     if (redirects.size() > 0) {
       shared.counters().add(Count.REDIRECTS, redirects.size());
-      send(redirects, false, 0);
+      send(redirects, false, 0, Trace.of(startNanos));
     }
   }
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
-  private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft) {
+  private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft, long trace) {
     replied = true;
     link.send(
         call,
         new Reply.Answers(
-            session.mapEpoch(), session.extendLeases(leaseNanosLeft), simultaneous, answers));
+            session.mapEpoch(),
+            session.extendLeases(leaseNanosLeft),
+            simultaneous,
+            trace,
+            answers));
   }
 
   /** A key of this read that was not a hit. */
   final class Miss implements Reader {
     private final int index;
+    private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
     Miss(int index) {
       this.index = index;
@@ -214,6 +220,11 @@ final class ReadCall {
     }
 
     @Override
+    public void waitsFor(Trace.Wait wait) {
+      this.wait = wait;
+    }
+
+    @Override
     public void found(Stored stored, long sinceNanos) {
       session.lateAnswers().add(this, stored, sinceNanos);
     }
@@ -222,7 +233,7 @@ final class ReadCall {
     public void declined(Decline why) {
       link.loop()
           .execute(() -> {
-            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), false, 0);
+            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), false, 0, trace());
             done();
           });
     }
@@ -232,7 +243,11 @@ final class ReadCall {
     }
 
     Reply.Asker asker() {
-      return new Reply.Asker(call, index);
+      return new Reply.Asker(call, index, trace());
+    }
+
+    private long trace() {
+      return Trace.of(startNanos, wait, shared.clock().nanos() - startNanos);
     }
 
     /** Drops the answer for want of room on the link. */
@@ -246,7 +261,7 @@ final class ReadCall {
       AnswerBatch one = new AnswerBatch(1);
       try (Hits hits = shared.hits()) {
         answer(one, index, stored.version(), value, ageNanos, hits);
-        send(one, false, hits.leaseNanosLeft());
+        send(one, false, hits.leaseNanosLeft(), trace());
       }
     }
 

@@ -14,6 +14,7 @@ import dev.rangefence.node.security.TlsFolder;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 
@@ -58,15 +59,25 @@ final class RangefenceDriver implements Driver {
   @Override
   public Map<Count, Long> totals() {
     List<ClientStats> stats = clients.stream().map(RangefenceClient::stats).toList();
-    return Map.of(
-        Count.READS_LOCAL,
-        stats.stream().mapToLong(ClientStats::local).sum(),
-        Count.READS_REVALIDATED,
-        stats.stream().mapToLong(ClientStats::revalidated).sum(),
-        Count.CLIENT_QUERIES,
-        stats.stream().mapToLong(ClientStats::queries).sum(),
-        Count.SECOND_ROUNDS,
-        stats.stream().mapToLong(ClientStats::secondRounds).sum());
+    Map<Count, Long> totals =
+        new EnumMap<>(
+            Map.of(
+                Count.READS_LOCAL,
+                stats.stream().mapToLong(ClientStats::local).sum(),
+                Count.READS_REVALIDATED,
+                stats.stream().mapToLong(ClientStats::revalidated).sum(),
+                Count.CLIENT_QUERIES,
+                stats.stream().mapToLong(ClientStats::queries).sum(),
+                Count.SECOND_ROUNDS,
+                stats.stream().mapToLong(ClientStats::secondRounds).sum()));
+    for (ClientStats each : stats) {
+      each.slowQueries()
+          .forEach((delay, total) -> {
+            totals.merge(Count.slowQueries(delay), total.queries(), Long::sum);
+            totals.merge(Count.slowNanos(delay), total.nanos(), Long::sum);
+          });
+    }
+    return totals;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.rangefence.bench.load;
 
+import dev.rangefence.client.Delay;
+
 /** The things that are counted during a step. */
 public enum Count {
   READS,
@@ -12,6 +14,23 @@ public enum Count {
   CLIENT_QUERIES,
   /** Queries that had to ask again, to be sure of one instant. */
   SECOND_ROUNDS,
+  /** Queries that were handed to their client over half a millisecond after they were due. */
+  LATE_STARTS,
+  /** Slow queries and their time, by where it went: see the client's {@code Delay}. */
+  SLOW_CLIENT,
+  SLOW_CLIENT_NANOS,
+  SLOW_SERVER,
+  SLOW_SERVER_NANOS,
+  SLOW_REPLY,
+  SLOW_REPLY_NANOS,
+  SLOW_MISS,
+  SLOW_MISS_NANOS,
+  SLOW_WRITE,
+  SLOW_WRITE_NANOS,
+  SLOW_OWNERSHIP,
+  SLOW_OWNERSHIP_NANOS,
+  SLOW_SECOND_ROUND,
+  SLOW_SECOND_ROUND_NANOS,
   /** Reads that a peer had no room for, and that cost it only the write that put them back. */
   READS_EVICTED,
   READ_BYTES,
@@ -24,5 +43,13 @@ public enum Count {
   CLIENT_CPU_NANOS,
   CACHE_CPU_NANOS,
   STORAGE_CPU_NANOS,
-  CONTROLLER_CPU_NANOS
+  CONTROLLER_CPU_NANOS;
+
+  public static Count slowQueries(Delay delay) {
+    return valueOf("SLOW_" + delay);
+  }
+
+  public static Count slowNanos(Delay delay) {
+    return valueOf("SLOW_" + delay + "_NANOS");
+  }
 }

@@ -19,6 +19,7 @@ public final class Pacer {
 
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  private static final long LATE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
   private static final long FULL_WINDOW_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** How often a client that is ready looks whether its step has been given a start. */
@@ -95,11 +96,20 @@ public final class Pacer {
     }
     long now = System.nanoTime();
     for (; room > 0 && next != null && nextDueNanos - now <= 0; room--) {
+      if (openLoop && next instanceof Read && now - nextDueNanos > LATE_NANOS) {
+        countLateStart();
+      }
       send(next, openLoop ? nextDueNanos : now);
       advance();
     }
     loadClient.flush();
     return next == null ? 0 : Math.max(0, nextDueNanos - System.nanoTime());
+  }
+
+  private void countLateStart() {
+    synchronized (tally) {
+      tally.add(Count.LATE_STARTS, 1);
+    }
   }
 
   // The counters are volatile for the generator to read; only the pacer's thread writes them.

@@ -19,7 +19,10 @@ import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Measurement;
 import dev.rangefence.bench.load.Tally;
 import dev.rangefence.bench.report.RunResult.Kill;
+import dev.rangefence.client.Delay;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -155,6 +158,7 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "common_load_queries_per_core_second",
                       "queries/s per core",
                       run -> perCore(run.timed())))),
+          new Group("Slow queries at the common load", slowQueries()),
           new Group(
               "With a cache server killed",
               List.of(
@@ -186,6 +190,31 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
 
   static double median(double[] sorted) {
     return (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+  }
+
+  private static List<Figure> slowQueries() {
+    List<Figure> figures = new ArrayList<>();
+    figures.add(
+        timed("late_start_percent", "begun late, %", tally -> percent(tally, Count.LATE_STARTS)));
+    for (Delay delay : Delay.values()) {
+      String name = delay.name().toLowerCase(Locale.ROOT);
+      Count queries = Count.slowQueries(delay);
+      figures.add(
+          timed(
+              "slow_" + name + "_percent",
+              name.replace('_', ' ') + ", %",
+              tally -> percent(tally, queries)));
+      figures.add(
+          timed(
+              "slow_" + name + "_mean_ms",
+              "  their mean, ms",
+              tally -> tally.get(Count.slowNanos(delay)) / 1e6 / some(tally.get(queries))));
+    }
+    return figures;
+  }
+
+  private static double percent(Tally tally, Count queries) {
+    return 100 * some(tally.get(queries)) / some(tally.queries.answered());
   }
 
   private static Figure highest(String name, String label, ToDoubleFunction<Measurement> formula) {

@@ -1,0 +1,64 @@
+package dev.rangefence.protocol;
+
+/**
+ * What a server says about the time that some answers took, in one number, so that it costs a reply
+ * nothing to speak of. No answer's truth rests on it.
+ *
+ * <p>From the top: 32 bits of the server's clock when it took the request up, 28 bits of how long
+ * the answers then waited, and 4 bits for what they waited for. Times are in units of 1,024 ns.
+ */
+public final class Trace {
+  /** Says nothing. */
+  public static final long NONE = 0;
+
+  /** What kept an answer from being a hit. The order is part of the wire format. */
+  public enum Wait {
+    NOTHING,
+    /** The owner had to fetch the key. */
+    MISS,
+    /** The key was being written. */
+    WRITE,
+    /** The server was taking the range over, or giving it up, or stood in for its owner. */
+    OWNERSHIP
+  }
+
+  private static final Wait[] WAITS = Wait.values();
+  private static final int UNIT_SHIFT = 10;
+  private static final int WAIT_BITS = 4;
+  private static final long MAX_HELD = (1L << (Integer.SIZE - WAIT_BITS)) - 1;
+
+  private Trace() {}
+
+  /** For hits. */
+  public static long of(long takenNanos) {
+    return of(takenNanos, Wait.NOTHING, 0);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal is the form on the wire.
+  public static long of(long takenNanos, Wait wait, long heldNanos) {
+    long held = Math.max(0, Math.min(MAX_HELD, heldNanos >> UNIT_SHIFT));
+    return ((takenNanos >> UNIT_SHIFT) << Integer.SIZE) | (held << WAIT_BITS) | wait.ordinal();
+  }
+
+  public static Wait waitedFor(long trace) {
+    int ordinal = (int) trace & ((1 << WAIT_BITS) - 1);
+    return ordinal < WAITS.length ? WAITS[ordinal] : Wait.NOTHING;
+  }
+
+  public static long heldNanos(long trace) {
+    return ((trace >> WAIT_BITS) & MAX_HELD) << UNIT_SHIFT;
+  }
+
+  /**
+   * The request's time on its way, plus the unknown distance between the two clocks. It wraps
+   * around, so all that it is good for is {@link #nanosBetween}.
+   */
+  public static int transit(long trace, long sentNanos) {
+    return (int) (trace >> Integer.SIZE) - (int) (sentNanos >> UNIT_SHIFT);
+  }
+
+  /** How much longer one {@link #transit} on a link took than another. */
+  public static long nanosBetween(int transit, int otherTransit) {
+    return (long) (transit - otherTransit) << UNIT_SHIFT;
+  }
+}
