@@ -24,12 +24,6 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
-    <!-- Netty uses BoringSSL wherever it finds it, in place of the JDK's slower TLS. -->
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <scope>runtime</scope>
-    </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>

@@ -9,6 +9,7 @@ import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -88,7 +89,13 @@ public interface RangefenceClient extends AutoCloseable {
    *     reader threw.
    */
   default CompletableFuture<Integer> readInPlace(List<Key> keys, ValueReader reader) {
-    return getAllAsync(keys)
+    return readInPlace(keys, reader, readTimeout());
+  }
+
+  /** As {@link #readInPlace(List, ValueReader)}, with a timeout of its own. */
+  default CompletableFuture<Integer> readInPlace(
+      List<Key> keys, ValueReader reader, Duration timeout) {
+    return getAllAsync(keys, timeout)
         .thenApply(answers -> {
           int found = 0;
           for (int index = 0; index < answers.size(); index++) {
@@ -258,6 +265,14 @@ public interface RangefenceClient extends AutoCloseable {
    * early on a wrong address or wrong credentials.
    */
   CompletableFuture<Void> ready();
+
+  /**
+   * Returns the cache server that owns {@code key}, or nothing while none is known. It answers from
+   * memory and never waits, so a front end can ask for each query which linked server to send it
+   * to. The answer is advice: it may be a fraction of a second old, and names a crashed owner until
+   * another server has taken over.
+   */
+  Optional<Location> locate(Key key);
 
   /** The timeout of reads that name none. */
   Duration readTimeout();

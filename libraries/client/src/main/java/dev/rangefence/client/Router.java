@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class Router implements ConnectionListener {
   private static final long MAX_AHEAD_NANOS = 2_000_000_000;
 
   private static final Duration MAP_QUIET = Duration.ofSeconds(1);
+  private static final Duration REFRESH_PAUSE = Duration.ofMillis(100);
 
   private final List<Address> seeds;
   private final Loop loop;
@@ -58,7 +60,8 @@ final class Router implements ConnectionListener {
   private @Nullable ClusterTracker tracker;
   private @Nullable ClusterId cluster;
   private Timer clusterWatch = Timer.NONE;
-  private RangeMap map = RangeMap.EMPTY;
+  private final AtomicBoolean refreshDue = new AtomicBoolean();
+  private volatile RangeMap map = RangeMap.EMPTY;
   private @Nullable Connection source;
   private long sourceEpoch;
   private Timer quiet = Timer.NONE;
@@ -147,6 +150,30 @@ final class Router implements ConnectionListener {
 
   boolean knowsServers() {
     return !map.servers().isEmpty();
+  }
+
+  /**
+   * Returns the key's owner, on any thread. A client that only locates keys makes no calls by which
+   * it would hear of a newer map, or of its source's death, so each use is followed by a ping.
+   */
+  @Nullable CacheServer locate(Key key) {
+    if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
+      loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
+    }
+    return map.ownerAt(key.position());
+  }
+
+  private void refresh() {
+    refreshDue.set(false);
+    if (tracker == null) {
+      return;
+    }
+    if (source == null || source.problem() != null) {
+      search();
+    } else {
+      source.ping();
+      awaitMap();
+    }
   }
 
   /** Returns the connection to the key's owner, whether or not it has a problem. */

@@ -10,6 +10,7 @@ import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
@@ -63,9 +64,10 @@ final class RoutingClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Integer> readInPlace(List<Key> keys, ValueReader reader) {
+  public CompletableFuture<Integer> readInPlace(
+      List<Key> keys, ValueReader reader, Duration timeout) {
     ProvisionalReader atOnce = reader instanceof ProvisionalReader willing ? willing : null;
-    return read(keys, atOnce, set -> set.lendTo(reader), readTimeout());
+    return read(keys, atOnce, set -> set.lendTo(reader), timeout);
   }
 
   private <T> CompletableFuture<T> read(
@@ -181,6 +183,12 @@ final class RoutingClient implements RangefenceClient {
           }
         };
     return submit(mapKnown).thenAccept(known -> {});
+  }
+
+  @Override
+  public Optional<Location> locate(Key key) {
+    return Optional.ofNullable(router.locate(key))
+        .map(owner -> new Location(owner.name(), owner.address()));
   }
 
   private <T> CompletableFuture<T> submit(Operation<T> operation) {

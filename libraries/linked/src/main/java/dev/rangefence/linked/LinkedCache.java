@@ -10,6 +10,7 @@ import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
@@ -86,6 +87,11 @@ public final class LinkedCache implements RangefenceClient {
     return Optional.ofNullable(owner)
         .map(server ->
             new Owner(server.name(), server.address(), server.name().equals(host.name())));
+  }
+
+  @Override
+  public Optional<Location> locate(Key key) {
+    return ownerOf(key).map(owner -> new Location(owner.name(), owner.address()));
   }
 
   /** As {@link #read(List, Function)}, for one key, whose index is 0. */

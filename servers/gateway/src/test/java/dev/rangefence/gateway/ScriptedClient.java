@@ -6,6 +6,7 @@ import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Snapshot;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
@@ -113,6 +115,11 @@ final class ScriptedClient implements RangefenceClient {
   @Override
   public CompletableFuture<Void> ready() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  @Override
+  public Optional<Location> locate(Key key) {
+    throw new AssertionError("the gateway leaves routing to its client");
   }
 
   @Override
