@@ -98,13 +98,12 @@ final class LocalReads {
   private List<Integer> lookUp(
       List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
     local.clear();
-    hits.prefetch(keys);
     int sought = 0;
     int found = 0;
     for (int i = 0; i < local.size(); i++) {
       if (i >= fetched.length || fetched[i] == null) {
         sought++;
-        long place = hits.locate(keys.get(i));
+        long place = hits.locate(keys, i);
         if (place != NOWHERE && hits.sinceNanos(keys.get(i), place) - startNanos <= 0) {
           local.set(i, cache.entries().at(place));
           found++;

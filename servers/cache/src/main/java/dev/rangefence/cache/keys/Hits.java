@@ -6,7 +6,6 @@ import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Touch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +19,7 @@ public final class Hits implements AutoCloseable {
   private final Entries entries;
   private final Lease lease;
   private final int pin;
+  private final Guesses guesses = Guesses.fresh();
 
   Hits(Shared shared) {
     this.shared = shared;
@@ -29,22 +29,15 @@ public final class Hits implements AutoCloseable {
   }
 
   /**
-   * Call it first with all the keys of the query. It changes nothing but the time that they take.
+   * As {@link #locate(Key)} for the key at {@code index}, but quicker if the keys after it come
+   * next. Give every call the same list, and begin no other query on this thread in between.
    */
-  public void prefetch(List<Key> keys) {
-    if (keys.size() < 2) {
-      return;
+  public long locate(List<Key> keys, int index) {
+    Key key = keys.get(index);
+    if (keys.size() == 1) {
+      return locate(key);
     }
-    long touched = 0;
-    for (int i = 0; i < keys.size(); i++) {
-      touched += entries.touchSlot(keys.get(i));
-    }
-    for (int i = 0; i < keys.size(); i++) {
-      Key key = keys.get(i);
-      long place = entries.guess(key);
-      touched += place == Entries.NOWHERE ? shared.keySets().touch(key) : entries.at(place).touch();
-    }
-    Touch.keep(touched);
+    return used(shared.vouchFor(key, entries.confirm(key, guesses.placeOf(keys, index, shared))));
   }
 
   /** Returns what is known of the key in the tenure that still holds it, if anything. */
@@ -54,7 +47,10 @@ public final class Hits implements AutoCloseable {
 
   /** As {@link #find}, but gives a place for {@link Entries#at}, or {@link Entries#NOWHERE}. */
   public long locate(Key key) {
-    long place = shared.locate(key);
+    return used(shared.locate(key));
+  }
+
+  private long used(long place) {
     if (place != Entries.NOWHERE) {
       entries.at(place).countUse();
     }

@@ -39,7 +39,11 @@ public record Shared(
    * tenure is looked at last.
    */
   long locate(Key key) {
-    long place = entries.locate(key);
+    return vouchFor(key, entries.locate(key));
+  }
+
+  /** The same, given the {@code place} that the index has just given for the key. */
+  long vouchFor(Key key, long place) {
     Tenure tenure = ownership.tenureAt(key.position());
     if (tenure == null) {
       return Entries.NOWHERE;

@@ -3,7 +3,6 @@ package dev.rangefence.cache.memory;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Touch;
-import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
@@ -46,9 +45,9 @@ public final class Entries {
     long shareBytes = limitBytes / threads.size();
     int segmentBytes =
         (int) Math.min(Index.MAX_SEGMENT_BYTES, Long.highestOneBit(shareBytes / MIN_SEGMENTS));
-    MemorySegment[] memoryById = new MemorySegment[1 + (int) (limitBytes / segmentBytes)];
-    index = new Index(memoryById);
-    pool = new SegmentPool(limitBytes, segmentBytes, pins, memoryById);
+    long[] addressById = new long[1 + (int) (limitBytes / segmentBytes)];
+    index = new Index(addressById);
+    pool = new SegmentPool(limitBytes, segmentBytes, pins, addressById);
     for (Executor thread : threads) {
       partitions.add(new Partition(index, pool, partitions, thread));
     }
@@ -83,14 +82,17 @@ public final class Entries {
     return index.entryOf(place);
   }
 
-  /** Loads the key's slot in the index. This is the first step of a {@link Touch}. */
-  public long touchSlot(Key key) {
-    return index.touchSlot(key);
+  /**
+   * Finds the first {@code count} keys' likely places, and loads the entries there, in stages whose
+   * loads overlap (see {@link Touch}). A guess may be another key's place: {@link #confirm} it.
+   */
+  public void guess(Key[] keys, int count, long[] places) {
+    index.guess(keys, count, places);
   }
 
-  /** The place that {@link #locate} will most likely give. It may be another key's. */
-  public long guess(Key key) {
-    return index.guess(key);
+  /** What {@link #locate} would have given at some moment since {@code guess} was made. */
+  public long confirm(Key key, long guess) {
+    return index.confirm(key, guess);
   }
 
   /**

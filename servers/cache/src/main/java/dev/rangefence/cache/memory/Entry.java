@@ -28,8 +28,16 @@ public final class Entry implements Payload.OffHeap {
 
   static final int ALIGNMENT = Long.BYTES;
 
-  private static final long CACHE_LINE_BYTES = 64;
-  private static final int TOUCHED_LINES = 5;
+  /** How much {@link #touch} loads. That much must be readable past the start of any entry. */
+  static final int TOUCHED_BYTES = 320;
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /**
+   * Entries are read by address through this constant, whose checks the compiler removes. Through a
+   * segment of their own, each lookup would first wait for that object to come from memory.
+   */
+  private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private static final int VERSION = 0;
   private static final int TENURE = 8;
@@ -42,21 +50,21 @@ public final class Entry implements Payload.OffHeap {
   private static final int REMOVED = 43;
   private static final int KEY = 44;
 
-  private final MemorySegment memory;
+  private final long address;
   private final int segmentId;
   private final int offset;
 
-  Entry(MemorySegment memory, int segmentId, int offset) {
-    this.memory = memory;
+  Entry(long segmentAddress, int segmentId, int offset) {
+    this.address = segmentAddress + offset;
     this.segmentId = segmentId;
     this.offset = offset;
   }
 
-  /** Memory that holds, at its start, an entry with no key and no value. */
-  static MemorySegment absent() {
-    MemorySegment memory = Arena.global().allocate(size(0, 0), ALIGNMENT);
-    new Entry(memory, 0, 0).setUses(MAX_USES);
-    return memory;
+  /** Makes an entry with no key and no value, and returns its address. */
+  static long absent() {
+    long address = Arena.global().allocate(TOUCHED_BYTES, ALIGNMENT).address();
+    new Entry(address, 0, 0).setUses(MAX_USES);
+    return address;
   }
 
   static int size(int keyLength, int valueLength) {
@@ -64,49 +72,49 @@ public final class Entry implements Payload.OffHeap {
   }
 
   void write(Key key, Version version, Bytes value, long sinceNanos, long tenureId, int uses) {
-    memory.set(JAVA_LONG_UNALIGNED, offset + SINCE, sinceNanos);
-    memory.set(JAVA_LONG_UNALIGNED, offset + VERSION, version.value());
-    memory.set(JAVA_LONG_UNALIGNED, offset + POSITION, key.position());
-    memory.set(JAVA_INT_UNALIGNED, offset + HASH, key.hashCode());
-    memory.set(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH, value.length());
-    memory.set(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH, (short) key.length());
-    memory.set(JAVA_BYTE, offset + REMOVED, (byte) 0);
+    MEMORY.set(JAVA_LONG_UNALIGNED, address + SINCE, sinceNanos);
+    MEMORY.set(JAVA_LONG_UNALIGNED, address + VERSION, version.value());
+    MEMORY.set(JAVA_LONG_UNALIGNED, address + POSITION, key.position());
+    MEMORY.set(JAVA_INT_UNALIGNED, address + HASH, key.hashCode());
+    MEMORY.set(JAVA_INT_UNALIGNED, address + VALUE_LENGTH, value.length());
+    MEMORY.set(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH, (short) key.length());
+    MEMORY.set(JAVA_BYTE, address + REMOVED, (byte) 0);
     setTenureId(tenureId);
     setUses(uses);
-    MemorySegment.copy(Raw.array(key), 0, memory, JAVA_BYTE, offset + KEY, key.length());
-    MemorySegment.copy(Raw.array(value), 0, memory, JAVA_BYTE, valueOffset(), value.length());
+    MemorySegment.copy(Raw.array(key), 0, MEMORY, JAVA_BYTE, address + KEY, key.length());
+    MemorySegment.copy(Raw.array(value), 0, MEMORY, JAVA_BYTE, valueAddress(), value.length());
   }
 
   void copyFrom(Entry original) {
-    MemorySegment.copy(original.memory, original.offset, memory, offset, original.size());
+    MemorySegment.copy(MEMORY, original.address, MEMORY, address, original.size());
   }
 
   /** {@link Version#ABSENT} records that the key has no value. */
   public Version version() {
-    return new Version(memory.get(JAVA_LONG_UNALIGNED, offset + VERSION));
+    return new Version(MEMORY.get(JAVA_LONG_UNALIGNED, address + VERSION));
   }
 
   /** A time, on this server's clock, by which this had become storage's latest (S1). */
   public long sinceNanos() {
-    return memory.get(JAVA_LONG_UNALIGNED, offset + SINCE);
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address + SINCE);
   }
 
   /** The tenure in which this was known to be storage's latest. In any other it is only a hint. */
   public long tenureId() {
-    return memory.get(JAVA_LONG_UNALIGNED, offset + TENURE);
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address + TENURE);
   }
 
   /** For the partition's loop only. Entries are aligned, so no reader sees half of the change. */
   public void setTenureId(long tenureId) {
-    memory.set(JAVA_LONG_UNALIGNED, offset + TENURE, tenureId);
+    MEMORY.set(JAVA_LONG_UNALIGNED, address + TENURE, tenureId);
   }
 
   public long position() {
-    return memory.get(JAVA_LONG_UNALIGNED, offset + POSITION);
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address + POSITION);
   }
 
   public int uses() {
-    return memory.get(JAVA_BYTE, offset + USES);
+    return MEMORY.get(JAVA_BYTE, address + USES);
   }
 
   /** Tells eviction that the entry was read. */
@@ -118,7 +126,7 @@ public final class Entry implements Payload.OffHeap {
   }
 
   public Key copyKey() {
-    return Key.wrap(memory.asSlice(offset + KEY, keyLength()).toArray(JAVA_BYTE));
+    return Key.wrap(MEMORY.asSlice(address + KEY, keyLength()).toArray(JAVA_BYTE));
   }
 
   /** Returns null if the key has no value. */
@@ -128,42 +136,57 @@ public final class Entry implements Payload.OffHeap {
 
   /** Where the value lies in the process's memory. */
   public long valueAddress() {
-    return memory.address() + valueOffset();
+    return address + KEY + keyLength();
   }
 
   /** The value where it lies, read-only. */
   public MemorySegment value() {
-    return memory.asSlice(valueOffset(), length()).asReadOnly();
+    return MEMORY.asSlice(valueAddress(), length()).asReadOnly();
   }
 
   @Override
   public int length() {
-    return memory.get(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH);
+    return MEMORY.get(JAVA_INT_UNALIGNED, address + VALUE_LENGTH);
   }
 
   @Override
   public void writeTo(ByteBuf out) {
-    out.writeBytes(memory.asSlice(valueOffset(), length()).asByteBuffer());
+    int length = length();
+    if (out.ensureWritable(length).hasMemoryAddress()) {
+      int at = out.writerIndex();
+      MemorySegment.copy(MEMORY, valueAddress(), MEMORY, out.memoryAddress() + at, length);
+      out.writerIndex(at + length);
+    } else {
+      out.writeBytes(value().asByteBuffer());
+    }
   }
 
   /** Loads the header, the key and a small value, without waiting to learn where they end. */
-  public long touch() {
-    long last = memory.byteSize() - 1;
+  static long touch(long address) {
     long sum = 0;
-    for (int line = 0; line < TOUCHED_LINES; line++) {
-      sum += memory.get(JAVA_BYTE, Math.min(last, offset + line * CACHE_LINE_BYTES));
+    for (int at = 0; at < TOUCHED_BYTES; at += CACHE_LINE_BYTES) {
+      sum += MEMORY.get(JAVA_BYTE, address + at);
     }
     return sum;
   }
 
   /** Static, as it is too large to inline, and would force each entry onto the heap. */
-  static boolean hasKey(MemorySegment memory, int offset, Key key) {
-    int length = memory.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH);
-    long from = (long) offset + KEY;
-    return length == key.length()
-        && MemorySegment.mismatch(
-                memory, from, from + length, MemorySegment.ofArray(Raw.array(key)), 0, length)
-            < 0;
+  static boolean hasKey(long address, Key key) {
+    byte[] wanted = Raw.array(key);
+    if (MEMORY.get(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH) != wanted.length) {
+      return false;
+    }
+    MemorySegment words = MemorySegment.ofArray(wanted);
+    long difference = 0;
+    int at = 0;
+    for (; at <= wanted.length - Long.BYTES; at += Long.BYTES) {
+      difference |=
+          MEMORY.get(JAVA_LONG_UNALIGNED, address + KEY + at) ^ words.get(JAVA_LONG_UNALIGNED, at);
+    }
+    for (; at < wanted.length; at++) {
+      difference |= MEMORY.get(JAVA_BYTE, address + KEY + at) ^ wanted[at];
+    }
+    return difference == 0;
   }
 
   int segmentId() {
@@ -179,26 +202,22 @@ public final class Entry implements Payload.OffHeap {
   }
 
   int hash() {
-    return memory.get(JAVA_INT_UNALIGNED, offset + HASH);
+    return MEMORY.get(JAVA_INT_UNALIGNED, address + HASH);
   }
 
   void setUses(int uses) {
-    memory.set(JAVA_BYTE, offset + USES, (byte) uses);
+    MEMORY.set(JAVA_BYTE, address + USES, (byte) uses);
   }
 
   boolean isRemoved() {
-    return memory.get(JAVA_BYTE, offset + REMOVED) != 0;
+    return MEMORY.get(JAVA_BYTE, address + REMOVED) != 0;
   }
 
   void markRemoved() {
-    memory.set(JAVA_BYTE, offset + REMOVED, (byte) 1);
+    MEMORY.set(JAVA_BYTE, address + REMOVED, (byte) 1);
   }
 
   private int keyLength() {
-    return memory.get(JAVA_SHORT_UNALIGNED, offset + KEY_LENGTH);
-  }
-
-  private int valueOffset() {
-    return offset + KEY + keyLength();
+    return MEMORY.get(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH);
   }
 }

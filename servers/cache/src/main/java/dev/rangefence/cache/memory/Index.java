@@ -3,7 +3,7 @@ package dev.rangefence.cache.memory;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
-import java.lang.foreign.MemorySegment;
+import dev.rangefence.core.internal.Touch;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -35,16 +35,20 @@ final class Index {
   /** The start of segment 0, under a hash that only keeps it from being an empty slot. */
   static final long ABSENT = 1L << HASH_SHIFT;
 
-  private static final MemorySegment ABSENT_MEMORY = Entry.absent();
+  private static final long ABSENT_ADDRESS = Entry.absent();
 
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Slices.COUNT);
+
+  /** Each table's length less one, which spares {@link #guess} a wait. It may lag behind. */
+  private final int[] masks = new int[Slices.COUNT];
+
   private final int[] counts = new int[Slices.COUNT];
-  private final MemorySegment[] memoryById;
+  private final long[] addressById;
 
   /** No segment has the id 0, so that an empty slot is 0. */
-  Index(MemorySegment[] memoryById) {
-    this.memoryById = memoryById;
-    memoryById[0] = ABSENT_MEMORY;
+  Index(long[] addressById) {
+    this.addressById = addressById;
+    addressById[0] = ABSENT_ADDRESS;
     clear();
   }
 
@@ -61,27 +65,47 @@ final class Index {
     int hash = hashBits(key.hashCode());
     for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getVolatile(table, at);
-      if (slot == 0
-          || (hashOf(slot) == hash
-              && Entry.hasKey(memoryById[segmentOf(slot)], offsetOf(slot), key))) {
+      if (slot == 0 || (hashOf(slot) == hash && Entry.hasKey(addressOf(slot), key))) {
         return slot;
       }
     }
   }
 
-  /** Loads the key's first slot into the processor's cache. */
-  long touchSlot(Key key) {
-    long[] table = tables.get(Slices.of(key.position()));
-    return (long) SLOT.getAcquire(table, home(hashBits(key.hashCode()), table.length - 1));
+  /**
+   * See {@link Entries#guess}. The loops that wait for memory are short and have no branch that
+   * depends on what they load, so that the processor runs many of their turns at once.
+   */
+  void guess(Key[] keys, int count, long[] places) {
+    for (int i = 0; i < count; i++) {
+      int slice = Slices.of(keys[i].position());
+      int home = home(hashBits(keys[i].hashCode()), masks[slice]);
+      places[i] = ((long) slice << Integer.SIZE) | home;
+    }
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      long[] table = tables.getPlain((int) (places[i] >>> Integer.SIZE));
+      touched += (int) places[i] < table.length ? table[(int) places[i]] : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      places[i] = guess(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      touched += Entry.touch(addressOf(places[i])); // An empty slot leads to the absent entry.
+    }
+    Touch.keep(touched);
+  }
+
+  long confirm(Key key, long guess) {
+    return guess == 0 || Entry.hasKey(addressOf(guess), key) ? guess : locate(key);
   }
 
   /** As {@link #locate}, but by the hash alone, so that it reads no entry. */
-  long guess(Key key) {
+  private long guess(Key key) {
     long[] table = tables.get(Slices.of(key.position()));
     int mask = table.length - 1;
     int hash = hashBits(key.hashCode());
     for (int at = home(hash, mask); ; at = (at + 1) & mask) {
-      long slot = (long) SLOT.getAcquire(table, at);
+      long slot = (long) SLOT.getVolatile(table, at);
       if (slot == 0 || hashOf(slot) == hash) {
         return slot;
       }
@@ -158,6 +182,7 @@ final class Index {
       }
     }
     tables.set(slice, table);
+    masks[slice] = slots - 1;
     return (long) Long.BYTES * (slots - old.length);
   }
 
@@ -182,7 +207,11 @@ final class Index {
   }
 
   Entry entryOf(long slot) {
-    return new Entry(memoryById[segmentOf(slot)], segmentOf(slot), offsetOf(slot));
+    return new Entry(addressById[segmentOf(slot)], segmentOf(slot), offsetOf(slot));
+  }
+
+  private long addressOf(long slot) {
+    return addressById[segmentOf(slot)] + offsetOf(slot);
   }
 
   private static int segmentOf(long slot) {

@@ -69,7 +69,7 @@ final class NativeBlock {
   NativeBlock(long bytes) {
     boolean huge = bytes >= MIN_BYTES_FOR_HUGE_PAGES;
     long alignment = huge ? HUGE_PAGE_BYTES : MAX_PAGE_BYTES;
-    MemorySegment start = (MemorySegment) call(MALLOC, bytes + alignment);
+    MemorySegment start = (MemorySegment) call(MALLOC, bytes + alignment + Entry.TOUCHED_BYTES);
     if (start.address() == 0) {
       throw new OutOfMemoryError("the system refused " + bytes + " bytes for the cache");
     }

@@ -35,7 +35,7 @@ final class Segment {
 
   /** Returns the next {@code entryBytes}, for the caller to write an entry in. */
   Entry append(int entryBytes) {
-    Entry entry = new Entry(memory, id, usedBytes);
+    Entry entry = new Entry(memory.address(), id, usedBytes);
     usedBytes += entryBytes;
     liveBytes += entryBytes;
     return entry;
@@ -82,7 +82,7 @@ final class Segment {
   void forEachLive(Consumer<Entry> action) {
     int offset = 0;
     while (offset < usedBytes) {
-      Entry entry = new Entry(memory, id, offset);
+      Entry entry = new Entry(memory.address(), id, offset);
       offset += entry.size();
       if (!entry.isRemoved()) {
         action.accept(entry);

@@ -27,7 +27,7 @@ final class SegmentPool {
   private final long limitBytes;
   private final int segmentBytes;
   private final Pins pins;
-  private final MemorySegment[] memoryById;
+  private final long[] addressById;
   private final @Nullable Segment[] segments;
   private final NativeBlock block;
   private final Map<Integer, NativeBlock> largeBlocks = new HashMap<>();
@@ -39,11 +39,11 @@ final class SegmentPool {
   private volatile long inUseBytes;
   private volatile long taken;
 
-  SegmentPool(long limitBytes, int segmentBytes, Pins pins, MemorySegment[] memoryById) {
+  SegmentPool(long limitBytes, int segmentBytes, Pins pins, long[] addressById) {
     this.limitBytes = limitBytes;
     this.segmentBytes = segmentBytes;
     this.pins = pins;
-    this.memoryById = memoryById;
+    this.addressById = addressById;
     this.segments = new Segment[(int) (limitBytes / segmentBytes)];
     this.block = new NativeBlock((long) segments.length * segmentBytes);
   }
@@ -149,7 +149,7 @@ final class SegmentPool {
     Segment segment = new Segment(FIRST_ID + place, memory);
     takenIds.set(place);
     segments[place] = segment;
-    memoryById[segment.id()] = segment.memory();
+    addressById[segment.id()] = memory.address();
     allocatedBytes += bytes;
     return segment;
   }

@@ -22,6 +22,7 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -111,13 +112,11 @@ final class ReadCall {
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
-      if (index == 0) {
-        hits.prefetch(asks.keys());
-      }
+      List<Key> keys = asks.keys();
       while (index >= 0 && bytes < FRAME_BYTES && missesOut + missCount < missesAllowed) {
         toLookUp.clear(index);
         Key key = asks.key(index);
-        long place = hits.locate(key);
+        long place = hits.locate(keys, index);
         long sinceNanos = place == Entries.NOWHERE ? 0 : hits.sinceNanos(key, place);
         // S3: an entry that another loop made after the frame's instant goes the way of a miss.
         if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {

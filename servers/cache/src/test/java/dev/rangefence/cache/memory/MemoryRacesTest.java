@@ -6,7 +6,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.testkit.Races;
-import java.lang.foreign.MemorySegment;
+import java.lang.foreign.Arena;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,8 +38,8 @@ final class MemoryRacesTest {
   @Test
   void aReaderFindsAnEntryThroughTheGrowthOfItsTableAndAMove() {
     // Made outside the race, which would trace each of an index's thousands of slices.
-    Segment segment = new Segment(1, MemorySegment.ofArray(new long[256]));
-    Index index = new Index(new MemorySegment[] {null, segment.memory()});
+    Segment segment = new Segment(1, Arena.global().allocate(2048, Long.BYTES));
+    Index index = new Index(new long[] {0, segment.memory().address()});
     Entry[] entries = new Entry[KEYS.length];
     for (int i = 0; i < entries.length; i++) {
       entries[i] = segment.append(Entry.size(KEYS[i].length(), 0));
@@ -72,8 +72,7 @@ final class MemoryRacesTest {
   @Test
   void twoLoopsNeverTakeTheSameSegmentNorPassTheLimit() {
     Races.explore(() -> {
-      SegmentPool pool =
-          Races.shared(new SegmentPool(2048, 1024, new Pins(), new MemorySegment[3]));
+      SegmentPool pool = Races.shared(new SegmentPool(2048, 1024, new Pins(), new long[3]));
       pool.retire(pool.take(1));
       Segment[] taken = new Segment[3];
       Races.run(
