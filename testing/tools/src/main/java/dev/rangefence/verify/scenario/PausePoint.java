@@ -4,6 +4,7 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Lets a {@link ChildProcess} be paused at the worst moment, which a signal alone would never hit:
@@ -21,7 +22,10 @@ final class PausePoint {
     return (T)
         Proxy.newProxyInstance(
             type.getClassLoader(),
-            new Class<?>[] {type},
+            // A server treats a store by all that it is, such as a database that can be restored.
+            Stream.concat(Stream.of(type), Arrays.stream(real.getClass().getInterfaces()))
+                .distinct()
+                .toArray(Class<?>[]::new),
             (_, called, arguments) -> {
               if (called.getName().equals(method)
                   && Arrays.stream(arguments).anyMatch(matches)
