@@ -13,6 +13,8 @@ import dev.rangefence.cli.admin.SharderCommand;
 import dev.rangefence.cli.admin.StatusCommand;
 import dev.rangefence.cli.admin.TabletCommand;
 import dev.rangefence.cli.admin.UndrainCommand;
+import dev.rangefence.cli.backup.BackupCommand;
+import dev.rangefence.cli.backup.RestoreCommand;
 import dev.rangefence.cli.data.BatchCommand;
 import dev.rangefence.cli.data.DeleteCommand;
 import dev.rangefence.cli.data.ExportCommand;
@@ -49,6 +51,8 @@ public final class Main {
           BatchCommand.class,
           ImportCommand.class,
           ExportCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           LocateCommand.class,
           MoveCommand.class,
           DrainCommand.class,

@@ -11,13 +11,17 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -97,6 +101,19 @@ class OperationsIT {
     cli.ok("delete", "bulk:é");
     cli.ok("import", exported);
     assertThat(cli.with("LC_ALL", "C").ok("get", "bulk:é").out()).isEmpty();
+
+    Path cut = Files.write(folder.resolve("cut.jsonl"), Files.readAllLines(exported).subList(0, 9));
+    cli.run("import", cut).fails(2, "cut short", "Nothing was written");
+    cli.reading(Files.readAllBytes(cut)).run("import").fails(2, "cut short");
+    cli.ok("import", cut, "--partial");
+
+    ByteArrayOutputStream zipped = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(zipped)) {
+      Files.copy(exported, out);
+    }
+    assertThat(cli.reading(zipped.toByteArray()).ok("import").err()).contains("2,002 keys");
+    byte[] torn = Arrays.copyOf(zipped.toByteArray(), zipped.size() - 1);
+    cli.run("import", Files.write(folder.resolve("cut.gz"), torn)).fails(2, "cut short");
   }
 
   @Test

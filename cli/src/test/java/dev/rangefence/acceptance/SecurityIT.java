@@ -84,6 +84,9 @@ class SecurityIT {
     as("reader").run("tablet", "split", KEY).fails(3, "admin");
     as("reader").ok("status");
 
+    as("reader").run("backup", CLUSTER.folder().resolve("backups")).fails(3, "admin");
+    as("admin").ok("backup", CLUSTER.folder().resolve("backups"));
+
     as("writer").ok("put", "other", "written");
     as("writer").run("get", KEY).fails(3, "credentials");
     as("writer").run("status").fails(3, "read right");

@@ -1,13 +1,12 @@
 package dev.rangefence.cli.data;
 
-import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -15,81 +14,101 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps a window of writes in flight, at most one for each key, so that a key's last line wins. A
- * refused write is tried again. A doubtful one is not, since it could land after a later line.
+ * Keeps a window of writes in flight, at most one for each key, so that a key's last value wins. A
+ * refused write is tried again. A doubtful one could land after a later value of its key, so it is
+ * tried again only if no key comes twice.
  */
-final class BulkWriter implements AutoCloseable {
+public final class BulkWriter implements AutoCloseable {
   private static final int WINDOW_KEYS = 256;
   private static final int WINDOW_BYTES = 8 << 20;
   private static final Duration BACKOFF = Duration.ofMillis(100);
 
-  private record Write(Entry entry, CompletableFuture<WriteOutcome> outcome) {}
+  /** A write has failed. All that were given before it are in, and some after it may be. */
+  public static final class Stopped extends RuntimeException {
+    final int exitCode;
+    final int line;
+
+    private Stopped(int exitCode, int line, String why) {
+      super(why);
+      this.exitCode = exitCode;
+      this.line = line;
+    }
+  }
+
+  private record Write(Key key, Bytes value, int line, CompletableFuture<WriteOutcome> outcome) {}
 
   private final RangefenceClient client;
   private final Condition condition;
   private final Progress progress;
+  private final boolean distinctKeys;
   private final SequencedMap<Key, Write> window = new LinkedHashMap<>();
   private long windowBytes;
   private long leftAlone;
 
-  BulkWriter(RangefenceClient client, Condition condition, long totalKeys) {
+  private BulkWriter(
+      RangefenceClient client, Condition condition, Progress progress, boolean distinctKeys) {
     this.client = client;
     this.condition = condition;
-    this.progress = new Progress("imported", totalKeys);
+    this.progress = progress;
+    this.distinctKeys = distinctKeys;
   }
 
-  void write(Entry entry) {
-    while (window.containsKey(entry.key())
-        || window.size() >= WINDOW_KEYS
-        || windowBytes >= WINDOW_BYTES) {
+  static BulkWriter ofAnyKeys(RangefenceClient client, Condition condition, Progress progress) {
+    return new BulkWriter(client, condition, progress, false);
+  }
+
+  public static BulkWriter ofDistinctKeys(
+      RangefenceClient client, Condition condition, Progress progress) {
+    return new BulkWriter(client, condition, progress, true);
+  }
+
+  public void write(Key key, Bytes value, int line) {
+    while (window.containsKey(key) || window.size() >= WINDOW_KEYS || windowBytes >= WINDOW_BYTES) {
       finishOldest();
     }
-    windowBytes += entry.value().length();
-    window.put(entry.key(), new Write(entry, send(entry)));
+    windowBytes += value.length();
+    window.put(key, new Write(key, value, line, client.write(key, value, condition)));
   }
 
-  private CompletableFuture<WriteOutcome> send(Entry entry) {
-    return client.write(entry.key(), entry.value(), condition);
+  /** The keys whose condition failed. */
+  long leftAlone() {
+    return leftAlone;
   }
 
-  private void finishOldest() {
-    Write write = window.pollFirstEntry().getValue();
-    Entry entry = write.entry();
-    windowBytes -= entry.value().length();
-    WriteOutcome outcome = write.outcome().join();
-    long startNanos = System.nanoTime();
-    while (outcome instanceof WriteOutcome.Refused refused
-        && refused.reason() != Reason.DENIED
-        && System.nanoTime() - startNanos < client.writeTimeout().toNanos()) {
-      Waiting.sleep(BACKOFF);
-      outcome = send(entry).join();
-    }
-    switch (outcome) {
-      case WriteOutcome.Committed _ -> progress.add(entry.value().length());
-      case WriteOutcome.Conflict _ -> leftAlone++;
-      case WriteOutcome.Refused no -> throw stop(Exit.REFUSED, entry, "refused: " + no.detail());
-      case WriteOutcome.Unknown doubt ->
-          throw stop(Exit.UNKNOWN, entry, "outcome unknown: " + doubt.detail());
-    }
-  }
-
-  private CommandFailure stop(int exitCode, Entry entry, String why) {
-    window.clear();
-    return new CommandFailure(
-        exitCode,
-        "line %d: %s. All lines before it are in, and some after it may be."
-            .formatted(entry.line(), why));
-  }
-
-  /** Waits for the writes in flight, and reports the total. */
+  /** Waits for the writes in flight. */
   @Override
   public void close() {
     while (!window.isEmpty()) {
       finishOldest();
     }
-    progress.report();
-    if (leftAlone > 0) {
-      System.err.println("left alone " + leftAlone + " keys that had a value");
+  }
+
+  private void finishOldest() {
+    Write write = window.pollFirstEntry().getValue();
+    windowBytes -= write.value().length();
+    WriteOutcome outcome = write.outcome().join();
+    long startNanos = System.nanoTime();
+    while (mayRepeat(outcome) && System.nanoTime() - startNanos < client.writeTimeout().toNanos()) {
+      Waiting.sleep(BACKOFF);
+      outcome = client.write(write.key(), write.value(), condition).join();
     }
+    switch (outcome) {
+      case WriteOutcome.Committed _ -> progress.add(write.value().length());
+      case WriteOutcome.Conflict _ -> leftAlone++;
+      case WriteOutcome.Refused no -> throw stop(Exit.REFUSED, write, "refused: " + no.detail());
+      case WriteOutcome.Unknown doubt ->
+          throw stop(Exit.UNKNOWN, write, "outcome unknown: " + doubt.detail());
+    }
+  }
+
+  private boolean mayRepeat(WriteOutcome outcome) {
+    return outcome instanceof WriteOutcome.Refused refused
+        ? refused.reason() != Reason.DENIED
+        : distinctKeys && outcome instanceof WriteOutcome.Unknown;
+  }
+
+  private Stopped stop(int exitCode, Write write, String why) {
+    window.clear();
+    return new Stopped(exitCode, write.line(), why);
   }
 }

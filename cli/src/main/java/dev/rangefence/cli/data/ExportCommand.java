@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.core.Key;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -17,12 +16,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A file gets its name only once it is whole, so a broken export never passes for a backup. */
+/** A file gets its name only once it is whole, and its ends are marked in case it is cut later. */
 @Command(name = "export", description = "Write every key to a JSON Lines file.")
 public final class ExportCommand extends TargetedCommand {
   @Parameters(
@@ -71,16 +69,17 @@ public final class ExportCommand extends TargetedCommand {
     ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
-    CompletableFuture<Page> next = client.scan(null);
-    while (next != null) {
-      Page page = next.join();
-      Key resume = page.resumeAfter();
-      next = resume == null ? null : client.scan(resume);
-      for (Page.Item item : page.items()) {
-        out.write(json.writeValueAsBytes(Line.of(item.key(), item.value(), item.version())));
-        out.write('\n');
-        progress.add(item.value().length());
-      }
+    Scan scan = new Scan(client);
+    String mark = Line.BEGIN;
+    Page.Item item = scan.next();
+    while (item != null) {
+      Page.Item next = scan.next();
+      Line line = Line.of(item.key(), item.value(), item.version());
+      out.write(json.writeValueAsBytes(line.marked(next == null ? Line.END : mark)));
+      out.write('\n');
+      progress.add(item.value().length());
+      mark = null;
+      item = next;
     }
     out.flush();
     progress.report();

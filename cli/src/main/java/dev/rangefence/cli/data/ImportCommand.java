@@ -3,11 +3,17 @@ package dev.rangefence.cli.data;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.Condition;
+import dev.rangefence.launcher.CommandFailure;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,7 +25,9 @@ public final class ImportCommand extends TargetedCommand {
       paramLabel = "FILE",
       arity = "0..1",
       defaultValue = "-",
-      description = "Lines of {\"key\": ..., \"value\": ...}; - or nothing for standard input.")
+      description =
+          "Lines of {\"key\": ..., \"value\": ...}, plain or gzip; - or nothing for standard"
+              + " input.")
   private Path file;
 
   @Option(names = "--if-absent", description = "Leave alone the keys that have a value.")
@@ -32,28 +40,61 @@ public final class ImportCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
+  @Option(names = "--partial", description = "Accept an export whose last line is missing.")
+  private boolean partial;
+
   @Override
   protected void run() throws IOException {
-    boolean piped = file.toString().equals("-");
-    long total = !piped && Files.isRegularFile(file) ? countValidLines() : 0;
+    long total = !isPiped() && Files.isRegularFile(file) ? read(_ -> {}, "Nothing was written") : 0;
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
-    try (InputStream in = piped ? System.in : Files.newInputStream(file);
-        BulkWriter writer = new BulkWriter(target.client(timeout), condition, total)) {
-      LineReader lines = new LineReader(piped ? "standard input" : file.toString(), in);
-      for (Entry entry = lines.next(); entry != null; entry = lines.next()) {
-        writer.write(entry);
-      }
+    Progress progress = new Progress("imported", total);
+    BulkWriter writer = BulkWriter.ofAnyKeys(target.client(timeout), condition, progress);
+    try (writer) {
+      read(entry -> writer.write(entry.key(), entry.value(), entry.line()), "Its lines are in");
+    } catch (BulkWriter.Stopped e) {
+      throw new CommandFailure(
+          e.exitCode,
+          "line %d: %s. All lines before it are in, and some after it may be."
+              .formatted(e.line, e.getMessage()),
+          e);
+    } finally {
+      progress.report();
+    }
+    if (writer.leftAlone() > 0) {
+      System.err.println("left alone " + writer.leftAlone() + " keys that had a value");
     }
   }
 
-  private long countValidLines() throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      LineReader lines = new LineReader(file.toString(), in);
+  private boolean isPiped() {
+    return file.toString().equals("-");
+  }
+
+  /** Returns the number of entries. */
+  private long read(Consumer<Entry> taker, String stateIfCut) throws IOException {
+    String source = isPiped() ? "standard input" : file.toString();
+    try (InputStream raw = isPiped() ? System.in : Files.newInputStream(file);
+        InputStream in = unzipped(new BufferedInputStream(raw))) {
+      LineReader lines = new LineReader(source, in);
       long count = 0;
-      while (lines.next() != null) {
+      for (Entry entry = lines.next(); entry != null; entry = lines.next()) {
+        taker.accept(entry);
         count++;
       }
+      if (lines.lacksAnEnd() && !partial) {
+        throw new IllegalArgumentException(
+            "%s is an export that was cut short. %s. If that was meant, add --partial"
+                .formatted(source, stateIfCut));
+      }
       return count;
+    } catch (EOFException | ZipException e) {
+      throw new IllegalArgumentException(source + " is gzip, but cut short or damaged", e);
     }
+  }
+
+  private static InputStream unzipped(BufferedInputStream in) throws IOException {
+    in.mark(Short.BYTES);
+    boolean zipped = (in.read() | in.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
+    in.reset();
+    return zipped ? new GZIPInputStream(in, 1 << 16) : in;
   }
 }

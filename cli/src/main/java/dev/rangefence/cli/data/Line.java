@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -20,13 +21,18 @@ import org.jspecify.annotations.Nullable;
  * string, since many JSON readers round numbers of its size.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version"})
+@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "export"})
 record Line(
     @Nullable String key,
     @JsonProperty("key_base64") @Nullable String keyBase64,
-    @Nullable String value,
+    @JsonDeserialize(using = ValueText.class) @Nullable String value,
     @JsonProperty("value_base64") @Nullable String valueBase64,
-    @Nullable String version) {
+    @Nullable String version,
+    @Nullable String export) {
+  /** The marks of an export's first and last line. */
+  static final String BEGIN = "begin";
+
+  static final String END = "end";
 
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
@@ -36,13 +42,18 @@ record Line(
         keyText == null ? base64(key.bytes()) : null,
         valueText,
         valueText == null ? base64(value) : null,
-        version.toString());
+        version.toString(),
+        null);
   }
 
   /** A line without a value. */
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version);
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version, null);
+  }
+
+  Line marked(@Nullable String mark) {
+    return new Line(key, keyBase64, value, valueBase64, version, mark);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */

@@ -38,6 +38,7 @@ final class LineReader {
 
   private final String source;
   private final MappingIterator<Line> lines;
+  private int openExports;
 
   LineReader(String source, InputStream in) throws IOException {
     this.source = source;
@@ -57,12 +58,22 @@ final class LineReader {
       if (fields == null) {
         throw new IllegalArgumentException("expected an object, not null");
       }
+      if (Line.BEGIN.equals(fields.export())) {
+        openExports++;
+      } else if (Line.END.equals(fields.export())) {
+        openExports = Math.max(0, openExports - 1);
+      }
       return new Entry(fields.toKey(), fields.toValue(), line);
     } catch (JsonProcessingException e) {
       throw wrong(line > 0 ? line : lines.getCurrentLocation().getLineNr(), problem(e), e);
     } catch (IllegalArgumentException e) {
       throw wrong(line, String.valueOf(e.getMessage()), e);
     }
+  }
+
+  /** Whether the lines so far have the start of an export, but not its end. */
+  boolean lacksAnEnd() {
+    return openExports > 0;
   }
 
   private static String problem(JsonProcessingException failure) {
@@ -73,9 +84,7 @@ final class LineReader {
               || e.getCause() instanceof StreamConstraintsException ->
           "a field is over the limit of 16 MiB";
       case JsonParseException _ -> "not valid JSON in UTF-8, or a field appears twice";
-      default ->
-          "expected a line of {\"key\": \"...\", \"value\": \"...\"} in UTF-8, with strings for"
-              + " both";
+      default -> "expected a line of {\"key\": \"...\", \"value\": \"...\"} in UTF-8";
     };
   }
 

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Locale;
 
 /** Counts the keys of a bulk job, and reports them on standard error once a second. */
-final class Progress {
+public final class Progress {
   private static final long REPORT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final String verb;
@@ -13,14 +13,20 @@ final class Progress {
   private long reportedNanos = startNanos;
   private long keys;
   private long bytes;
+  private String share = "";
 
   /** A {@code totalKeys} of 0 means that it is not known. */
-  Progress(String verb, long totalKeys) {
+  public Progress(String verb, long totalKeys) {
     this.verb = verb;
     this.totalKeys = totalKeys;
   }
 
-  void add(int valueBytes) {
+  /** For a job that knows how far it is, but not how many keys it has. */
+  public synchronized void setPercent(int percent) {
+    share = " (" + percent + "%)";
+  }
+
+  public synchronized void add(int valueBytes) {
     keys++;
     bytes += valueBytes;
     if (System.nanoTime() - reportedNanos >= REPORT_NANOS) {
@@ -28,17 +34,18 @@ final class Progress {
     }
   }
 
-  void report() {
+  public synchronized void report() {
     reportedNanos = System.nanoTime();
     String ofTotal = totalKeys > keys ? String.format(Locale.ROOT, " of %,d", totalKeys) : "";
     double seconds = (reportedNanos - startNanos) / 1e9;
     System.err.printf(
         Locale.ROOT,
-        "%s %,d%s keys, %.1f MB, in %.1f s%n",
+        "%s %,d%s keys, %.1f MB, in %.1f s%s%n",
         verb,
         keys,
         ofTotal,
         bytes / 1e6,
-        seconds);
+        seconds,
+        share);
   }
 }

@@ -54,7 +54,8 @@ class LineReaderTest {
   @ValueSource(
       strings = {
         "{\"key\": \"k\", \"value\": hunter2}",
-        "{\"key\": \"k\", \"value\": {\"hunter2\": 1}}",
+        "{\"key\": \"k\", \"value\": {\"hunter2\": 1",
+        "{\"key\": {\"hunter2\": 1}, \"value\": \"v\"}",
         "{\"key\": \"k\", \"value\": \"hunter2\", \"ttl\": 5}",
         "{\"key\": \"k\", \"value\": \"hunter2\", \"value\": \"\"}",
         "{\"key\": \"k\", \"value\": null}",
@@ -80,5 +81,15 @@ class LineReaderTest {
   void aValuePastTheLimitIsRefused() {
     String line = "{\"key\": \"k\", \"value\": \"" + "x".repeat(2 * Limits.MAX_VALUE_BYTES) + "\"}";
     assertThatThrownBy(() -> read(line.getBytes(UTF_8))).hasMessageContaining("16 MiB");
+  }
+
+  @Test
+  void aValueThatIsJsonKeepsItsOrderAndItsNumbers() throws IOException {
+    String line =
+        "{\"value\": {\"b\": [1e3, 0.10, 9007199254740993], \"a\": null}, \"key\": \"k\"}";
+    assertThat(read(line.getBytes(UTF_8)))
+        .containsExactly(
+            new Entry(
+                Key.of("k"), Bytes.utf8("{\"b\":[1e3,0.10,9007199254740993],\"a\":null}"), 1));
   }
 }

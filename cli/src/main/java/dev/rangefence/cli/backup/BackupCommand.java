@@ -1,0 +1,141 @@
+package dev.rangefence.cli.backup;
+
+import dev.rangefence.cli.common.TargetedCommand;
+import dev.rangefence.cli.data.Progress;
+import dev.rangefence.cluster.ClusterAccess;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Backoff;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageOverview;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * If a node loses its view, the backup takes a new instant and starts over. That is quick, since
+ * the parts that it has copied serve as an earlier backup would.
+ */
+@Command(name = "backup", description = "Save every key as of one instant, or what has changed.")
+public final class BackupCommand extends TargetedCommand {
+  private static final int READS_PER_GROUP = 2;
+  private static final int MAX_THREADS = 64;
+
+  @Parameters(paramLabel = "DIR", description = "The folder of this cluster's backups.")
+  private Path path;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "60s",
+      description = "How long to try while nothing new is copied (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
+  @Override
+  protected void run() throws IOException {
+    BackupFolder folder = new BackupFolder(path);
+    if (target.storage().overview().join().groups().isEmpty()) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "this cluster has no storage groups. On PostgreSQL, use pg_dump: see backups.md");
+    }
+    try (FileChannel _ = folder.lock()) {
+      Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
+      Manifest manifest = copyUntilWhole(draft);
+      System.out.println("saved " + manifest.describe(draft.number));
+    }
+  }
+
+  private Manifest copyUntilWhole(Draft draft) throws IOException {
+    Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(5));
+    while (true) {
+      try {
+        return copy(draft);
+      } catch (StorageAdminException | CompletionException e) {
+        StorageAdminException cause = StorageAdminException.in(e);
+        if (cause.kind() == StorageAdminException.Kind.REFUSED
+            || draft.stall().compareTo(timeout) > 0) {
+          throw new CommandFailure(
+              Exit.REFUSED, "backup " + draft.number + " is not whole: " + cause.why(), e);
+        }
+        System.err.println("taking a new instant, since " + cause.why());
+        Waiting.sleep(Duration.ofNanos(backoff.nextNanos()));
+      }
+    }
+  }
+
+  private Manifest copy(Draft draft) throws IOException {
+    ClusterAccess access = target.access();
+    StorageOverview overview = target.storage().overview().join();
+    ClusterView view = ClusterView.open(access.network(), access.loop(), overview).join();
+    String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
+    System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
+    PartCopier.Source source = new Paced(view);
+    Progress progress = new Progress("backed up", 0);
+    AtomicInteger done = new AtomicInteger();
+    try {
+      Parts.forEach(
+          Math.min(MAX_THREADS, 2 * READS_PER_GROUP * overview.groups().size()),
+          index -> {
+            PartCopier copier = new PartCopier(source, draft.folder, draft.number, index, progress);
+            draft.replace(index, copier.copyOver(draft.part(index)));
+            progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
+          });
+    } finally {
+      view.close().join();
+    }
+    progress.report();
+    return draft.finish(instant);
+  }
+
+  /** Keeps a few reads open at each group: enough to keep one of its readers busy, and no more. */
+  private static final class Paced implements PartCopier.Source {
+    private final ClusterView view;
+    private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
+
+    Paced(ClusterView view) {
+      this.view = view;
+    }
+
+    @Override
+    public Page keys(Cursor cursor) {
+      return inTurn(cursor.interval().first(), () -> view.keys(cursor));
+    }
+
+    @Override
+    public List<Stored> values(List<Key> keys) {
+      return inTurn(keys.getFirst().position(), () -> view.values(keys));
+    }
+
+    private <T> T inTurn(long position, Supplier<CompletableFuture<T>> read) {
+      Semaphore turn =
+          turns.computeIfAbsent(view.groupAt(position), _ -> new Semaphore(READS_PER_GROUP, true));
+      turn.acquireUninterruptibly();
+      try {
+        return read.get().join();
+      } finally {
+        turn.release();
+      }
+    }
+  }
+}

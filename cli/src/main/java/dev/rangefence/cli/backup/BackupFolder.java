@@ -1,0 +1,188 @@
+package dev.rangefence.cli.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.rangefence.cli.backup.Manifest.Checksummed;
+import dev.rangefence.raft.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * Numbered backups, a folder each. A backup is whole once it has its manifest, which is written
+ * last. Until then a draft names what is there, so that the next run need not fetch it again.
+ */
+final class BackupFolder {
+  private static final String MANIFEST = "manifest.json";
+  private static final String DRAFT = "draft.json";
+  private static final String LOCK = "lock";
+  private static final ObjectMapper JSON =
+      JsonMapper.builder()
+          .enable(
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .build();
+
+  private final Path root;
+
+  BackupFolder(Path root) {
+    this.root = root;
+  }
+
+  static MessageDigest newDigest() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Makes the folder if need be, and keeps other backups out until the result is closed. */
+  FileChannel lock() throws IOException {
+    if (Files.notExists(root)) {
+      Files.createDirectories(
+          root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    }
+    FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another backup is being written to " + root);
+    }
+    return lock;
+  }
+
+  /** In rising order, whole or not. */
+  List<Integer> numbers() throws IOException {
+    return Folders.list(root).stream()
+        .filter(Files::isDirectory)
+        .map(path -> path.getFileName().toString())
+        .filter(name -> name.matches("[0-9]{6}"))
+        .map(Integer::valueOf)
+        .sorted()
+        .toList();
+  }
+
+  boolean isWhole(int number) {
+    return Files.exists(folderOf(number).resolve(MANIFEST));
+  }
+
+  Optional<Manifest> manifest(int number) throws IOException {
+    return read(folderOf(number).resolve(MANIFEST));
+  }
+
+  Optional<Manifest> draft(int number) throws IOException {
+    return read(folderOf(number).resolve(DRAFT));
+  }
+
+  void saveDraft(int number, Manifest draft) throws IOException {
+    write(number, DRAFT, draft);
+  }
+
+  /** Also deletes what failed attempts at this backup have left. */
+  void finish(int number, Manifest manifest) throws IOException {
+    List<Path> needed =
+        manifest.layers().stream()
+            .flatMap(layer -> List.of(layer.keys(), layer.values()).stream())
+            .map(file -> root.resolve(file.file()))
+            .toList();
+    for (Path file : Folders.list(folderOf(number))) {
+      if (file.toString().matches(".*\\.(keys|values)") && !needed.contains(file)) {
+        Files.delete(file);
+      }
+    }
+    write(number, MANIFEST, manifest);
+    Files.deleteIfExists(folderOf(number).resolve(DRAFT));
+  }
+
+  /** The start of the names of a layer's files, which no earlier attempt has used. */
+  String newLayerName(int number, int part) {
+    String name;
+    int attempt = 0;
+    do {
+      attempt++;
+      name = String.format(Locale.ROOT, "%06d/%03d-%d", number, part, attempt);
+    } while (Files.exists(root.resolve(name + ".keys")));
+    return name;
+  }
+
+  Path resolve(String file) throws DamagedBackup {
+    if (!file.matches("[0-9]{6}/[0-9]+-[0-9]+\\.(keys|values)")) {
+      throw new DamagedBackup(root, "has a manifest that names a file outside it");
+    }
+    return root.resolve(file);
+  }
+
+  void checkSize(Checksummed file) throws IOException {
+    Path path = resolve(file.file());
+    if (!Files.isRegularFile(path)) {
+      throw new DamagedBackup(path, "is missing");
+    } else if (Files.size(path) != file.bytes()) {
+      throw new DamagedBackup(path, "has " + Files.size(path) + " bytes, not " + file.bytes());
+    }
+  }
+
+  void checkContent(Checksummed file) throws IOException {
+    checkSize(file);
+    MessageDigest digest = newDigest();
+    try (InputStream in =
+        new DigestInputStream(Files.newInputStream(resolve(file.file())), digest)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+    if (!HexFormat.of().formatHex(digest.digest()).equals(file.sha256())) {
+      throw new DamagedBackup(resolve(file.file()), "does not match its checksum");
+    }
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+
+  private Path folderOf(int number) {
+    return root.resolve(String.format(Locale.ROOT, "%06d", number));
+  }
+
+  private static Optional<Manifest> read(Path file) throws IOException {
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    try {
+      JsonNode tree = JSON.readTree(file.toFile());
+      if (!tree.isObject()) {
+        throw new DamagedBackup(file, "is not a manifest");
+      } else if (tree.path("format").asInt() > Manifest.FORMAT) {
+        throw new IOException(file + " is in a later format than this release reads");
+      }
+      return Optional.of(JSON.treeToValue(tree, Manifest.class));
+    } catch (JsonProcessingException e) {
+      throw new DamagedBackup(file, "is not a manifest", e);
+    }
+  }
+
+  private void write(int number, String name, Manifest manifest) throws IOException {
+    Path folder = folderOf(number);
+    Folders.create(folder);
+    Path next = folder.resolve(name + ".new");
+    Folders.sync(Files.write(next, JSON.writeValueAsBytes(manifest)));
+    Folders.sync(folder); // The layers' names must last before anything refers to them.
+    Folders.rename(next, folder.resolve(name));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.rangefence.cli.backup;
+
+import dev.rangefence.cli.backup.Manifest.Part;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** A backup that is being written. Each part is as of some earlier instant. For any thread. */
+final class Draft {
+  private static final long SAVE_NANOS = Duration.ofSeconds(2).toNanos();
+
+  final BackupFolder folder;
+  final int number;
+  private final String cluster;
+  private final List<Part> parts;
+  private final BitSet copied = new BitSet();
+  private long advancedNanos = System.nanoTime();
+  private long savedNanos = System.nanoTime();
+
+  /** Begins the next backup in {@code folder}, or takes up the last if that is not whole. */
+  Draft(BackupFolder folder, String cluster) throws IOException {
+    this.folder = folder;
+    this.cluster = cluster;
+    List<Integer> numbers = folder.numbers();
+    int last = numbers.isEmpty() ? 0 : numbers.getLast();
+    number = last == 0 || folder.isWhole(last) ? last + 1 : last;
+    Manifest base = baseOf(folder, numbers, cluster);
+    parts = new ArrayList<>(base.parts());
+    folder.saveDraft(number, base);
+  }
+
+  synchronized Part part(int index) {
+    return parts.get(index);
+  }
+
+  synchronized void replace(int index, Part part) throws IOException {
+    parts.set(index, part);
+    long now = System.nanoTime();
+    if (!copied.get(index)) {
+      copied.set(index);
+      advancedNanos = now;
+    }
+    if (now - savedNanos > SAVE_NANOS) {
+      savedNanos = now;
+      folder.saveDraft(number, manifest(""));
+    }
+  }
+
+  /** The time since a part was last copied for the first time. */
+  synchronized Duration stall() {
+    return Duration.ofNanos(System.nanoTime() - advancedNanos);
+  }
+
+  /** Call it once every part has been copied from the view of {@code instant}. */
+  synchronized Manifest finish(String instant) throws IOException {
+    Manifest manifest = manifest(instant);
+    folder.finish(number, manifest);
+    return manifest;
+  }
+
+  private Manifest manifest(String instant) {
+    return new Manifest(Manifest.FORMAT, cluster, instant, List.copyOf(parts));
+  }
+
+  /** Versions mean nothing from one cluster to the next, so another cluster's is no base. */
+  private static Manifest baseOf(BackupFolder folder, List<Integer> numbers, String cluster)
+      throws IOException {
+    for (int number : numbers.reversed()) {
+      try {
+        Optional<Manifest> found =
+            folder.isWhole(number) ? folder.manifest(number) : folder.draft(number);
+        if (found.isPresent() && found.get().clusterId().equals(cluster)) {
+          return found.get();
+        }
+      } catch (DamagedBackup damage) {
+        System.err.println("not building on backup " + number + ", since " + damage.getMessage());
+      }
+    }
+    return Manifest.empty(cluster);
+  }
+}

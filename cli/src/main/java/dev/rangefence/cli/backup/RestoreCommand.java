@@ -1,0 +1,169 @@
+package dev.rangefence.cli.backup;
+
+import dev.rangefence.cli.backup.Manifest.Layer;
+import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.cli.common.TargetedCommand;
+import dev.rangefence.cli.data.BulkWriter;
+import dev.rangefence.cli.data.Progress;
+import dev.rangefence.cli.data.Scan;
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.Page;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Checks every file, and the cluster, before it writes anything. It writes through the cache. */
+@Command(name = "restore", description = "Fill a new, empty, running cluster from a backup.")
+public final class RestoreCommand extends TargetedCommand {
+  private static final int THREADS = 8;
+
+  @Parameters(paramLabel = "DIR", description = "The folder that 'backup' wrote to.")
+  private Path path;
+
+  @Option(names = "--number", paramLabel = "N", description = "Which backup (default: the last).")
+  private @Nullable Integer chosen;
+
+  @Option(names = "--check", description = "Only check the backup's files. Needs no cluster.")
+  private boolean checkOnly;
+
+  @Option(
+      names = "--resume",
+      description = "Go on with a restore that stopped. The cluster must hold nothing else.")
+  private boolean resume;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      defaultValue = "30s",
+      description = "How long to try each key (default: ${DEFAULT-VALUE}).")
+  private Duration timeout;
+
+  @Override
+  protected void run() throws IOException {
+    BackupFolder folder = new BackupFolder(path);
+    try {
+      int number = choose(folder);
+      Manifest manifest = folder.manifest(number).orElseThrow();
+      if (checkOnly) {
+        check(folder, manifest);
+      } else {
+        restore(folder, manifest);
+      }
+      System.out.println((checkOnly ? "checked " : "restored ") + manifest.describe(number));
+    } catch (DamagedBackup damage) {
+      throw new CommandFailure(
+          checkOnly ? Exit.NO : Exit.REFUSED, String.valueOf(damage.getMessage()), damage);
+    }
+  }
+
+  /** It never falls back to an older backup unasked, which could bring a revoked grant back. */
+  private int choose(BackupFolder folder) throws IOException {
+    List<Integer> numbers = folder.numbers();
+    if (numbers.isEmpty()) {
+      throw new IllegalArgumentException(folder + " holds no backup");
+    }
+    int number = chosen == null ? numbers.getLast() : chosen;
+    if (!folder.isWhole(number)) {
+      List<Integer> whole = numbers.stream().filter(folder::isWhole).toList();
+      throw new DamagedBackup(
+          "backup " + number + " in " + folder,
+          "has no manifest"
+              + (whole.isEmpty() ? "" : ". The last whole one is --number " + whole.getLast()));
+    }
+    return number;
+  }
+
+  private static void check(BackupFolder folder, Manifest manifest) throws IOException {
+    for (Layer layer : manifest.layers()) {
+      folder.checkSize(layer.keys());
+      folder.checkSize(layer.values());
+    }
+    Progress progress = new Progress("checked", manifest.keys());
+    Parts.forEach(
+        THREADS,
+        index -> {
+          Part part = manifest.parts().get(index);
+          for (Layer layer : part.layers()) {
+            folder.checkContent(layer.keys());
+            folder.checkContent(layer.values());
+          }
+          long keys = 0;
+          long bytes = 0;
+          try (PartReader reader = new PartReader(folder, part.layers())) {
+            for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+              keys++;
+              bytes += entry.bytes();
+              progress.add(entry.length());
+            }
+          }
+          if (keys != part.keys() || bytes != part.bytes()) {
+            throw new DamagedBackup(folder, "has a manifest whose totals do not fit its files");
+          }
+        });
+    progress.report();
+  }
+
+  private void restore(BackupFolder folder, Manifest manifest) throws IOException {
+    RangefenceClient client = target.client(timeout);
+    if (!resume && new Scan(client).next() != null) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "the cluster has keys, and a restore needs a new, empty one. To go on with a restore that"
+              + " stopped, add --resume");
+    }
+    check(folder, manifest);
+    if (resume) {
+      requireOnlyTheBackup(new Scan(client), folder, manifest);
+    }
+    Progress progress = new Progress("restored", manifest.keys());
+    Condition condition = resume ? Condition.ifAbsent() : Condition.always();
+    try {
+      Parts.forEach(
+          THREADS,
+          index -> {
+            try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers());
+                BulkWriter writer = BulkWriter.ofDistinctKeys(client, condition, progress)) {
+              for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+                writer.write(entry.key(), reader.valueOf(entry), 0);
+              }
+            }
+          });
+    } catch (BulkWriter.Stopped | IOException e) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          e.getMessage() + ". The cluster has part of the backup: run this again with --resume",
+          e);
+    }
+    progress.report();
+  }
+
+  private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest)
+      throws IOException {
+    Page.Item found = scan.next();
+    for (int index = 0; found != null && index < Manifest.PARTS.size(); index++) {
+      try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers())) {
+        PartReader.Entry saved = reader.next();
+        while (found != null && Manifest.PARTS.get(index).contains(found.key().position())) {
+          while (saved != null && saved.key().compareTo(found.key()) < 0) {
+            saved = reader.next();
+          }
+          if (saved == null
+              || !saved.key().equals(found.key())
+              || !reader.valueOf(saved).equals(found.value())) {
+            throw new CommandFailure(
+                Exit.REFUSED, "the cluster's value of " + found.key() + " is not this backup's");
+          }
+          found = scan.next();
+        }
+      }
+    }
+  }
+}

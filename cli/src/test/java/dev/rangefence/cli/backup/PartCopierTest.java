@@ -1,0 +1,134 @@
+package dev.rangefence.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cli.backup.Manifest.Layer;
+import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.cli.data.Progress;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PartCopierTest {
+  private static final List<Key> KEYS =
+      IntStream.iterate(0, i -> i + 1)
+          .mapToObj(i -> Key.of("key-" + i))
+          .filter(key -> Manifest.PARTS.getFirst().contains(key.position()))
+          .limit(3000)
+          .sorted()
+          .toList();
+
+  private final Random random = new Random(1);
+  private final NavigableMap<Key, Stored> storage = new TreeMap<>();
+  private BackupFolder folder;
+  private Part part = Part.EMPTY;
+  private long version;
+  private int fetched;
+
+  /** Gives pages and values in pieces of any size. */
+  private final PartCopier.Source source =
+      new PartCopier.Source() {
+        @Override
+        public Page keys(Cursor cursor) {
+          List<Page.Entry> entries =
+              (cursor.after() == null ? storage : storage.tailMap(cursor.after(), false))
+                  .entrySet().stream()
+                      .limit(1 + random.nextInt(Page.MAX_ENTRIES))
+                      .map(it -> new Page.Entry(it.getKey(), it.getValue().version(), Bytes.EMPTY))
+                      .toList();
+          return new Page(entries, entries.isEmpty() ? null : cursor.past(entries.getLast().key()));
+        }
+
+        @Override
+        public List<Stored> values(List<Key> keys) {
+          List<Key> some = keys.subList(0, 1 + random.nextInt(keys.size()));
+          fetched += some.size();
+          return some.stream().map(storage::get).toList();
+        }
+      };
+
+  @BeforeEach
+  void makeTheFolder(@TempDir Path path) throws IOException {
+    folder = new BackupFolder(path);
+    folder.saveDraft(1, Manifest.empty("cluster"));
+    KEYS.forEach(this::put);
+    copy();
+  }
+
+  @Test
+  void anyRunOfChangesReadsBackAndTheLayersStayFew() throws IOException {
+    for (int round = 0; round < 150; round++) {
+      int from = random.nextInt(KEYS.size());
+      int count = round < 70 ? 3 : random.nextInt(2000);
+      int deletes = random.nextInt(4);
+      KEYS.stream()
+          .skip(from)
+          .limit(count)
+          .forEach(key -> {
+            if (random.nextInt(3) < deletes) {
+              storage.remove(key);
+            } else {
+              put(key);
+            }
+          });
+      copy();
+      assertThat(part.layers()).hasSizeLessThanOrEqualTo(64);
+    }
+  }
+
+  @Test
+  void onlyWhatChangedIsFetched() throws IOException {
+    put(KEYS.get(7));
+    storage.remove(KEYS.get(9));
+    assertThat(copy()).isEqualTo(1);
+    assertThat(copy()).isZero();
+    assertThat(part.layers()).hasSize(2);
+  }
+
+  @Test
+  void aDamagedLayerIsNotBuiltOn() throws IOException {
+    Layer layer = part.layers().getFirst();
+    Path keys = folder.resolve(layer.keys().file());
+    Files.write(keys, new byte[(int) layer.keys().bytes()]);
+    assertThat(copy()).isEqualTo(KEYS.size());
+
+    Files.delete(folder.resolve(part.layers().getFirst().values().file()));
+    assertThat(copy()).isEqualTo(KEYS.size());
+  }
+
+  private void put(Key key) {
+    version++;
+    byte[] value = new byte[random.nextInt(20)];
+    random.nextBytes(value);
+    storage.put(key, new Stored(new Version(version), Bytes.wrap(value)));
+  }
+
+  /** Checks the copy against storage, and returns how many values it took. */
+  private int copy() throws IOException {
+    fetched = 0;
+    part = new PartCopier(source, folder, 1, 0, new Progress("copied", 0)).copyOver(part);
+    NavigableMap<Key, Stored> saved = new TreeMap<>();
+    try (PartReader reader = new PartReader(folder, part.layers())) {
+      for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+        saved.put(entry.key(), new Stored(entry.version(), reader.valueOf(entry)));
+      }
+    }
+    assertThat(saved).isEqualTo(storage);
+    assertThat(part.keys()).isEqualTo(storage.size());
+    return fetched;
+  }
+}
