@@ -12,7 +12,7 @@
  *
  * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE. Each BUG_
  * name breaks one rule, and `check` requires that an assertion then fails. TOKENS and WRITES bound
- * the search.
+ * the search. OVERLAPS adds the readers of a marked key.
  */
 
 #ifndef TOKENS
@@ -418,6 +418,48 @@ end:
 #endif
   od
 }
+
+/* ================================ Readers of a marked key (C5) ================================ */
+
+#ifdef OVERLAPS
+#ifdef BUG_MARK_SHARES_EARLIER_QUESTION
+#define mayJoin true
+#else
+#define mayJoin (question == 0)                                   /* It is yet to be sent. */
+#endif
+
+#ifdef BUG_SEEN_WRITE_NEEDS_NO_LEASE
+#define mayServeSeen true
+#else
+#define mayServeSeen leaseHolds                                   /* C1 */
+#endif
+
+/*
+ * It watches one mark of the first owner. Readers share a question to storage. Once that has shown
+ * the write, later readers get it without asking. When the mark ends, they are served from `entry`.
+ */
+active proctype MarkedKey() {
+  byte s;
+  byte marked, value;
+  mtype question;
+  bool waiting, seen;
+  byte overwritten;           /* ghost: the values already replaced when a reader arrived */
+endAtNoMark:
+  atomic { me.mark != 0 -> marked = me.mark };
+end:
+  do
+  :: d_step { me.mark == marked && !seen && mayJoin ->
+       waiting = true; overwritten = (appliedWrites | 1) & ~(1 << stored) }
+  :: d_step { waiting && question == 0 -> question = Sent }
+  :: d_step { question == Sent -> question = Answered; value = stored }
+  :: d_step { question == Answered && me.mark == marked ->
+       assert(!has(overwritten, value));                          /* promise 2 */
+       seen = (value == marked);
+       waiting = false; overwritten = 0; question = 0; value = 0 }
+  :: d_step { seen && me.mark == marked && mayServeSeen -> assert(stored == marked) }  /* promise 2 */
+  od
+}
+#endif
 
 /* ================================ Backup server (C2) ================================ */
 

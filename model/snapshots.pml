@@ -13,6 +13,7 @@
  *   BATCHES    both keys have one owner, which answers hits in one frame and takes batches
  *   BACKUPS    a server that is not the owner may answer, from storage
  *   HINTS      an entry may become a hint, and be confirmed later, as in a move
+ *   OVERLAPS   a key is read while it is marked
  *   LEASES     the client may hold a leased copy of the first key
  *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
@@ -48,6 +49,7 @@ byte entrySince[2];
 byte lastEnded[2];            /* S2: when the key's last write ended */
 bool hinted[2];
 byte hint[2];
+byte pending, pendingSeen;    /* C5: the write that is out, and when storage first showed it */
 
 /* ---- Backup: the last stamp that it saw of each key, and since when ---- */
 byte sighted[2] = 255;
@@ -90,6 +92,20 @@ end:
   :: d_step { !marked[k] && writes < WRITES && stored[k] != 0 -> write(k, 0) }
   od
 }
+
+#ifdef OVERLAPS
+/* A write of the first key in three steps, between which its readers ask storage (C5). */
+active proctype SlowWrite() {
+end:
+  do
+  :: d_step { !marked[0] && writes < WRITES -> mark(0); writes++; pending = writes };
+     d_step { stored[0] = pending; stamp[0] = pending; truth[0] = pending; noteTruth() };
+     d_step { endWrite(0);
+       entrySince[0] = (pendingSeen != 0 -> pendingSeen : entrySince[0]);
+       pending = 0; pendingSeen = 0 }
+  od
+}
+#endif
 
 #ifdef BATCHES
 active proctype Batch() {
@@ -150,6 +166,17 @@ end:
        reply(k, stored[k], lastEnded[k])                          /* S2 */
 #endif
      }
+
+#ifdef OVERLAPS
+  :: d_step { call[k] == Sent && marked[k] && stored[k] != pending -> reply(k, stored[k], lastEnded[k]) }
+  :: d_step { call[k] == Sent && marked[k] && stored[k] == pending ->
+#ifdef BUG_NEW_VALUE_KEEPS_AGE
+       reply(k, stored[k], lastEnded[k])
+#else
+       now++; pendingSeen = (pendingSeen == 0 -> now : pendingSeen); reply(k, stored[k], pendingSeen)
+#endif
+     }
+#endif
 
 #ifdef BACKUPS
   /* It reads storage, for another client before this read, or for this one. */

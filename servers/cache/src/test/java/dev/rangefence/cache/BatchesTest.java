@@ -72,6 +72,7 @@ final class BatchesTest extends Story {
   void noKeyOfABatchIsAHitWhileItsOutcomeIsOpen() {
     committed(send(both("old")));
     Runnable letCommitReturn = a.stores().writes.shut();
+    a.stores().reads.shut();
     send(both("new"));
     settle();
 

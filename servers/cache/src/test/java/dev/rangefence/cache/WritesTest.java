@@ -58,6 +58,7 @@ final class WritesTest extends Story {
   @Test
   void plainWritesThatQueueCommitAsOneAndReadersGetTheResultTheyWaitedFor() {
     Runnable letCommitReturn = a.stores().writes.shut();
+    a.stores().reads.shut();
     List<CompletableFuture<CacheMessage>> writes =
         IntStream.range(0, 10).mapToObj(i -> client.put("k", "v" + i)).toList();
     CompletableFuture<String> waiting = client.get("k");
@@ -70,7 +71,7 @@ final class WritesTest extends Story {
     assertThat(writes.stream().map(this::committed)).isSorted().doesNotHaveDuplicates();
     assertThat(await(client.get("k"))).isEqualTo("v9");
     assertThat(a.cache().count(Count.STORAGE_WRITES)).isEqualTo(2);
-    assertThat(storage.reads()).isZero();
+    assertThat(storage.reads()).as("the one question whose answer never came").isOne();
   }
 
   @Test
@@ -117,6 +118,7 @@ final class WritesTest extends Story {
   @Test
   void readersOfOneLinkThatWaitForOneWriteAreSentItsValueOnce() {
     Runnable letCommitReturn = a.stores().writes.shut();
+    a.stores().reads.shut();
     client.put("k", "first");
     client.put("other", "another");
     settle();

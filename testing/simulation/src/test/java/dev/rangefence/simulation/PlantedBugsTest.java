@@ -55,6 +55,16 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAQuestionSharedAfterItLeftAReaderOfAMarkedKeyIsStale() {
+    assertCaught("ONE_INSTANT", new Mutant("cache.keys.Mark", "mayShare", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAValueBeingWrittenGivenItsPredecessorsAgeAReadIsTorn() {
+    assertCaught("ONE_INSTANT", new Mutant("cache.keys.Mark", "isNext", Mutant::returnFalse));
+  }
+
+  @Test
   void withHintsAndEarlierTenuresEntriesTrustedAHitIsStale() {
     assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Hits", "belongsTo", Mutant::returnTrue));
   }

@@ -27,6 +27,11 @@ import org.jspecify.annotations.Nullable;
  * value). For the others it reads the value, and keeps that as a hint, which is never a hit.
  */
 final class BackupReads {
+  private static final int CONCURRENT_CHECKS = 2;
+
+  /** Quick storage would otherwise fill the loop with tiny batches, at the expense of its hits. */
+  private static final long CHECK_GAP_NANOS = 1_000_000;
+
   private final Shard shard;
   private final ReadBudget values;
   private final VersionChecks versions;
@@ -35,7 +40,7 @@ final class BackupReads {
   BackupReads(Shard shard, ReadBudget values) {
     this.shard = shard;
     this.values = values;
-    this.versions = new VersionChecks(shard);
+    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
   }
 
   void read(Key key, Reader reader) {

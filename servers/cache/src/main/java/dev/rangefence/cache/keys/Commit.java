@@ -7,7 +7,6 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -38,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * Resending the same version is safe, because storage applies it at most once (G5, C6).
  */
 final class Commit {
-  /** After this, readers ask storage as well, and take whichever answer comes first (C5). */
-  static final Duration STALLED = Duration.ofMillis(25);
 
   /** A write and the version that it was given. */
   record Member(ClaimedWrite write, Version version) {}
@@ -60,7 +57,6 @@ final class Commit {
   private final List<KeyState> states = new ArrayList<>();
 
   private final Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(250));
-  private Timer stallTimer = Timer.NONE;
   private boolean doubted;
 
   Commit(Shard shard, Tenure tenure, List<Member> members) {
@@ -74,12 +70,12 @@ final class Commit {
   void start() {
     for (Change change : write.changes()) {
       KeyState state = shard.stateOf(change.key(), tenure);
-      state.mark();
+      Bytes value = change.value();
+      state.mark(value == null ? Stored.ABSENT : new Stored(write.version(), value));
       states.add(state);
     }
     shard.listings().willWrite(tenure, write);
     shard.counters().add(Count.STORAGE_WRITES);
-    stallTimer = shard.loop().schedule(STALLED, () -> states.forEach(KeyState::writeStalled));
     attempt();
   }
 
@@ -170,16 +166,8 @@ final class Commit {
 
   /** The claims go last, so that the next write finds every key as this one left it. */
   private void end(Outcome outcome) {
-    stallTimer.cancel();
     shard.listings().wrote(tenure, write, outcome);
-    for (int i = 0; i < states.size(); i++) {
-      Bytes value = write.changes().get(i).value();
-      if (outcome == Outcome.APPLIED) {
-        states.get(i).committed(value == null ? Stored.ABSENT : new Stored(write.version(), value));
-      } else {
-        states.get(i).commitFailed();
-      }
-    }
+    states.forEach(outcome == Outcome.APPLIED ? KeyState::committed : KeyState::commitFailed);
     members.forEach(member -> member.write().release());
   }
 }

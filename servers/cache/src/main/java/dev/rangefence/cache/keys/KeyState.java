@@ -90,7 +90,7 @@ final class KeyState {
     return shard.loop().clock().nanos();
   }
 
-  /** Holds only while the key is not marked and the tenure is unbroken (S2). */
+  /** Holds only while the tenure is unbroken, and until the key is marked (S2). */
   long unchangedSinceNanos() {
     return shard.recentWrites().unchangedSinceNanos(key.hashCode(), tenure);
   }
@@ -124,24 +124,23 @@ final class KeyState {
     readers.forEach(reader -> shard.read(key, reader));
   }
 
-  /** Call it before a write of the key is sent (C4). */
-  void mark() {
+  /** Call it before a write of the key is sent (C4), with what that would store. */
+  void mark(Stored next) {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
+    Entry entry = shard.entries().find(key);
+    mark =
+        new Mark(shard, this, entry != null && Hits.belongsTo(entry, tenure) ? entry : null, next);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();
       fill = null;
     }
-    mark = new Mark(shard, key);
   }
 
-  void writeStalled() {
-    requireNonNull(mark).stall();
-  }
-
-  void committed(Stored result) {
-    long sinceNanos = nowNanos();
+  void committed() {
+    Stored result = requireNonNull(mark).next();
+    long sinceNanos = mark.nextSinceNanos();
     if (isTenureUnbroken()) {
       cache(result, sinceNanos, usesBeforeWrite);
     }
@@ -153,7 +152,7 @@ final class KeyState {
   }
 
   private List<Reader> unmark() {
-    List<Reader> readers = requireNonNull(mark).takeReaders();
+    List<Reader> readers = requireNonNull(mark).end();
     mark = null;
     shard.recentWrites().ended(key.hashCode());
     forgetIfQuiet();

@@ -9,6 +9,7 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.store.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * later ones until the reader has its answer, or until it has waited too long and asks storage.
  */
 final class Listings {
+  private static final Duration MAX_LULL_WAIT = Duration.ofMillis(25);
+
   private final Shard shard;
   private final ListingMemory memory;
   private final KnownKeys known;
@@ -182,7 +185,7 @@ final class Listings {
 
     void start() {
       lulls.put(name, this);
-      stall = shard.loop().schedule(Commit.STALLED, this::stalled);
+      stall = shard.loop().schedule(MAX_LULL_WAIT, this::stalled);
       claim.submit();
     }
 

@@ -37,6 +37,7 @@ final class Shard {
   private final Hints hints = new Hints(this);
   private final ReadBudget fills;
   private final BackupReads backupReads;
+  private final Overlaps overlaps;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
   private final Claims claims = new Claims();
   private final Writes writes = new Writes(this);
@@ -59,6 +60,7 @@ final class Shard {
     this.sightings = new Sightings(loop.clock());
     this.fills = budget(CONCURRENT_FILLS);
     this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
+    this.overlaps = new Overlaps(this);
     this.listings = new Listings(this, listingMemory);
   }
 
@@ -214,8 +216,8 @@ final class Shard {
     return fills;
   }
 
-  BackupReads backupReads() {
-    return backupReads;
+  Overlaps overlaps() {
+    return overlaps;
   }
 
   Ownership ownership() {

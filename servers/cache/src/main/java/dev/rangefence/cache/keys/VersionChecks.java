@@ -4,7 +4,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.store.Stamp;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +19,10 @@ import org.jspecify.annotations.Nullable;
  * one by one, and a group without a leader holds up only its own.
  */
 final class VersionChecks {
-  private static final int CONCURRENT_BATCHES = 2;
   private static final int KEYS_PER_BATCH = 512;
   private static final int MIN_KEYS_PER_TURN = 6;
   private static final long NANOS_PER_FURTHER_KEY = 100_000;
-  private static final int MAX_QUEUED = 2 * CONCURRENT_BATCHES * KEYS_PER_BATCH;
-
-  /** Quick storage would otherwise fill the loop with tiny batches, at the expense of its hits. */
-  private static final long MIN_GAP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final int MAX_QUEUED = 4 * KEYS_PER_BATCH;
 
   /** The question about one key. */
   interface Check {
@@ -41,6 +36,8 @@ final class VersionChecks {
   }
 
   private final Shard shard;
+  private final int maxBatches;
+  private final long gapNanos;
   private final Queue<Check> queue = new ArrayDeque<>();
 
   /** Those that are out, and one that is about to be sent. */
@@ -49,7 +46,12 @@ final class VersionChecks {
   private boolean sendDue;
   private long nextSendNanos;
 
-  VersionChecks(Shard shard) {
+  /**
+   * @param gapNanos the least time from one batch to the next
+   */
+  VersionChecks(Shard shard, int maxBatches, long gapNanos) {
+    this.maxBatches = maxBatches;
+    this.gapNanos = gapNanos;
     this.shard = shard;
     this.nextSendNanos = shard.loop().clock().nanos();
   }
@@ -65,7 +67,7 @@ final class VersionChecks {
   }
 
   private void sendSoon() {
-    if (!sendDue && batches < CONCURRENT_BATCHES && !queue.isEmpty()) {
+    if (!sendDue && batches < maxBatches && !queue.isEmpty()) {
       sendDue = true;
       batches++;
       shard.loop().schedule(Math.max(0, nextSendNanos - shard.loop().clock().nanos()), this::send);
@@ -74,7 +76,7 @@ final class VersionChecks {
 
   private void send() {
     sendDue = false;
-    nextSendNanos = shard.loop().clock().nanos() + MIN_GAP_NANOS;
+    nextSendNanos = shard.loop().clock().nanos() + gapNanos;
     List<Check> batch = new ArrayList<>();
     while (batch.size() < KEYS_PER_BATCH && !queue.isEmpty()) {
       batch.add(queue.remove());

@@ -1,0 +1,121 @@
+package dev.rangefence.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.CacheStats.Count;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of a key whose write is at storage (C5). */
+class OverlappingReadsTest extends Story {
+  private static final Duration AGE = Duration.ofSeconds(1);
+
+  @BeforeEach
+  void aKeyThatIsRead() {
+    committed(client.put("k", "old"));
+    world.runFor(AGE);
+    await(client.get("k"));
+  }
+
+  private RawClient.Answer answer(String key) {
+    CompletableFuture<RawClient.Answer> answer =
+        client
+            .read(false, List.of(new RawClient.Ask(Key.of(key), Version.ABSENT, true)))
+            .getFirst();
+    settle();
+    assertThat(answer).isDone();
+    return answer.join();
+  }
+
+  @Test
+  void whileTheDiskStallsAReaderGetsTheOldValueWithItsAgeAndNoLease() {
+    storage.holdWrites();
+    CompletableFuture<CacheMessage> write = client.put("k", "new");
+    settle();
+
+    RawClient.Answer answer = answer("k");
+
+    assertThat(answer.text()).isEqualTo("old");
+    assertThat(answer.age()).isGreaterThan(AGE.dividedBy(2));
+    assertThat(answer.leased()).isFalse();
+    assertThat(a.stores().valuesRead).isZero();
+    assertThat(write).isNotDone();
+  }
+
+  @Test
+  void aValueThatNobodyHadReadIsFetchedAndIsOldToo() {
+    committed(client.put("unread", "old"));
+    world.runFor(AGE);
+    storage.holdWrites();
+    client.put("unread", null);
+    settle();
+
+    RawClient.Answer answer = answer("unread");
+
+    assertThat(answer.text()).isEqualTo("old");
+    assertThat(answer.age()).isGreaterThan(AGE.dividedBy(2));
+    assertThat(a.stores().valuesRead).isOne();
+  }
+
+  @Test
+  void aWriteThatStorageHasShownIsServedYoungAndNotAskedAboutAgain() {
+    a.stores().writes.shut();
+    client.put("k", "new");
+    settle();
+    long hits = a.cache().count(Count.HITS);
+
+    for (int i = 0; i < 3; i++) {
+      RawClient.Answer answer = answer("k");
+      assertThat(answer.text()).isEqualTo("new");
+      assertThat(answer.age()).isLessThan(Duration.ofMillis(20));
+    }
+    assertThat(a.cache().count(Count.STORAGE_READS)).isOne();
+    assertThat(a.cache().count(Count.HITS)).isEqualTo(hits);
+  }
+
+  @Test
+  void aReaderWhoCameAfterABackupShowedTheWriteSharesNoEarlierQuestion() {
+    storage.holdWrites();
+    a.stores().writes.shut();
+    client.put("k", "new");
+    settle();
+    Runnable letAnswerReturn = a.stores().reads.shut();
+    CompletableFuture<String> early = client.get("k");
+    settle();
+    storage.releaseWrites();
+    RawClient.Ask ask = new RawClient.Ask(Key.of("k"), Version.ABSENT, false);
+    assertThat(await(clientOf(b).read(true, List.of(ask)).getFirst()).text()).isEqualTo("new");
+    CompletableFuture<String> late = client.get("k");
+    settle();
+
+    letAnswerReturn.run();
+
+    assertThat(await(early)).isEqualTo("old");
+    assertThat(await(late)).isEqualTo("new");
+  }
+
+  @Test
+  void manyReadersCostStorageFewQuestions() {
+    storage.holdWrites();
+    client.put("k", "new");
+    settle();
+    Runnable letAnswerReturn = a.stores().reads.shut();
+    for (int i = 0; i < 10; i++) {
+      client.get("k");
+      settle();
+    }
+    CompletableFuture<String> last = client.get("k");
+    settle();
+
+    letAnswerReturn.run();
+
+    assertThat(await(last)).isEqualTo("old");
+    assertThat(a.cache().count(Count.STORAGE_READS)).isBetween(2L, 3L);
+  }
+}
