@@ -24,7 +24,7 @@ import java.util.function.ToIntFunction;
 final class Lanes implements AutoCloseable {
   private static final int READERS = 4;
   private static final int WRITERS = 3;
-  private static final int OTHER_LANES = 8;
+  private static final int OTHER_LANES = 9;
   private static final int KEY_BYTES = 64;
 
   /** One for each thread, so that no lane waits for another's connection. */
@@ -37,6 +37,7 @@ final class Lanes implements AutoCloseable {
   final Lane<Listing, Unconfirmed<StampedPage>> listings;
   final Lane<Cursor, Unconfirmed<Page>> scans;
   final Lane<Cursor, Unconfirmed<Page>> keyScans;
+  final Lane<Lookups.Holding, Unconfirmed<Boolean>> guards;
   final Lane<Write, WriteResult> writes;
   final Lane<Install, InstallResult> installs;
   final Lane<Install, Install> sweeps;
@@ -56,6 +57,7 @@ final class Lanes implements AutoCloseable {
     listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
     scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
+    guards = oneByOne("guards", Lookups::guards, _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);

@@ -1,5 +1,7 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.store.HolderId;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
@@ -35,6 +37,9 @@ final class Lookups {
    * @param stamped whether to look at the position's tombstones too
    */
   record Listing(Key prefix, @Nullable Key after, int limit, boolean stamped) {}
+
+  /** The positions that one lease's holder believes to be its own. */
+  record Holding(HolderId holder, List<Interval> intervals) {}
 
   /** A key's version, and its value unless the values before it had used up the budget. */
   private record Row(Version version, @Nullable Stored stored, CommitMark writtenBy) {}
@@ -91,6 +96,19 @@ final class Lookups {
           order by n
           """;
 
+  /** Guards are disjoint, so they cover an interval if their lengths within it add up to its own. */
+  private static final String GUARDS =
+      ADMITTED
+          + """
+          select coalesce(bool_and(covered = b::numeric - a + 1), true)
+          from unnest(?::bigint[], ?::bigint[]) as wanted(a, b),
+            lateral (
+              select coalesce(sum(least(high, b)::numeric - greatest(low, a) + 1), 0) as covered
+              from rangefence.guards
+              where low between (rangefence.guard_at(a)).low and b and holder = ? and not lost) own
+          where (select ok from admitted)
+          """;
+
   private Lookups() {}
 
   /** Takes several queries rather than get more than about two of the largest values at once. */
@@ -139,6 +157,19 @@ final class Lookups {
         }
       }
       return new Unconfirmed<>(stamps, session.instance(), restsOn);
+    }
+  }
+
+  /** A standby that lags has only older guards, so "yes" rests on no commit that it could lack. */
+  static Unconfirmed<Boolean> guards(SqlSession session, Holding holding) throws SQLException {
+    try (PreparedStatement query = session.prepare(GUARDS)) {
+      query.setObject(3, holding.intervals().stream().mapToLong(Interval::first).toArray());
+      query.setObject(4, holding.intervals().stream().mapToLong(Interval::last).toArray());
+      query.setLong(5, holding.holder().value());
+      try (ResultSet rows = query.executeQuery()) {
+        return new Unconfirmed<>(
+            rows.next() && rows.getBoolean(1), session.instance(), CommitMark.NONE);
+      }
     }
   }
 

@@ -121,6 +121,11 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    return lookUp(lanes -> lanes.guards, new Lookups.Holding(holder, intervals));
+  }
+
+  @Override
   public CompletableFuture<Token> highestToken() {
     return orUnavailable(storage.inspector.submit(History::highestToken), loop);
   }

@@ -86,6 +86,12 @@ public interface Store extends AutoCloseable {
   CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder);
 
   /**
+   * Like a read, of whether the guard at every position of {@code intervals} was installed for
+   * {@code holder} (L10). Different positions may be read at different moments.
+   */
+  CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals);
+
+  /**
    * Like a read, of a token at least as high as any installed, or set as a floor, anywhere. A
    * tablet that has lost its floor counts for nothing until it has a new one.
    */

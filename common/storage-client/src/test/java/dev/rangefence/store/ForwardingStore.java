@@ -51,6 +51,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    return real.isGuardedFor(holder, intervals);
+  }
+
+  @Override
   public CompletableFuture<Token> highestToken() {
     return real.highestToken();
   }

@@ -233,6 +233,16 @@ public final class MemoryStorage implements Store.Opener {
     }
 
     @Override
+    public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+      return query(() ->
+          intervals.stream()
+              .allMatch(interval ->
+                  guards.gaps(interval).isEmpty()
+                      && guards.spans(interval).stream()
+                          .allMatch(span -> span.value().holder().equals(holder))));
+    }
+
+    @Override
     public CompletableFuture<Token> highestToken() {
       return query(() -> highest);
     }

@@ -212,6 +212,11 @@ public final class ReplicatedStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    return GuardQuestions.ask(loop, router, holder, intervals);
+  }
+
+  @Override
   public CompletableFuture<Token> highestToken() {
     return highestToken(new IntervalMap<>(), Token.NONE);
   }
@@ -254,7 +259,7 @@ public final class ReplicatedStore implements Store {
     loop.run(router::close);
   }
 
-  private static <T extends Reply> T expect(Class<T> type, Reply reply) {
+  static <T extends Reply> T expect(Class<T> type, Reply reply) {
     if (type.isInstance(reply)) {
       return type.cast(reply);
     }

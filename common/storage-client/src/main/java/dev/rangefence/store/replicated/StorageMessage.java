@@ -1,5 +1,6 @@
 package dev.rangefence.store.replicated;
 
+import dev.rangefence.store.HolderId;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -86,6 +87,17 @@ public sealed interface StorageMessage {
   @Tag(8)
   record ReadHighestToken(long position) implements Request {}
 
+  /** Asks whether all of {@code intervals} have guards that were installed for {@code holder}. */
+  @Tag(20)
+  record ReadGuards(HolderId holder, @AtMost(Limits.MAX_KEYS_PER_READ) List<Interval> intervals)
+      implements Request {
+    public ReadGuards {
+      if (intervals.isEmpty()) {
+        throw new IllegalArgumentException("a question about guards names an interval");
+      }
+    }
+  }
+
   /** What a group answers. */
   sealed interface Reply extends StorageMessage {}
 
@@ -139,4 +151,7 @@ public sealed interface StorageMessage {
   /** The highest token that {@code tablets} have seen. */
   @Tag(13)
   record HighestToken(Token token, List<Interval> tablets) implements Reply {}
+
+  @Tag(20)
+  record Guarded(boolean all) implements Reply {}
 }

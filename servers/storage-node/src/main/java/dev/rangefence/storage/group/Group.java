@@ -1,5 +1,6 @@
 package dev.rangefence.storage.group;
 
+import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
@@ -135,6 +136,7 @@ public final class Group {
           case ReadTogether read -> now.reads().together(read);
           case ListKeys list -> now.reads().list(list);
           case ReadHighestToken read -> now.reads().highestToken(read);
+          case ReadGuards read -> now.reads().guards(read);
           case Apply(Write write) -> now.committer().write(write);
           case Install install -> now.committer().install(install);
           case WhoLeads _ -> completedFuture(standing(true));

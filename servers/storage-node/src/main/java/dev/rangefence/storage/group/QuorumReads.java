@@ -1,5 +1,6 @@
 package dev.rangefence.storage.group;
 
+import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -130,6 +131,15 @@ final class QuorumReads {
               new HighestToken(
                   owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
                   owned.stream().map(Tablet::bounds).toList());
+          return _ -> reply;
+        });
+  }
+
+  CompletableFuture<Reply> guards(ReadGuards read) {
+    return admit(
+        List.of(read.intervals().getFirst().first()),
+        () -> {
+          Reply reply = term.tablets().answer(read);
           return _ -> reply;
         });
   }

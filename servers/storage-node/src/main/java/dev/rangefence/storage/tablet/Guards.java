@@ -1,5 +1,6 @@
 package dev.rangefence.storage.tablet;
 
+import dev.rangefence.store.HolderId;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Interval;
@@ -68,6 +69,13 @@ public final class Guards {
   Token at(long position) {
     Guard guard = guards.get(position);
     return guard == null ? Token.NONE : guard.token();
+  }
+
+  /** Whether this tablet's part of {@code interval} is guarded for {@code holder} throughout. */
+  boolean areFor(HolderId holder, Interval interval) {
+    Interval here = requireNonNull(interval.intersection(bounds));
+    return guards.gaps(here).isEmpty()
+        && guards.spans(here).stream().allMatch(span -> span.value().holder().equals(holder));
   }
 
   /** Never falls, unless the floor is lost, and no tombstone of this token has been dropped. */

@@ -1,5 +1,7 @@
 package dev.rangefence.storage.tablet;
 
+import dev.rangefence.store.replicated.StorageMessage.Guarded;
+import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Interval;
@@ -157,6 +159,24 @@ public final class Tablets {
     return tablet == null || tablet.phase == TabletPhase.HANDED_OVER
         ? new Elsewhere(position, forwards.get(position))
         : new Later();
+  }
+
+  /** L10. An interval may span several tablets, all of which must be here. */
+  public Reply answer(ReadGuards question) {
+    for (Interval interval : question.intervals()) {
+      List<Interval> rest = List.of(interval);
+      while (!rest.isEmpty()) {
+        Interval part = rest.getFirst();
+        Tablet tablet = owned(part.first());
+        if (tablet == null) {
+          return turnAway(part.first());
+        } else if (!tablet.guards.areFor(question.holder(), part)) {
+          return new Guarded(false);
+        }
+        rest = part.minus(tablet.bounds());
+      }
+    }
+    return new Guarded(true);
   }
 
   /** Throws if the tablets or their guards contradict each other. */
