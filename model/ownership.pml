@@ -10,9 +10,9 @@
  * that the drift bound buys, in `termHasRunOut`. A value is the number of the write that
  * stored it, and 0 is "not found". Variables under "ghost" are read by assertions alone.
  *
- * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE. Each BUG_
- * name breaks one rule, and `check` requires that an assertion then fails. TOKENS and WRITES bound
- * the search. OVERLAPS adds the readers of a marked key.
+ * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE,
+ * STORAGE_RENEWS. Each BUG_ name breaks one rule, and `check` requires that an assertion then
+ * fails. TOKENS and WRITES bound the search. OVERLAPS adds the readers of a marked key.
  */
 
 #ifndef TOKENS
@@ -37,6 +37,8 @@ byte grantee[TOKENS + 1];     /* L5: the committed assignments, by token */
 byte tenureOf[TOKENS + 1];
 byte owner = NOBODY;
 bool expired[2];
+bool unreleased;              /* L10: the range was last taken from an ended lease */
+byte graced;                  /* the set of tenures that began so */
 
 /*
  * Tokens are numbered in the order of their grants, which also names their holders. Storage sees
@@ -53,6 +55,9 @@ byte stored;
 /* ---- Cache servers ---- */
 typedef Server {
   mtype lease = Valid;
+  mtype word;                 /* L10: storage's word. Sent, Answered, Valid or RenewedTooLate */
+  bool askedOfKey;            /* the question names this key's range, and not only others */
+  bool askedBeforeFence;
   byte heard;                 /* the last assignment applied */
   byte tenure;                /* 0: owns nothing */
   byte token;
@@ -104,6 +109,13 @@ inline install(t) {
   if
   :: valueOf(t) > floor && (valueOf(t) > valueOf(guard) || isOwnGuard(t)) ->  /* G2, G6 */
      guard = t;
+#ifdef STORAGE_RENEWS
+     if
+     :: tenureOf[t] > fencedTenure ->
+        server[1 - grantee[t]].askedBeforeFence = (server[1 - grantee[t]].word != 0)
+     :: else
+     fi;
+#endif
      add(installsConfirmed, t);
      fencedTenure = (tenureOf[t] > fencedTenure -> tenureOf[t] : fencedTenure)
   :: else
@@ -146,6 +158,12 @@ inline apply(w) {
   write[w].reply = (server[0].mark == w || server[1].mark == w -> write[w].reply : 0)
 }
 
+#ifdef BUG_ANY_GUARD_RENEWS
+#define guardIsFor(s) true
+#else
+#define guardIsFor(s) (guard != 0 && grantee[guard] == s)         /* L10 */
+#endif
+
 inline loseGuards() {
 #ifndef BUG_NO_FLOOR
   floor = valueOf(guard);                                         /* G6 */
@@ -171,6 +189,13 @@ end:
        :: else
        fi; n = 0 }
 #endif
+#ifdef STORAGE_RENEWS
+  :: atomic { select(n : 0 .. 1);
+       if
+       :: server[n].word == Sent && (!server[n].askedOfKey || guardIsFor(n)) -> server[n].word = Answered
+       :: else
+       fi; n = 0 }
+#endif
 #ifdef GUARD_LOSS
   :: d_step { guard != 0 -> loseGuards() }
 #endif
@@ -183,6 +208,7 @@ inline grant(s, tenure) {
   issued++;
   grantee[issued] = s;
   tenureOf[issued] = tenure;
+  graced = graced | (unreleased << tenure);
   owner = s
 }
 
@@ -207,7 +233,11 @@ end:
        grant(s, issued) }
   :: d_step { owner == s && has(releasesSent, tenureOf[issued]) -> owner = NOBODY }  /* L5, L6 */
   :: d_step { server[s].lease == Lapsed && mayRenew(s) -> server[s].lease = RenewedInTime }
-  :: d_step { owner == s && termHasRunOut(s) -> expired[s] = true; owner = NOBODY }
+  :: d_step { owner == s && termHasRunOut(s) -> expired[s] = true; owner = NOBODY;
+#ifdef STORAGE_RENEWS
+       unreleased = true
+#endif
+     }
 #ifdef GUARD_LOSS
   :: d_step { owner == s && issued < TOKENS && guard == 0 && has(installsConfirmed, issued) ->
        grant(s, tenureOf[issued - 1]) }                           /* G6: a fresh token */
@@ -229,8 +259,28 @@ end:
 #ifdef BUG_EXPIRY_IGNORED
 #define leaseHolds true
 #else
-#define leaseHolds (me.lease == Valid)                            /* C1, L4 */
+#define leaseHolds (me.lease == Valid || me.word == Valid)        /* C1, L4, L10 */
 #endif
+
+/*
+ * The grace counts from after the fence, and storage's word from when it was asked for, for less
+ * long. So the grace outlasts the word for any question that was sent before the fence.
+ */
+#define wordRuns(t) (server[t].askedBeforeFence && server[t].word != RenewedTooLate)
+
+#ifdef BUG_NO_GRACE
+#define graceIsOver true
+#else
+#define graceIsOver (!has(graced, me.tenure) || !wordRuns(1 - s)) /* L10 */
+#endif
+
+#if defined(STORAGE_RENEWS) && !defined(BUG_TENURE_BEGINS_OUTSIDE_TERM)
+#define mayBegin (me.serving || me.lease == Valid && graceIsOver) /* L10 */
+#else
+#define mayBegin graceIsOver
+#endif
+
+inline endWord() { me.word = 0; me.askedOfKey = false; me.askedBeforeFence = false }
 
 #ifdef BUG_TERM_FROM_REPLY
 #define afterLateRenewal Valid
@@ -367,17 +417,29 @@ active [2] proctype CacheServer() {
 end:
   do
   /* The lease. */
+#ifdef STORAGE_RENEWS
+  :: d_step { me.lease == Valid && owner == s ->                  /* The term's end counts as a word. */
+       me.lease = Lapsed; endWord(); me.word = Valid }
+  :: d_step { me.word == 0 && me.lease != Valid -> me.word = Sent; me.askedOfKey = me.serving }
+  :: d_step { me.word == Answered -> me.word = Valid }
+  :: d_step { me.word == Answered -> me.word = RenewedTooLate }
+  :: d_step { me.word != 0 -> endWord() }
+#ifdef BUG_WORD_FROM_REPLY
+  :: d_step { me.word == RenewedTooLate -> me.word = Valid }
+#endif
+#else
   :: d_step { me.lease == Valid && owner == s -> me.lease = Lapsed }
+#endif
   :: d_step { me.lease == RenewedInTime -> me.lease = Valid }     /* L4: it keeps its entries */
   :: d_step { me.lease == RenewedInTime -> me.lease = RenewedTooLate }
   :: d_step { me.lease == RenewedTooLate -> me.lease = afterLateRenewal }
   :: d_step { expired[s] ->                                       /* It joins anew. */
-       endTenure(); me.heard = issued; me.lease = Valid; expired[s] = false }
+       endTenure(); endWord(); me.heard = issued; me.lease = Valid; expired[s] = false }
 
   /* Ranges come and go. */
   :: d_step { me.heard < issued -> hearAssignment() }
-  :: d_step { !me.mayWrite && has(installsConfirmed, me.token) ->
-       me.serving = true; me.mayWrite = true }
+  :: d_step { !me.mayWrite && has(installsConfirmed, me.token) && mayBegin ->
+       me.serving = true; me.mayWrite = true; unreleased = (unreleased && (owner != s || me.token != issued)) }
   :: d_step { me.tenure != 0 -> add(releasesSent, me.tenure); endTenure() }
 #ifdef HAND_OVER
   :: d_step { me.tenure != 0 && !me.serving && me.hint == NOTHING ->  /* prefetched at any time */

@@ -214,6 +214,29 @@ public abstract class StoreContract {
   }
 
   @Test
+  void guardsStandForTheirHolderUntilAnyPositionIsTakenOrLost() {
+    List<Interval> held = List.of(new Interval(Long.MIN_VALUE, 99), new Interval(200, Long.MAX_VALUE));
+    assertThat(isGuarded(held)).isFalse();
+    cover(held.getFirst(), 5);
+    cover(new Interval(200, 299), 6);
+    assertThat(isGuarded(held)).isFalse();
+    cover(new Interval(300, Long.MAX_VALUE), 7);
+    assertThat(isGuarded(held)).isTrue();
+    assertThat(isGuarded(List.of(new Interval(99, 200)))).isFalse();
+
+    await(store -> store.install(Interval.at(250), new Token(8), HolderId.NOBODY));
+    assertThat(isGuarded(held)).isFalse();
+    assertThat(isGuarded(List.of(held.getFirst(), new Interval(251, 400)))).isTrue();
+
+    dropGuards();
+    assertThat(isGuarded(List.of(held.getFirst()))).isFalse();
+  }
+
+  private boolean isGuarded(List<Interval> intervals) {
+    return await(store -> store.isGuardedFor(HOLDER, intervals));
+  }
+
+  @Test
   void anotherWriteUnderTheSameVersionIsNoResend() {
     WriteResult fenced = new WriteResult.Fenced(new Token(5));
     cover(Interval.ALL, 5);

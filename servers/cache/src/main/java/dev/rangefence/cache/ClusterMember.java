@@ -1,5 +1,6 @@
 package dev.rangefence.cache;
 
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
@@ -70,7 +71,7 @@ public final class ClusterMember implements ClusterTracker.Follower {
   /** A peer that is cut off serves the old cluster's values until its lease has run out. */
   @Override
   public Duration patience() {
-    return life.agent().leaseTerm().plus(SLACK);
+    return life.agent().leaseTerm().plus(LeaseMessage.FENCE_GRACE).plus(SLACK);
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.time.Duration;
  */
 public record ControllerSettings(
     int ranges, Duration leaseTerm, int initialServers, boolean sharder) {
-  /** Renewals come twice a second, and a lease must outlast an election. */
+  /** Renewals come twice a second, and a few may be late. */
   private static final Duration MIN_TERM = Duration.ofSeconds(2);
 
   /** An outage may last two terms and an election, and must stay under 30 s. */
@@ -34,7 +34,7 @@ public record ControllerSettings(
   }
 
   public static ControllerSettings defaults() {
-    return new ControllerSettings(1024, Duration.ofSeconds(6), 1, true);
+    return new ControllerSettings(1024, MIN_TERM, 1, true);
   }
 
   public ControllerSettings withRanges(int count) {

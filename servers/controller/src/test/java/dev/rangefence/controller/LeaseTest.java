@@ -1,5 +1,6 @@
 package dev.rangefence.controller;
 
+import static dev.rangefence.control.lease.LeaseMessage.FENCE_GRACE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,10 +15,16 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest extends Story {
+  /** A long term leaves room to stage what happens within one. {@link TakeoverTest} has the usual. */
+  @Override
+  ControllerSettings settings() {
+    return ControllerSettings.defaults().withLeaseTerm(seconds(6));
+  }
+
   @Test
   void aCrashedOwnersRangesTakeWritesAgainJustAfterOneTerm() {
     a.process.crash();
-    cluster.runUntil(this::takenOver, seconds(6.2));
+    cluster.runUntil(this::takenOver, seconds(6.2).plus(FENCE_GRACE));
     assertThat(cluster.status().expiredLeases()).isEqualTo(1);
   }
 
@@ -78,12 +85,16 @@ class LeaseTest extends Story {
 
   @Test
   void aLeaderThatHasLostItsMajorityButDoesNotKnowYetPromisesNothing() {
-    cluster.runUntil(() -> a.agent.lease().nanosLeft() < seconds(4.95).toNanos(), seconds(1));
+    cluster.runUntil(() -> termNanosLeft() < seconds(4.95).toNanos(), seconds(1));
     cluster.raft.isolate(cluster.leader());
 
     cluster.runFor(seconds(0.2));
 
-    assertThat(a.agent.lease().nanosLeft()).isLessThan(seconds(4.8).toNanos());
+    assertThat(termNanosLeft()).isLessThan(seconds(4.8).toNanos());
+  }
+
+  private long termNanosLeft() {
+    return a.agent.lease().nanosLeft() - FENCE_GRACE.toNanos() * 9 / 10;
   }
 
   @Test
@@ -141,11 +152,13 @@ class LeaseTest extends Story {
 
   private void survivesOutage(Runnable begin, Runnable end) {
     Tenure tenure = a.agent.tenureAt(POSITION);
+    cluster.wires.get(a.name()).cut = true; // Or storage would keep its lease valid.
     begin.run();
     cluster.runFor(seconds(20));
     assertThat(a.serves(POSITION)).isFalse();
     assertThat(a.agent.nextVersion(tenure, POSITION)).isNull();
 
+    cluster.wires.get(a.name()).cut = false;
     end.run();
     cluster.runFor(seconds(8));
     assertThat(tenure.isUnbroken(POSITION) && tenure.lease().isValid()).isTrue();
@@ -161,6 +174,7 @@ class LeaseTest extends Story {
 
   @Test
   void aRenewalCannotSlipInBetweenTheDecisionToExpireAndItsCommit() {
+    cluster.wires.get(a.name()).cut = true; // Or storage would keep its lease valid.
     a.process.pause();
     cluster.runFor(seconds(5));
     cluster.group().holdCommits(true);

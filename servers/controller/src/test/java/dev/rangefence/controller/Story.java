@@ -17,10 +17,14 @@ abstract class Story {
 
   @BeforeEach
   void startCluster() {
-    cluster = new ControlPlane(1, folder, ControllerSettings.defaults().withRanges(64), 3);
+    cluster = new ControlPlane(1, folder, settings().withRanges(64), 3);
     a = cluster.ownerAt(POSITION);
     b = cluster.otherThan(a);
     c = cluster.otherThan(a, b);
+  }
+
+  ControllerSettings settings() {
+    return ControllerSettings.defaults();
   }
 
   static Duration seconds(double count) {

@@ -27,6 +27,13 @@ final class Wire extends ForwardingStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
+    return cut
+        ? CompletableFuture.failedFuture(StoreUnavailable.unreachable("cut"))
+        : super.isGuardedFor(holder, intervals);
+  }
+
+  @Override
   public CompletableFuture<Token> highestToken() {
     return cut
         ? CompletableFuture.failedFuture(StoreUnavailable.unreachable("cut"))

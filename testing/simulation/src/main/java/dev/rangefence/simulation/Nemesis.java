@@ -58,7 +58,8 @@ final class Nemesis {
     CLOCK,
     CUT_OWNER_FROM_ONE_STORAGE_NODE,
     REISSUE_TOKEN,
-    REPEAT_VERSION
+    REPEAT_VERSION,
+    KILL_ALL_CONTROLLERS
   }
 
   private final SimCluster cluster;
@@ -137,6 +138,7 @@ final class Nemesis {
               .thenAccept(now -> storageAdmin.move(position, pick(now.groups()).id()));
       case DROP_GUARDS -> storageAdmin.dropGuards(random.nextBoolean());
       case KILL -> kill(pickNode(), false);
+      case KILL_ALL_CONTROLLERS -> cluster.controllers.forEach(node -> kill(node, false));
       case WIPE -> kill(pick(random.nextBoolean() ? cluster.storage : cluster.controllers), true);
       case STOP_GRACEFULLY -> stopGracefully(owner());
       case PAUSE -> pause(random.nextBoolean() ? owner() : pick(everybody));

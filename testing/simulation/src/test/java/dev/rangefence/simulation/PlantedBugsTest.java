@@ -50,6 +50,16 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withNoGraceAfterAFenceTwoServersOwnAKey() {
+    assertCaught("SINGLE_OWNER", new Mutant("controller.leader.Fencer", "needsGrace", Mutant::returnFalse));
+  }
+
+  @Test
+  void withAnyGuardTakenForItsOwnAServerKeepsALeaseThatHasEnded() {
+    assertCaught("SINGLE_OWNER", new Mutant("storage.tablet.Guards", "areFor", Mutant::returnTrue));
+  }
+
+  @Test
   void withFillsAllowedToOverlapWritesAHitIsStale() {
     assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Fill", "overlap", CodeBuilder::return_));
   }

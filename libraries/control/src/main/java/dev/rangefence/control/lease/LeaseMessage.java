@@ -25,6 +25,12 @@ public sealed interface LeaseMessage {
   Protocol<LeaseMessage> PROTOCOL =
       Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
+  /**
+   * How long after its fence a range that was taken from an ended lease stays without an owner. The
+   * former owner may serve for that long after it last knew its guards to stand (L10).
+   */
+  Duration FENCE_GRACE = Duration.ofMillis(600);
+
   /** An entry of the controllers' log. */
   record LogEntry(long raftTerm, long index) {
     public static final LogEntry NONE = new LogEntry(0, 0);

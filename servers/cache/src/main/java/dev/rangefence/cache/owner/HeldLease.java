@@ -1,17 +1,23 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lease by its holder's clocks (L2).
+ * A lease by its holder's clocks (L2, L10).
  *
  * <p>The holder counts from when it sent a renewal and the controller from when it got it, so no
  * delay can put the holder's deadline after the controller's. The holder also stops a tenth of a
  * term early, which is enough if each machine's monotonic clock runs within 5% of the true rate. A
  * suspended machine stops that clock, so the wall clock must agree too.
+ *
+ * <p>Nobody else serves a range of an ended lease until {@link LeaseMessage#FENCE_GRACE} after its
+ * fence went in. So the lease is good for that long after any moment at which no fence can have been
+ * in: the end of the controllers' term, or the sending of a question to which storage answered that
+ * the guards still stand. The same tenth is taken off.
  */
 final class HeldLease implements Lease {
   private static final int DRIFT_MARGIN_DIVISOR = 10;
@@ -21,10 +27,16 @@ final class HeldLease implements Lease {
     static Moment now(Clock clock) {
       return new Moment(clock.nanos(), clock.wallMillis());
     }
+
+    private Moment plusMostOf(Duration period) {
+      Duration usable = period.minus(period.dividedBy(DRIFT_MARGIN_DIVISOR));
+      return new Moment(nanos + usable.toNanos(), wallMillis + usable.toMillis());
+    }
   }
 
   private final Clock clock;
   private volatile @Nullable Moment deadline;
+  private @Nullable Moment termEnd;
 
   HeldLease(Clock clock) {
     this.clock = clock;
@@ -32,7 +44,15 @@ final class HeldLease implements Lease {
 
   @Override
   public long nanosLeft() {
-    Moment end = deadline;
+    return nanosUntil(deadline);
+  }
+
+  /** What is left of the term that the controllers last granted. On the agent's loop. */
+  long termNanosLeft() {
+    return nanosUntil(termEnd);
+  }
+
+  private long nanosUntil(@Nullable Moment end) {
     if (end == null) {
       return 0;
     }
@@ -42,18 +62,37 @@ final class HeldLease implements Lease {
 
   /**
    * A leader that storage has not vouched for may have forgotten that this lease was ended. No
-   * leader can have ended one that has never lapsed, so only such a lease is extended on its word
-   * (I4).
+   * leader can have ended one whose term has never run out, so only such a lease is extended on its
+   * word (I4).
    */
   void extend(Moment sent, Duration term, boolean vouched) {
-    if (!vouched && !isValid()) {
-      return;
+    if (vouched || termNanosLeft() > 0) {
+      termEnd = sent.plusMostOf(term);
+      unfencedAt(termEnd);
     }
-    Duration usable = term.minus(term.dividedBy(DRIFT_MARGIN_DIVISOR));
-    deadline = new Moment(sent.nanos() + usable.toNanos(), sent.wallMillis() + usable.toMillis());
+  }
+
+  /** Storage has found every guard standing, for a question that was sent at {@code sent}. */
+  void guardsStood(Moment sent) {
+    if (!isEnded()) {
+      unfencedAt(sent);
+    }
+  }
+
+  private void unfencedAt(Moment moment) {
+    Moment end = moment.plusMostOf(LeaseMessage.FENCE_GRACE);
+    if (nanosUntil(end) > nanosLeft()) {
+      deadline = end;
+    }
+  }
+
+  /** Whether only the controllers can make it valid. */
+  boolean isEnded() {
+    return termEnd == null;
   }
 
   void end() {
+    termEnd = null;
     deadline = null;
   }
 }

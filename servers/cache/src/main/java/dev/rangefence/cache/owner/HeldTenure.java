@@ -77,6 +77,13 @@ final class HeldTenure implements Tenure {
     return guardedSinceNanos;
   }
 
+  List<Interval> unbrokenIn(Interval window) {
+    return phases.spans(window).stream()
+        .map(Span::interval)
+        .filter(part -> isUnbroken(part.first()))
+        .toList();
+  }
+
   /** Serves the positions of {@code window} that were waiting for their guard. */
   void guarded(Interval window, long nowNanos) {
     if (phases.spans().stream().anyMatch(span -> span.value() == Phase.FENCING)) {

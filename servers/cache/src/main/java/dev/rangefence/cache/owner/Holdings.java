@@ -1,5 +1,8 @@
 package dev.rangefence.cache.owner;
 
+import java.util.function.BooleanSupplier;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.control.lease.Claim;
@@ -43,23 +46,27 @@ final class Holdings implements GuardInstaller.Listener {
 
   private final Loop loop;
   private final Supplier<HolderId> holder;
+  private final BooleanSupplier inTerm;
   private final Supplier<DataPath> dataPath;
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
   private Token highestGranted = Token.NONE;
   private final Tenures tenures = new Tenures();
+  private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
   private volatile PositionTable<HeldRange> ranges = PositionTable.empty();
 
   Holdings(
       Loop loop,
       Store store,
       Supplier<HolderId> holder,
+      BooleanSupplier inTerm,
       Supplier<DataPath> dataPath,
       Confirmations confirmations,
       StorageWatch storageWatch) {
     this.loop = loop;
     this.holder = holder;
+    this.inTerm = inTerm;
     this.dataPath = dataPath;
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
@@ -233,10 +240,32 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   private void serveIfFenced(HeldRange range) {
-    if (range.guardIn && range.controllerKnowsFenced && range.stage == Stage.HELD) {
+    if (!range.guardIn || !range.controllerKnowsFenced || range.stage != Stage.HELD) {
+      return;
+    }
+    if (mayBeginToServe()) {
       tenures.guarded(range.claim.interval(), loop.clock().nanos());
       dataPath.get().writable(range.claim.interval());
+    } else {
+      awaitingTerm.add(range);
     }
+  }
+
+  /** L10: what storage has said of the other ranges says nothing of a new one. */
+  private boolean mayBeginToServe() {
+    return inTerm.getAsBoolean();
+  }
+
+  /** Serves the ranges that became ready outside the controllers' term. */
+  void serveAwaitingTerm() {
+    List<HeldRange> ready = List.copyOf(awaitingTerm);
+    awaitingTerm.clear();
+    ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
+  }
+
+  /** The positions of every unbroken tenure. */
+  List<Interval> served() {
+    return tenures.unbroken();
   }
 
   @Override

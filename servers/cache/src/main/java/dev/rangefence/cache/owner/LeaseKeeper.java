@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>There is one session at a time, with one renewal outstanding. A reply counts only on the
  * session that asked, for the renewal that it answers, and from when that was sent: however long it
- * was held up, it proves no more than it did then. A lapse changes nothing here. Only the
- * controller ends a lease, unless it shows that it has forgotten what it granted (I5).
+ * was held up, it proves no more than it did then. While none comes, {@link
+ * StorageRenewals} keeps the lease valid. A lapse changes nothing here. Only the controller ends a lease, unless it shows that it has forgotten what it granted (I5).
  *
  * <p>A leader that is slow to answer may be stuck, or only busy, and hanging up would make a busy
  * one busier. So the session waits on, while a scout greets the other controllers. Only a scout
@@ -67,6 +67,9 @@ final class LeaseKeeper {
 
     void onValidityChanged(boolean valid);
 
+    /** The controllers have granted another term. */
+    void onRenewed();
+
     void onLeaseEnded();
   }
 
@@ -74,6 +77,7 @@ final class LeaseKeeper {
   private final Loop loop;
   private final ControllerFinder finder;
   private final Listener listener;
+  private final StorageRenewals storageRenewals;
   private volatile CacheServer self;
   private volatile HeldLease lease;
   private volatile Duration term = Duration.ZERO;
@@ -91,7 +95,8 @@ final class LeaseKeeper {
   private volatile String lastWarning = "";
 
   LeaseKeeper(
-      CacheServer self, List<Address> controllers, Network network, Loop loop, Listener listener) {
+      CacheServer self, List<Address> controllers, Network network, Loop loop, StorageRenewals storageRenewals, Listener listener) {
+    this.storageRenewals = storageRenewals;
     this.self = self;
     this.finder = new ControllerFinder(controllers);
     this.network = network;
@@ -115,6 +120,11 @@ final class LeaseKeeper {
   @Nullable CacheServer self() {
     CacheServer current = self;
     return current.id() == CacheServer.NOBODY ? null : current;
+  }
+
+  /** Whether the controllers' own term is running, and not just storage's word (L10). */
+  boolean isInTerm() {
+    return lease.termNanosLeft() > 0;
   }
 
   /** The name under which storage knows the current lease (G10). */
@@ -187,6 +197,7 @@ final class LeaseKeeper {
 
   private void tick() {
     noteValidity();
+    storageRenewals.tick(lease, holder());
     if (scout != null && ++scout.ticks >= MAX_SCOUT_TICKS) {
       scout.miss(null);
     }
@@ -318,6 +329,7 @@ final class LeaseKeeper {
         dropScout();
         finder.learn(controllers);
         noteValidity();
+        listener.onRenewed();
       }
     }
 

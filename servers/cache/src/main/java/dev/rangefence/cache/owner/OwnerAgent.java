@@ -76,10 +76,11 @@ public final class OwnerAgent implements Ownership {
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address);
-    this.keeper = new LeaseKeeper(self, controllers, network, loop, new Dispatcher());
+    StorageRenewals renewals = new StorageRenewals(loop.clock(), store, this::served);
+    this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
-        new Holdings(loop, store, keeper::holder, this::dataPath, confirmations, storageWatch);
+        new Holdings(loop, store, keeper::holder, keeper::isInTerm, this::dataPath, confirmations, storageWatch);
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
@@ -112,6 +113,10 @@ public final class OwnerAgent implements Ownership {
   public void checkInvariants() {
     holdings.checkInvariants(keeper.lease());
     maps.map().checkInvariants();
+  }
+
+  private List<Interval> served() {
+    return holdings.served();
   }
 
   private void sweep() {
@@ -272,6 +277,11 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onValidityChanged(boolean valid) {
       dataPath().leaseChanged(valid);
+    }
+
+    @Override
+    public void onRenewed() {
+      holdings.serveAwaitingTerm();
     }
 
     @Override

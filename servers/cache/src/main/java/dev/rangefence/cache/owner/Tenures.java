@@ -1,5 +1,7 @@
 package dev.rangefence.cache.owner;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
@@ -39,6 +41,18 @@ final class Tenures {
 
   void forEach(BiConsumer<Interval, HeldTenure> action) {
     table.forEach(Interval.ALL, action);
+  }
+
+  /** Where a tenure is {@linkplain Tenure#isUnbroken unbroken}, with neighbours joined. */
+  List<Interval> unbroken() {
+    List<Interval> runs = new ArrayList<>();
+    forEach((held, tenure) -> {
+      for (Interval part : tenure.unbrokenIn(held)) {
+        boolean joins = !runs.isEmpty() && runs.getLast().precedes(part);
+        runs.add(joins ? new Interval(runs.removeLast().first(), part.last()) : part);
+      }
+    });
+    return runs;
   }
 
   /** Returns whether there was any tenure to end. */

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.control.lease.Claim;
@@ -75,7 +77,8 @@ class OwnerAgentTest {
   void aLeaseStopsEarlyAndResumesWithItsTenure() {
     Tenure tenure = agent.tenureAt(POSITION);
     answers = false;
-    run(5.4);
+    storage.setDown(true);
+    run(5.4 + 0.54);
     assertThat(serves()).isFalse();
     assertThat(agent.nextVersion(tenure, POSITION)).isNull();
 
@@ -83,6 +86,39 @@ class OwnerAgentTest {
     run(4);
     assertThat(serves()).isTrue();
     assertThat(agent.tenureAt(POSITION)).isSameAs(tenure);
+  }
+
+  @Test
+  void storageKeepsALeaseValidUntilOneGuardIsAnothers() {
+    answers = false;
+    run(30);
+    assertThat(agent.nextVersion(agent.tenureAt(POSITION), POSITION)).isNotNull();
+
+    Store other = storage.open(controller.loop());
+    controller.run(() -> other.install(Interval.at(9), new Token(101), HolderId.NOBODY));
+    run(0.55);
+
+    assertThat(serves()).isFalse();
+  }
+
+  @Test
+  void aTenureDoesNotBeginOnStoragesWordAboutOtherRanges() {
+    Claim low = new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100));
+    Claim high = new Claim(new Interval(1, Long.MAX_VALUE), new Token(200));
+    tell(new Assigned(++changes, List.of(high.interval()), List.of(new Grant(low, 1, true))));
+    vouched = false;
+    server.pause();
+    run(6);
+    server.resume();
+    run(1);
+
+    tell(new Assigned(++changes, List.of(), List.of(new Grant(high, 1, true))));
+    assertThat(agent.lease().isValid()).isTrue();
+    assertThat(serves()).isFalse();
+
+    vouched = true;
+    run(1);
+    assertThat(serves()).isTrue();
   }
 
   @Test
@@ -94,7 +130,7 @@ class OwnerAgentTest {
     run(0.01);
 
     assertThat(Duration.ofNanos(agent.lease().nanosLeft()))
-        .isBetween(Duration.ofSeconds(3), Duration.ofMillis(3950));
+        .isBetween(Duration.ofMillis(3000 + 540), Duration.ofMillis(3950 + 540));
   }
 
   @Test
@@ -127,6 +163,7 @@ class OwnerAgentTest {
     assertThat(serves()).isTrue();
 
     answers = false;
+    storage.setDown(true);
     run(6);
     answers = true;
     run(10);

@@ -1,5 +1,6 @@
 package dev.rangefence.controller.leader;
 
+import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 
 /**
@@ -12,9 +13,12 @@ final class AttentiveClock {
   private static final Duration TICK = Duration.ofMillis(50);
   private static final long MAX_STEP_NANOS = Duration.ofMillis(150).toNanos();
 
+  private static final long STALL_NANOS = Duration.ofMillis(750).toNanos();
+
   private final LeaderTerm leaderTerm;
   private long atTickNanos;
   private long tickedNanos;
+  private @Nullable Long stalledNanos;
 
   AttentiveClock(LeaderTerm leaderTerm) {
     this.leaderTerm = leaderTerm;
@@ -31,9 +35,17 @@ final class AttentiveClock {
     return nanos() - sinceNanos >= period.toNanos();
   }
 
+  /** Whether the leader's own loop has stood still for most of a second within {@code period}. */
+  boolean stalledWithin(Duration period) {
+    return stalledNanos != null && !passed(period, stalledNanos);
+  }
+
   private void tick() {
     long now = leaderTerm.nanos();
     atTickNanos += Math.min(now - tickedNanos, MAX_STEP_NANOS);
+    if (now - tickedNanos >= STALL_NANOS) {
+      stalledNanos = atTickNanos;
+    }
     tickedNanos = now;
   }
 }

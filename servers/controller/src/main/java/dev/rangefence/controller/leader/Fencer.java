@@ -1,5 +1,7 @@
 package dev.rangefence.controller.leader;
 
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
@@ -23,6 +25,10 @@ import java.util.function.BiConsumer;
 /**
  * Sees to it that every former owner is fenced (L7). The new owner normally does that. If it has
  * not within a second, or there is none, the leader installs the same token itself.
+ *
+ * <p>A former owner whose lease has ended may be serving on storage's word (L10). So that fence is
+ * recorded, which lets the new owner serve, only {@link LeaseMessage#FENCE_GRACE} after it went in.
+ * The former owner's hits stay right meanwhile, since nobody can write.
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -34,6 +40,13 @@ final class Fencer implements GuardInstaller.Listener {
   private final Batch<Claim> fenced;
   private final Batch<Claim> outranked;
   private Token highestInStorage = Token.NONE;
+
+  /**
+   * The unfenced positions that this leader has not seen released: those of ended leases, and those
+   * that it found unfenced. The shown owner would not tell, since restored controllers may have
+   * forgotten that a grant was fenced and served.
+   */
+  private final IntervalMap<Boolean> unreleased = new IntervalMap<>();
 
   /** For each unfenced range, by its first position: what calls off the wait or the install. */
   private final Map<Long, Timer> pending = new TreeMap<>();
@@ -52,19 +65,22 @@ final class Fencer implements GuardInstaller.Listener {
         new Batch<>(leaderTerm.loop(), claims -> leaderTerm.commit(new Command.Fenced(claims)));
     this.outranked =
         new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
-    state.ranges().unfenced().forEach(range -> watch(range, PATIENCE));
+    for (Range range : state.ranges().unfenced()) {
+      unreleased.put(range.interval(), true);
+      watch(range, PATIENCE);
+    }
   }
 
   void onApplied(Effects effects) {
-    for (Range range : effects.removed) {
-      Timer timer = pending.remove(range.first());
-      if (timer != null) {
-        timer.cancel();
-      }
-    }
+    effects.removed.forEach(this::callOff);
     boolean anyTaker = leases.all().stream().anyMatch(t -> leases.stateOf(t) == State.UP);
     for (Range range : effects.added) {
-      if (!range.isFenced()) {
+      if (range.isFenced()) {
+        unreleased.remove(range.interval());
+      } else {
+        if (!effects.ended.isEmpty()) {
+          unreleased.put(range.interval(), true);
+        }
         watch(range, anyTaker || range.owner() != CacheServer.NOBODY ? PATIENCE : Duration.ZERO);
       }
     }
@@ -80,7 +96,23 @@ final class Fencer implements GuardInstaller.Listener {
 
   @Override
   public void installed(Claim claim) {
-    fenced.add(claim);
+    state.ranges().under(claim).forEach(this::callOff);
+    if (needsGrace(claim)) {
+      leaderTerm.after(LeaseMessage.FENCE_GRACE, () -> fenced.add(claim));
+    } else {
+      fenced.add(claim);
+    }
+  }
+
+  private boolean needsGrace(Claim claim) {
+    return !unreleased.spans(claim.interval()).isEmpty();
+  }
+
+  private void callOff(Range range) {
+    Timer timer = pending.remove(range.first());
+    if (timer != null) {
+      timer.cancel();
+    }
   }
 
   @Override

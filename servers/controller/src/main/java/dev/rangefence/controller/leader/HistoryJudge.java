@@ -83,6 +83,11 @@ final class HistoryJudge {
     }
   }
 
+  /** Whether the database is being examined, or is refused. */
+  boolean isInDoubt() {
+    return ruled != null && ruled.ruling() instanceof Ruling.Closed;
+  }
+
   /** Says what the database lacks, or gives that up if the request names its instance. */
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null && lacking.id() != request.instance()) {
@@ -208,7 +213,7 @@ final class HistoryJudge {
   }
 
   private boolean isClosedToAll() {
-    return ruled != null && ruled.ruling() instanceof Ruling.Closed && unanswered().isEmpty();
+    return isInDoubt() && unanswered().isEmpty();
   }
 
   private List<String> unanswered() {

@@ -82,7 +82,7 @@ public final class Leader {
     this.state = state;
     this.leaderTerm = new LeaderTerm(replica, loop);
     leaderTerm.setHolding(true);
-    this.leases = new Leases(leaderTerm, state);
+    this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
     this.marker = new StorageMarker(leaderTerm, state, store);

@@ -1,5 +1,6 @@
 package dev.rangefence.controller.leader;
 
+import java.util.function.BooleanSupplier;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.LeaseMessage.LeaseEnded;
 import dev.rangefence.controller.state.Command;
@@ -34,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Expiring late is always safe. When no server at all is heard, the fault is more likely here,
  * and nobody could take the ranges anyway. So nothing expires until one is heard again, and the
  * others then get a term to follow it: a controller outage does not empty the cache (L4). For the
- * same reason all times here are by an {@link AttentiveClock}.
+ * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an expiry.
  */
 final class Leases {
   private static final Logger LOG = System.getLogger(Leases.class.getName());
-  private static final Duration CHECK_PAUSE = Duration.ofMillis(100);
+  private static final Duration CHECK_PAUSE = Duration.ofMillis(50);
 
   /** Three missed renewals. */
   private static final Duration SILENCE = Duration.ofMillis(1500);
@@ -46,16 +47,18 @@ final class Leases {
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final AttentiveClock clock;
+  private final Patience patience;
   private final NavigableMap<Long, ServerRecord> servers = new TreeMap<>();
   private final Map<String, List<ServerRecord>> byName = new HashMap<>();
   private long anyHeardNanos;
   private long lastJoinNanos;
   private boolean abdicated;
 
-  Leases(LeaderTerm leaderTerm, ControllerState state) {
+  Leases(LeaderTerm leaderTerm, ControllerState state, BooleanSupplier databaseInDoubt) {
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.clock = new AttentiveClock(leaderTerm);
+    this.patience = new Patience(clock, databaseInDoubt);
     state.holders().forEach(this::admit);
     this.anyHeardNanos = clock.nanos();
     this.lastJoinNanos = clock.nanos();
@@ -141,6 +144,9 @@ final class Leases {
     if (clock.passed(SILENCE, anyHeardNanos) && server.joinedNanos - anyHeardNanos <= 0) {
       all().forEach(this::reprieve);
     }
+    if (server.renewing && clock.passed(SILENCE, server.heardNanos)) {
+      patience.onLateRenewal();
+    }
     anyHeardNanos = now;
     server.heardNanos = now;
     server.deadlineNanos = now + server.termNanos;
@@ -193,11 +199,23 @@ final class Leases {
     }
   }
 
+  private boolean isSilentOnOpenSession(ServerRecord server) {
+    return server.link != null && !server.doomed && clock.passed(SILENCE, server.heardNanos);
+  }
+
+  private boolean isRestarted(ServerRecord server) {
+    return !server.equals(newestNamed(server.name()));
+  }
+
   private void check() {
     boolean deaf = clock.passed(SILENCE, anyHeardNanos);
     long now = clock.nanos();
+    int silent = (int) all().stream().filter(this::isSilentOnOpenSession).count();
     for (ServerRecord server : all()) {
-      if (now - server.deadlineNanos >= 0 && !server.ending && (server.doomed || !deaf)) {
+      if (now - server.deadlineNanos >= 0
+          && !server.ending
+          && (server.doomed
+              || (!deaf && patience.isOver(server, isRestarted(server), silent, servers.size())))) {
         doom(server, "has run out");
         server.ending = true;
         leaderTerm.commit(new Command.Expire(server.id()));

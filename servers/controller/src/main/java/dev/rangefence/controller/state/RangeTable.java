@@ -72,7 +72,7 @@ public final class RangeTable {
   }
 
   /** The ranges for which {@code claim} still stands: more than one if its range was split. */
-  List<Range> under(Claim claim) {
+  public List<Range> under(Claim claim) {
     return all
         .subMap(claim.interval().first(), true, claim.interval().last(), true)
         .values()

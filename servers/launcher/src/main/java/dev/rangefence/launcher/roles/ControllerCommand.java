@@ -33,7 +33,7 @@ public final class ControllerCommand extends MemberCommand {
   @Option(
       names = "--lease-term",
       paramLabel = "TIME",
-      description = "How long a silent cache server keeps its ranges: 2s to 12s (default: 6s).")
+      description = "The least time that a silent cache server keeps its ranges: 2s to 12s (default: 2s).")
   private Duration leaseTerm = ControllerSettings.defaults().leaseTerm();
 
   @Option(

@@ -1,0 +1,67 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.HeldLease.Moment;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.Store;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a lease valid while no controller renews it, by asking storage whether this server's guards
+ * still stand (L10). It asks nothing while renewals come on time. One loop only.
+ *
+ * <p>An answer speaks for the tenures that served when its question was sent. That is all of them,
+ * since none begins to serve outside the controllers' term, and one that begins within it is safe
+ * for longer than any earlier question could promise.
+ */
+final class StorageRenewals {
+  /** Questions begin this long before the term ends, so that the way to storage is open by then. */
+  private static final long LEAD_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** Questions overlap, so that one slow answer need not end in a lapse. */
+  private static final int MAX_OPEN = 4;
+
+  private final Clock clock;
+  private final Store store;
+  private final Supplier<List<Interval>> served;
+  private int open;
+
+  /** What storage said is not this server's. Only the controllers can mend that. */
+  private List<Interval> denied = List.of();
+
+  StorageRenewals(Clock clock, Store store, Supplier<List<Interval>> served) {
+    this.clock = clock;
+    this.store = store;
+    this.served = served;
+  }
+
+  /** Call it several times in each {@code FENCE_GRACE}. */
+  void tick(HeldLease lease, HolderId holder) {
+    if (lease.termNanosLeft() > LEAD_NANOS || lease.isEnded()) {
+      denied = List.of();
+      return;
+    }
+    List<Interval> intervals = served.get();
+    if (open < MAX_OPEN && !intervals.isEmpty() && !intervals.equals(denied)) {
+      ask(lease, holder, intervals);
+    }
+  }
+
+  private void ask(HeldLease lease, HolderId holder, List<Interval> intervals) {
+    Moment sent = Moment.now(clock);
+    open++;
+    store
+        .isGuardedFor(holder, intervals)
+        .whenComplete((stand, failure) -> {
+          open--;
+          if (failure == null && stand) {
+            lease.guardsStood(sent);
+          } else if (failure == null) {
+            denied = intervals;
+          }
+        });
+  }
+}

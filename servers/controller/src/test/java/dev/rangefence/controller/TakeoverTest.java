@@ -1,0 +1,104 @@
+package dev.rangefence.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cache.owner.Tenure;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** With the usual term: what storage's word keeps going (L10), and when the leader hurries (L11). */
+class TakeoverTest extends Story {
+  private static final Duration QUICKLY = seconds(2.8);
+
+  @Test
+  void aCrashedOwnerIsReplacedQuickly() {
+    a.process.crash();
+    cluster.runUntil(this::takenOver, QUICKLY);
+  }
+
+  @Test
+  void aPausedOwnerIsReplacedQuicklyIfAllElseIsCalm() {
+    a.process.pause();
+    cluster.runUntil(this::takenOver, QUICKLY);
+  }
+
+  @Test
+  void anOwnerThatReachesOnlyStorageServesUntilItIsFencedAndNoLonger() {
+    a.process.clock().drift(-0.05);
+    cluster.controllers.values().forEach(controller -> controller.clock().drift(0.05));
+    cluster.world.wires().hold(a.name(), "controller-*");
+    cluster.world.wires().hold("controller-*", a.name());
+    List.of(b, c).forEach(other -> cluster.wires.get(other.name()).cut = true);
+    cluster.controllers.keySet().forEach(name -> cluster.wires.get(name).cut = true);
+
+    cluster.runFor(seconds(5));
+    assertThat(cluster.status().expiredLeases()).isEqualTo(1);
+    assertThat(a.writes(POSITION)).isTrue();
+
+    cluster.wires.values().forEach(wire -> wire.cut = false);
+    cluster.runUntil(this::takenOver, seconds(2));
+    assertThat(a.serves(POSITION)).isFalse();
+  }
+
+  @Test
+  void withoutControllersEveryOwnerGoesOnReadingAndWriting() {
+    Tenure tenure = a.agent.tenureAt(POSITION);
+    List<String> names = List.copyOf(cluster.controllers.keySet());
+    names.forEach(cluster::crashController);
+    cluster.runFor(seconds(60));
+    assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
+
+    names.forEach(cluster::startController);
+    cluster.runFor(seconds(10));
+    assertThat(a.agent.tenureAt(POSITION)).isSameAs(tenure);
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.events.isEmpty());
+  }
+
+  @Test
+  void serversThatAreLateTogetherKeepTheirLeases() {
+    List.of(a, b).forEach(owner -> owner.process.pause());
+    cluster.runFor(seconds(5));
+    List.of(a, b).forEach(owner -> owner.process.resume());
+    cluster.runFor(seconds(2));
+
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  @Test
+  void onAMachineThatPausesOneServerAfterAnotherOnlyTheFirstIsReplaced() {
+    for (Owner owner : List.of(a, b, c, a, b, c)) {
+      owner.process.pause();
+      cluster.runFor(seconds(4));
+      owner.process.resume();
+      cluster.runFor(seconds(1));
+    }
+
+    assertThat(cluster.status().expiredLeases()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatWasPausedItselfIsPatientButNotForEver() {
+    cluster.controllers.values().forEach(controller -> controller.pause());
+    cluster.runFor(seconds(0.8));
+    cluster.controllers.values().forEach(controller -> controller.resume());
+    cluster.runFor(seconds(1));
+    a.process.pause();
+
+    cluster.runFor(seconds(5));
+    assertThat(cluster.status().expiredLeases()).isZero();
+    cluster.runUntil(this::takenOver, seconds(1.8));
+  }
+
+  @Test
+  void aServerThatIsSlowToFindANewLeaderKeepsItsLeaseAndServesMeanwhile() {
+    cluster.world.wires().hold(a.name(), "controller-*");
+    cluster.crashController(cluster.leader());
+    cluster.runFor(seconds(5));
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(cluster.status().expiredLeases()).isZero();
+    assertThat(a.events).isEmpty();
+  }
+}
