@@ -52,7 +52,7 @@ class TakeoverTest extends Story {
     names.forEach(cluster::startController);
     cluster.runFor(seconds(10));
     assertThat(a.agent.tenureAt(POSITION)).isSameAs(tenure);
-    assertThat(List.of(a, b, c)).allMatch(owner -> owner.events.isEmpty());
+    assertThat(List.of(a, b, c)).flatExtracting(owner -> owner.events).isEmpty();
   }
 
   @Test
