@@ -1,14 +1,14 @@
 package dev.rangefence.postgres;
 
-import dev.rangefence.store.HolderId;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
@@ -96,7 +96,9 @@ final class Lookups {
           order by n
           """;
 
-  /** Guards are disjoint, so they cover an interval if their lengths within it add up to its own. */
+  /**
+   * Guards are disjoint, so they cover an interval if their lengths within it add up to its own.
+   */
   private static final String GUARDS =
       ADMITTED
           + """

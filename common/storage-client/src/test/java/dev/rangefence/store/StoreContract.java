@@ -215,7 +215,8 @@ public abstract class StoreContract {
 
   @Test
   void guardsStandForTheirHolderUntilAnyPositionIsTakenOrLost() {
-    List<Interval> held = List.of(new Interval(Long.MIN_VALUE, 99), new Interval(200, Long.MAX_VALUE));
+    List<Interval> held =
+        List.of(new Interval(Long.MIN_VALUE, 99), new Interval(200, Long.MAX_VALUE));
     assertThat(isGuarded(held)).isFalse();
     cover(held.getFirst(), 5);
     cover(new Interval(200, 299), 6);

@@ -1,7 +1,7 @@
 package dev.rangefence.cache;
 
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;

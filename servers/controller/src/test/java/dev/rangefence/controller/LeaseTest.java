@@ -15,7 +15,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest extends Story {
-  /** A long term leaves room to stage what happens within one. {@link TakeoverTest} has the usual. */
+  /**
+   * A long term leaves room to stage what happens within one. {@link TakeoverTest} has the usual.
+   */
   @Override
   ControllerSettings settings() {
     return ControllerSettings.defaults().withLeaseTerm(seconds(6));

@@ -7,7 +7,9 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** With the usual term: what storage's word keeps going (L10), and when the leader hurries (L11). */
+/**
+ * With the usual term: what storage's word keeps going (L10), and when the leader hurries (L11).
+ */
 class TakeoverTest extends Story {
   private static final Duration QUICKLY = seconds(2.8);
 

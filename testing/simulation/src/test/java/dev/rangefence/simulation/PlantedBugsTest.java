@@ -51,7 +51,8 @@ class PlantedBugsTest {
 
   @Test
   void withNoGraceAfterAFenceTwoServersOwnAKey() {
-    assertCaught("SINGLE_OWNER", new Mutant("controller.leader.Fencer", "needsGrace", Mutant::returnFalse));
+    assertCaught(
+        "SINGLE_OWNER", new Mutant("controller.leader.Fencer", "needsGrace", Mutant::returnFalse));
   }
 
   @Test

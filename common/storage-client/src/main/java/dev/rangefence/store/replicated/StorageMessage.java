@@ -1,6 +1,5 @@
 package dev.rangefence.store.replicated;
 
-import dev.rangefence.store.HolderId;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -12,6 +11,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Page;

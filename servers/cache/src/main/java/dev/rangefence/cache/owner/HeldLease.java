@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * suspended machine stops that clock, so the wall clock must agree too.
  *
  * <p>Nobody else serves a range of an ended lease until {@link LeaseMessage#FENCE_GRACE} after its
- * fence went in. So the lease is good for that long after any moment at which no fence can have been
- * in: the end of the controllers' term, or the sending of a question to which storage answered that
- * the guards still stand. The same tenth is taken off.
+ * fence went in. So the lease is good for that long after any moment at which no fence can have
+ * been in: the end of the controllers' term, or the sending of a question to which storage answered
+ * that the guards still stand. The same tenth is taken off.
  */
 final class HeldLease implements Lease {
   private static final int DRIFT_MARGIN_DIVISOR = 10;

@@ -1,8 +1,5 @@
 package dev.rangefence.cache.owner;
 
-import java.util.function.BooleanSupplier;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.control.lease.Claim;
@@ -18,8 +15,11 @@ import dev.rangefence.protocol.map.PositionTable;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,9 @@ package dev.rangefence.cache.owner;
 /**
  * A server's right to serve all its ranges (L1). Any thread may ask.
  *
- * <p>A lease that has lapsed becomes valid again if the controller renews it, or storage
- * finds its guards standing. Either proves that nobody else has served its ranges meanwhile (L4, L10). One that the controller has ended never does.
+ * <p>A lease that has lapsed becomes valid again if the controller renews it, or storage finds its
+ * guards standing. Either proves that nobody else has served its ranges meanwhile (L4, L10). One
+ * that the controller has ended never does.
  */
 public interface Lease {
   /** The time until the lease lapses, by the less favourable clock. Not positive once it has. */

@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>There is one session at a time, with one renewal outstanding. A reply counts only on the
  * session that asked, for the renewal that it answers, and from when that was sent: however long it
- * was held up, it proves no more than it did then. While none comes, {@link
- * StorageRenewals} keeps the lease valid. A lapse changes nothing here. Only the controller ends a lease, unless it shows that it has forgotten what it granted (I5).
+ * was held up, it proves no more than it did then. While none comes, {@link StorageRenewals} keeps
+ * the lease valid. A lapse changes nothing here. Only the controller ends a lease, unless it shows
+ * that it has forgotten what it granted (I5).
  *
  * <p>A leader that is slow to answer may be stuck, or only busy, and hanging up would make a busy
  * one busier. So the session waits on, while a scout greets the other controllers. Only a scout
@@ -95,7 +96,12 @@ final class LeaseKeeper {
   private volatile String lastWarning = "";
 
   LeaseKeeper(
-      CacheServer self, List<Address> controllers, Network network, Loop loop, StorageRenewals storageRenewals, Listener listener) {
+      CacheServer self,
+      List<Address> controllers,
+      Network network,
+      Loop loop,
+      StorageRenewals storageRenewals,
+      Listener listener) {
     this.storageRenewals = storageRenewals;
     this.self = self;
     this.finder = new ControllerFinder(controllers);

@@ -80,7 +80,14 @@ public final class OwnerAgent implements Ownership {
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
-        new Holdings(loop, store, keeper::holder, keeper::isInTerm, this::dataPath, confirmations, storageWatch);
+        new Holdings(
+            loop,
+            store,
+            keeper::holder,
+            keeper::isInTerm,
+            this::dataPath,
+            confirmations,
+            storageWatch);
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)

@@ -1,11 +1,11 @@
 package dev.rangefence.cache.owner;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.protocol.map.PositionTable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.store.HolderId;
-import dev.rangefence.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.control.lease.Claim;
@@ -17,7 +15,9 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.MemoryStorage;
+import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;

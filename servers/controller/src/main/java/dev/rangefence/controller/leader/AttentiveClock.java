@@ -1,7 +1,7 @@
 package dev.rangefence.controller.leader;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time in which the leader has been keeping up with its work. It stands still while the loop is

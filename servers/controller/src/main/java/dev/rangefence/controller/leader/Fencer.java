@@ -1,17 +1,16 @@
 package dev.rangefence.controller.leader;
 
-import dev.rangefence.core.internal.IntervalMap;
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
-import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.HolderId;
@@ -87,8 +86,7 @@ final class Fencer implements GuardInstaller.Listener {
   }
 
   private void watch(Range range, Duration patience) {
-    LeaseHolder owner = state.holder(range.owner());
-    HolderId holder = owner == null ? HolderId.NOBODY : new HolderId(owner.nonce());
+    HolderId holder = state.holderIdOf(range);
     Runnable install =
         () -> pending.put(range.first(), installer.install(range.claim(), holder)::cancel);
     pending.put(range.first(), leaderTerm.after(patience, install));

@@ -1,6 +1,5 @@
 package dev.rangefence.controller.leader;
 
-import java.util.function.BooleanSupplier;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.LeaseMessage.LeaseEnded;
 import dev.rangefence.controller.state.Command;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Expiring late is always safe. When no server at all is heard, the fault is more likely here,
  * and nobody could take the ranges anyway. So nothing expires until one is heard again, and the
  * others then get a term to follow it: a controller outage does not empty the cache (L4). For the
- * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an expiry.
+ * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an
+ * expiry.
  */
 final class Leases {
   private static final Logger LOG = System.getLogger(Leases.class.getName());

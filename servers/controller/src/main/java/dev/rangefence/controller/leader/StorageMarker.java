@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * its next look.
  *
  * <p>The token guards a single position. Should a key hash to it, its owner takes a fresh token.
+ * The guard names that owner, which would otherwise find that its guards no longer stand (L10).
  */
 final class StorageMarker implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
@@ -59,7 +60,8 @@ final class StorageMarker implements GuardInstaller.Listener {
 
   private void mark(Token token) {
     close();
-    install = installer.install(new Claim(POSITION, token), HolderId.NOBODY);
+    HolderId owner = state.holderIdOf(state.ranges().at(POSITION.first()));
+    install = installer.install(new Claim(POSITION, token), owner);
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.util.ArrayList;
@@ -161,6 +162,12 @@ public final class ControllerState {
   public @Nullable LeaseHolder holder(long lease) {
     LeaseHolder holder = holders.get(lease);
     return holder == null || holder.ended() ? null : holder;
+  }
+
+  /** The name under which storage knows the lease that {@code range} is granted to (G10). */
+  public HolderId holderIdOf(Range range) {
+    LeaseHolder owner = holder(range.owner());
+    return owner == null ? HolderId.NOBODY : new HolderId(owner.nonce());
   }
 
   /** The server of a lease that a range names, whether or not it has ended. */

@@ -33,7 +33,8 @@ public final class ControllerCommand extends MemberCommand {
   @Option(
       names = "--lease-term",
       paramLabel = "TIME",
-      description = "The least time that a silent cache server keeps its ranges: 2s to 12s (default: 2s).")
+      description =
+          "The least time that a silent cache server keeps its ranges: 2s to 12s (default: 2s).")
   private Duration leaseTerm = ControllerSettings.defaults().leaseTerm();
 
   @Option(

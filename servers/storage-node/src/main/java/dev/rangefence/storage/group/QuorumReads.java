@@ -1,6 +1,5 @@
 package dev.rangefence.storage.group;
 
-import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -21,6 +20,7 @@ import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
+import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
 import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;

@@ -1,6 +1,5 @@
 package dev.rangefence.storage.tablet;
 
-import dev.rangefence.store.HolderId;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Interval;
@@ -9,6 +8,7 @@ import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.IntervalMap.Span;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.WriteResult;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.rangefence.storage.tablet;
 
-import dev.rangefence.store.replicated.StorageMessage.Guarded;
-import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Interval;
@@ -14,7 +12,9 @@ import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Forward;
+import dev.rangefence.store.replicated.StorageMessage.Guarded;
 import dev.rangefence.store.replicated.StorageMessage.Later;
+import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import java.io.IOException;
 import java.nio.ByteBuffer;
