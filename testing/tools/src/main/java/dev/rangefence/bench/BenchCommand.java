@@ -205,8 +205,8 @@ public final class BenchCommand implements Callable<Integer> {
     runOptions.validate(remote.isGiven());
     systemOptions.validate();
     require(
-        !systemOptions.linked() || !(runOptions.killCache || remote.isGiven()),
-        "--interface linked excludes --kill-cache and --connect");
+        !systemOptions.linked() || (runOptions.fault == null && !remote.isGiven()),
+        "--interface linked excludes --fault and --connect");
     return trafficOptions.resolve(workload, runOptions.share());
   }
 

@@ -3,6 +3,7 @@ package dev.rangefence.bench;
 import static dev.rangefence.bench.report.TextReport.number;
 
 import dev.rangefence.bench.deploy.Deployment;
+import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.deploy.GeneratorProcess;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.load.Count;
@@ -12,11 +13,12 @@ import dev.rangefence.bench.load.Step;
 import dev.rangefence.bench.load.Step.Mode;
 import dev.rangefence.bench.load.Tally;
 import dev.rangefence.bench.report.RunResult;
-import dev.rangefence.bench.report.RunResult.Kill;
+import dev.rangefence.bench.report.RunResult.Faulted;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +33,10 @@ final class Run {
   private static final double LOAD_LIMIT_SECONDS = TimeUnit.DAYS.toSeconds(1);
   private static final double[] LIGHTER_LOADS = {0.2, 0.45};
 
-  /** Long enough for the dead server's lease to end, short enough that the outage dominates. */
-  private static final double KILL_STEP_SECONDS = 12;
+  private static final double SECONDS_BEFORE_FAULT = 12;
+
+  /** How far into its step a fault strikes. */
+  private static final Duration FAULT_DELAY = Duration.ofSeconds(1);
 
   private final Deployment system;
   private final GeneratorProcess generator;
@@ -93,7 +97,10 @@ final class Run {
   private RunResult result(Measurement highest, @Nullable Measurement common, double rate)
       throws IOException {
     long residentBytes = system.peakResidentBytes();
-    Kill kill = options.killCache && system instanceof OwnCluster own ? kill(own, rate) : null;
+    Faulted faulted =
+        options.fault != null && system instanceof OwnCluster own
+            ? faulted(own, options.fault, rate)
+            : null;
     return new RunResult(
         highest,
         common,
@@ -102,17 +109,24 @@ final class Run {
         allSteps.get(Count.WRONG_READS),
         setUpFailures,
         residentBytes,
-        kill);
+        faulted);
   }
 
-  private Kill kill(OwnCluster cluster, double rate) throws IOException {
-    List<Interval> victim = cluster.chooseVictim();
+  private Faulted faulted(OwnCluster cluster, Fault fault, double rate) throws IOException {
+    List<Interval> victim = fault.hasVictim() ? cluster.chooseVictim() : List.of();
     Measurement before =
-        step(new Step("before the kill", Mode.FULL, rate, KILL_STEP_SECONDS).withVictim(victim));
-    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(cluster::killVictim);
-    return new Kill(
-        before,
-        step(new Step("through the kill", Mode.FULL, rate, KILL_STEP_SECONDS).withVictim(victim)));
+        step(new Step("before " + fault, Mode.FULL, rate, SECONDS_BEFORE_FAULT).withVictim(victim));
+    CompletableFuture<Void> struck =
+        CompletableFuture.runAsync(
+            () -> cluster.strike(fault, fault.step.minus(FAULT_DELAY)),
+            CompletableFuture.delayedExecutor(FAULT_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+    Measurement through =
+        step(
+            new Step("through " + fault, Mode.FULL, rate, fault.step.toSeconds())
+                .withVictim(victim));
+    struck.join();
+    cluster.repair(fault);
+    return new Faulted(before, through);
   }
 
   private Measurement plottedStep(Step step) throws IOException {

@@ -2,6 +2,7 @@ package dev.rangefence.bench;
 
 import static dev.rangefence.bench.BenchCommand.require;
 
+import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.workload.Share;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -49,10 +50,16 @@ final class RunOptions {
   @Nullable Double commonLoad;
 
   @Option(
-      names = "--kill-cache",
+      names = "--fault",
+      paramLabel = "KIND",
       description =
-          "At the end, kill a cache server under the common load, and time the other ranges.")
-  boolean killCache;
+          "At the end, time the common load before and through one of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Fault fault;
+
+  @Option(names = "--kill-cache", hidden = true)
+  void killCache(boolean wanted) {
+    fault = wanted ? Fault.KILL_CACHE : fault;
+  }
 
   @Option(
       names = "--seed",
@@ -99,7 +106,7 @@ final class RunOptions {
     require(
         !several || loadOnly || (noLoad && rate != null),
         "several generators need --load-only, or else --no-load and --rate");
-    require(!(remote && killCache), "--kill-cache needs a cluster of the benchmark's own");
+    require(!remote || fault == null, "--fault needs a cluster of the benchmark's own");
   }
 
   Share share() {

@@ -54,6 +54,7 @@ public final class Churner implements AutoCloseable {
   private long startNanos;
   private boolean stopping;
   private volatile String lastFailure = "";
+  private volatile String spared = "";
 
   private Churner(ClusterAccess cluster, int movesPerMinute, long seed, Listener listener) {
     this.admin = cluster.admin();
@@ -75,6 +76,11 @@ public final class Churner implements AutoCloseable {
     }
     churner.loop.execute(churner::begin);
     return churner;
+  }
+
+  /** From now on, moves no range to or from {@code server}. */
+  public void spare(String server) {
+    spared = server;
   }
 
   public long completed() {
@@ -144,8 +150,11 @@ public final class Churner implements AutoCloseable {
   }
 
   private CompletableFuture<?> moveAway(RangeInfo range) {
-    List<String> others = servers.stream().filter(name -> !name.equals(range.owner())).toList();
-    if (others.isEmpty() || range.moving()) {
+    List<String> others =
+        servers.stream()
+            .filter(name -> !name.equals(range.owner()) && !name.equals(spared))
+            .toList();
+    if (others.isEmpty() || range.moving() || spared.equals(range.owner())) {
       return CompletableFuture.completedFuture(range);
     }
     long askedNanos = loop.clock().nanos();

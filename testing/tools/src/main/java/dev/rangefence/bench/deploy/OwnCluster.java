@@ -16,6 +16,7 @@ import dev.rangefence.postgres.PostgresAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,17 +87,22 @@ public final class OwnCluster implements Deployment {
     running.takeMoves(moves);
   }
 
-  /** Stops the moves, so that the answer stays true, and returns what {@link #killVictim} owns. */
+  /** Returns the ranges of the server that faults strike. Moves leave it alone from now on. */
   public List<Interval> chooseVictim() {
-    running.stopMoves();
+    running.spare(victim().name());
     return cluster.admin().ranges().join().stream()
         .filter(range -> victim().name().equals(range.owner()))
         .map(RangeInfo::interval)
         .toList();
   }
 
-  public void killVictim() {
-    victim().kill();
+  /** Blocks for up to {@code time}. */
+  public void strike(Fault fault, Duration time) {
+    fault.strike(cluster, victim(), time);
+  }
+
+  public void repair(Fault fault) {
+    fault.repair(cluster, victim());
   }
 
   private LocalNode victim() {

@@ -101,6 +101,12 @@ public final class RunningCluster implements Deployment {
     }
   }
 
+  void spare(String server) {
+    if (churner != null) {
+      churner.spare(server);
+    }
+  }
+
   void stopMoves() {
     if (churner != null) {
       churner.close();

@@ -51,6 +51,10 @@ public final class Latencies {
     return failed;
   }
 
+  public double longestAnsweredMillis() {
+    return micros.getMaxValue() / 1000.0;
+  }
+
   long slowerThan(double millis) {
     return failed + answered() - micros.getCountBetweenValues(0, (long) (millis * 1000));
   }

@@ -18,7 +18,7 @@ import static dev.rangefence.bench.load.Count.STORAGE_READS;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Measurement;
 import dev.rangefence.bench.load.Tally;
-import dev.rangefence.bench.report.RunResult.Kill;
+import dev.rangefence.bench.report.RunResult.Faulted;
 import dev.rangefence.client.Delay;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,24 +160,40 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       run -> perCore(run.timed())))),
           new Group("Slow queries at the common load", slowQueries()),
           new Group(
-              "With a cache server killed",
+              "Through the fault",
               List.of(
-                  killed(
+                  faulted(
+                      "query_p99_before_fault_ms",
+                      "query p99 before, ms",
+                      steps -> steps.before().tally().queries.millisAt(99)),
+                  faulted(
+                      "query_p99_through_fault_ms",
+                      "query p99 after, ms",
+                      steps -> steps.after().tally().queries.millisAt(99)),
+                  faulted(
+                      "longest_write_through_fault_ms",
+                      "longest write, ms",
+                      steps -> steps.after().tally().writes.longestAnsweredMillis()),
+                  faulted(
+                      "moves_through_fault",
+                      "moves",
+                      steps -> steps.after().tally().moves.answered()),
+                  faulted(
                       "other_ranges_p99_before_kill_ms",
                       "other ranges' p99 before, ms",
-                      kill -> kill.before().tally().watched.millisAt(99)),
-                  killed(
+                      steps -> steps.before().tally().watched.millisAt(99)),
+                  faulted(
                       "other_ranges_p99_after_kill_ms",
                       "other ranges' p99 after, ms",
-                      kill -> kill.after().tally().watched.millisAt(99)),
-                  killed(
+                      steps -> steps.after().tally().watched.millisAt(99)),
+                  faulted(
                       "failed_queries_after_kill",
                       "failed queries",
-                      kill -> kill.after().tally().queries.failed()),
-                  killed(
+                      steps -> steps.after().tally().queries.failed()),
+                  faulted(
                       "failed_writes_after_kill",
                       "failed writes",
-                      kill -> kill.after().tally().writes.failed()))));
+                      steps -> steps.after().tally().writes.failed()))));
 
   /** This figure in each of the runs that it applies to, lowest first. */
   double[] sorted(List<RunResult> runs) {
@@ -225,9 +241,11 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
     return new Figure(name, label, run -> formula.applyAsDouble(run.timed().tally()));
   }
 
-  private static Figure killed(String name, String label, ToDoubleFunction<Kill> formula) {
+  private static Figure faulted(String name, String label, ToDoubleFunction<Faulted> formula) {
     return new Figure(
-        name, label, run -> run.kill() == null ? Double.NaN : formula.applyAsDouble(run.kill()));
+        name,
+        label,
+        run -> run.faulted() == null ? Double.NaN : formula.applyAsDouble(run.faulted()));
   }
 
   private static double secondRoundShare(Tally tally) {

@@ -23,10 +23,10 @@ public record RunResult(
     long wrongReads,
     long setUpFailures,
     long peakResidentBytes,
-    @Nullable Kill kill) {
+    @Nullable Faulted faulted) {
 
-  /** Two steps at one load, with a cache server killed early in the second. */
-  public record Kill(Measurement before, Measurement after) {}
+  /** Two steps at one load, with a fault that strikes early in the second. */
+  public record Faulted(Measurement before, Measurement after) {}
 
   /** The step that latencies are quoted from. */
   Measurement timed() {
