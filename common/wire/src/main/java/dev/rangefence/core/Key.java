@@ -111,6 +111,7 @@ public final class Key implements Payload, Comparable<Key> {
         || (other instanceof Key that && hash == that.hash && Arrays.equals(array, that.array));
   }
 
+  /** The same in every process. Recalls of read leases name keys by it, so it cannot change. */
   @Override
   public int hashCode() {
     return hash;

@@ -105,15 +105,15 @@ public sealed interface Reply extends CacheMessage
   record Pong(long mapEpoch, long leaseNanos) implements Reply {}
 
   /**
-   * Belongs to no call. The client stops using its copies of these keys without asking, and then
-   * sends {@link Request.Recalled}, even if it held none of them. It must act on this before any
-   * later message of the link (R3).
+   * Belongs to no call. The client stops using its copies of all keys with these values of {@link
+   * Key#hashCode} without asking, and then sends {@link Request.Recalled}, even if it held none of
+   * them. It must act on this before any later message of the link (R3).
    *
    * <p>A client never gives a lease back unasked, because that message could cross a new grant. It
    * just forgets the key, and the server recalls the oldest leases when it has too many.
    */
   @Tag(71)
-  record Recall(long number, List<Key> keys) implements Reply {}
+  record Recall(long number, @AtMost(Limits.MAX_KEYS_PER_READ) int[] keyHashes) implements Reply {}
 
   /**
    * @param more whether the interval may hold keys after the last row; if so there is a row

@@ -210,7 +210,7 @@ final class Connection implements Receiver<CacheMessage> {
   public void onMessage(long callNumber, CacheMessage message) {
     if (message instanceof Reply.Recall recall) {
       // No sign of life: a server that cannot hear us can still send these.
-      listener.onRecall(recall.keys());
+      listener.onRecall(recall.keyHashes());
       link.send(new Request.Recalled(recall.number()));
     } else if (message instanceof Reply.NewMap newMap) {
       awaitedEpoch = NOT_AWAITING;

@@ -1,8 +1,6 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Key;
 import dev.rangefence.protocol.map.MapUpdate;
-import java.util.List;
 
 /** What a connection tells the rest of the client. */
 interface ConnectionListener {
@@ -20,7 +18,7 @@ interface ConnectionListener {
   void onMapUpdate(Connection connection, MapUpdate update);
 
   /** The copies of these keys must be out of use when this returns. */
-  void onRecall(List<Key> keys);
+  void onRecall(int[] keyHashes);
 
   /** It needs {@link Connection#tick}, until that says otherwise. */
   void onBusy(Connection connection);

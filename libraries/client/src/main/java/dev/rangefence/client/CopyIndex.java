@@ -81,6 +81,20 @@ final class CopyIndex {
     return null;
   }
 
+  /** Takes the lease off every copy with this hash, and returns how many had one. */
+  int endLeases(int hash) {
+    Table now = table;
+    int ended = 0;
+    for (long matches = now.matches(hash); matches != 0; matches &= matches - 1) {
+      Copy copy = now.first(hash, matches);
+      if (copy != null && copy.hash == hash && copy.term != null) {
+        copy.term = null;
+        ended++;
+      }
+    }
+    return ended;
+  }
+
   /** Makes it quicker to {@link #find} these keys. See {@link Touch}. */
   void touch(Key[] keys) {
     Table now = table;

@@ -79,15 +79,11 @@ final class CopyTable {
     return copy;
   }
 
-  /** Takes the leases off these keys' copies (R2), and returns how many had one. */
-  int recall(List<Key> keys) {
+  /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
+  int recall(int... keyHashes) {
     int recalled = 0;
-    for (Key key : keys) {
-      Copy copy = index.find(key);
-      if (copy != null && copy.term != null) {
-        copy.term = null;
-        recalled++;
-      }
+    for (int hash : keyHashes) {
+      recalled += index.endLeases(hash);
     }
     return recalled;
   }

@@ -53,7 +53,7 @@ final class Router implements ConnectionListener {
   private final Ticker ticker;
   private final Retries retries;
   private final Connections connections;
-  private final Consumer<List<Key>> recall;
+  private final Consumer<int[]> recall;
 
   private final Runnable onOtherCluster;
   private final Network network;
@@ -81,7 +81,7 @@ final class Router implements ConnectionListener {
       Loop loop,
       Ticker ticker,
       Retries retries,
-      Consumer<List<Key>> recall,
+      Consumer<int[]> recall,
       Runnable onOtherCluster) {
     this.onOtherCluster = onOtherCluster;
     this.network = network;
@@ -366,8 +366,8 @@ final class Router implements ConnectionListener {
   }
 
   @Override
-  public void onRecall(List<Key> keys) {
-    recall.accept(keys);
+  public void onRecall(int[] keyHashes) {
+    recall.accept(keyHashes);
   }
 
   @Override

@@ -210,8 +210,8 @@ final class RoutingClient implements RangefenceClient {
     reads.forgetCluster();
   }
 
-  private void recall(List<Key> keys) {
-    counters.recalls.add(copies.recall(keys));
+  private void recall(int[] keyHashes) {
+    counters.recalls.add(copies.recall(keyHashes));
   }
 
   /**

@@ -8,7 +8,6 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -117,7 +116,7 @@ class CopyTableTest {
             },
             task -> new Thread(task).start());
     while (!reader.isDone()) {
-      table.recall(List.of(one));
+      table.recall(one.hashCode());
       long version = committed.incrementAndGet();
       learn(table, one, value(1, version), endless);
       learn(table, one, value(1, version - 1), null);

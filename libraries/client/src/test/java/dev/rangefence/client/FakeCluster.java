@@ -120,7 +120,7 @@ final class FakeCluster {
   }
 
   void recall(Key key) {
-    Reply.Recall recall = new Reply.Recall(++lastRecall, List.of(key));
+    Reply.Recall recall = new Reply.Recall(++lastRecall, new int[] {key.hashCode()});
     sessions.forEach(session -> session.link.loop().execute(() -> session.link.send(recall)));
   }
 

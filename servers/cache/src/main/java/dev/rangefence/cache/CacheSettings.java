@@ -59,7 +59,7 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
 
   /** The heap that the table of read leases may take. */
   long leaseTableBytes() {
-    return (16 << 20) + memoryBytes / 32;
+    return (1 << 20) + memoryBytes / 32;
   }
 
   /** The heap that the sets of existing keys may take (C9). */

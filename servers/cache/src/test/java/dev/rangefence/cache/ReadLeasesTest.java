@@ -3,6 +3,7 @@ package dev.rangefence.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Peer;
@@ -33,7 +34,8 @@ final class ReadLeasesTest extends Story {
     assertThat(write).isDone();
     assertThat(holder.recalls)
         .singleElement()
-        .satisfies(recall -> assertThat(recall.keys()).containsExactly(Key.of("k")));
+        .satisfies(
+            recall -> assertThat(recall.keyHashes()).containsExactly(Key.of("k").hashCode()));
     assertThat(a.cache().stats().readLeases()).isZero();
     assertThat(await(holder.lease("k"))).isTrue();
   }
@@ -158,18 +160,21 @@ final class ReadLeasesTest extends Story {
 
   @Test
   void theOldestLeasesAreRecalledWhenTheTableIsFullAndAllOnceTheyLapse() {
-    String padding = "x".repeat(4000);
-    for (int query = 0; query < 60; query++) {
-      String prefix = query + padding;
+    long room =
+        new CacheSettings(a.cache().stats().memoryLimitBytes(), 2, 0).leaseTableBytes()
+            / ReadLeases.HEAP_BYTES_PER_LEASE;
+    for (int query = 0; query < room / 1000 + 3; query++) {
+      String prefix = query + "x";
       List<RawClient.Ask> asks =
-          IntStream.range(0, 100)
+          IntStream.range(0, 1000)
               .mapToObj(i -> new RawClient.Ask(Key.of(prefix + i), Version.ABSENT, true))
               .toList();
       holder.read(false, asks).forEach(this::await);
     }
     settle();
-    assertThat(a.cache().stats().readLeases()).isBetween(4000L, 5000L);
-    assertThat(holder.recalls.getFirst().keys().getFirst().toUtf8()).startsWith("0x");
+    assertThat(a.cache().stats().readLeases()).isBetween(room * 9 / 10, room);
+    assertThat(holder.recalls.getFirst().keyHashes()[0])
+        .isIn(IntStream.range(0, 1000).mapToObj(i -> Key.of("0x" + i).hashCode()).toList());
 
     world.runFor(Duration.ofSeconds(2));
     assertThat(a.cache().stats().readLeases()).isZero();

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.leases;
 
+import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
@@ -11,13 +12,8 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.Queue;
-import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -41,23 +37,27 @@ public final class ReadLeaseHolder {
   private static final int PENALTY = 20;
 
   private static final Duration REVIEW_PAUSE = Duration.ofSeconds(1);
-  private static final int HEAP_BYTES_PER_LEASE = 240;
+
+  /** Bounds one task's work when many leases end at once. */
+  private static final int MAX_TRIM = 1024;
 
   private record Recall(
-      long number, List<Key> keys, long sentNanos, Timer expiry, CompletableFuture<Void> done) {}
+      long number, long[] ids, long sentNanos, Timer expiry, CompletableFuture<Void> done) {}
 
   private final ReadLeases table;
   private final Link<CacheMessage> link;
   private final Loop loop;
   private final Counters counters;
-  private final SequencedSet<Key> held = new LinkedHashSet<>();
-  private final Map<Key, Long> latestRecall = new HashMap<>();
+
+  /** The ids of all held keys, oldest grant first, among some that have since been recalled. */
+  private final LongQueue granted = new LongQueue();
+
   private final Queue<Recall> recalls = new ArrayDeque<>();
-  private long heldBytes;
   private long lastNumber;
   private long expiryNanos;
   private long barredUntilNanos;
   private boolean active;
+  private boolean trimQueued;
 
   public ReadLeaseHolder(ReadLeases table, Link<CacheMessage> link, Counters counters) {
     this.table = table;
@@ -73,20 +73,20 @@ public final class ReadLeaseHolder {
    * current, and sends the grant in this same turn of the loop (R3).
    */
   public boolean register(Key key) {
-    if (isBarred(loop.clock().nanos()) || !table.add(key, this)) {
+    long id = ReadLeases.idOf(key);
+    Grant grant = isBarred(loop.clock().nanos()) ? Grant.REFUSED : table.add(id, this);
+    if (grant == Grant.REFUSED) {
       return false;
-    }
-    if (held.add(key)) {
-      heldBytes += heapBytes(key);
+    } else if (grant != Grant.ALREADY_HELD) {
+      granted.add(id);
     }
     if (!active) {
       active = true;
       table.countHolder(1);
       loop.schedule(REVIEW_PAUSE, this::review);
     }
-    if (heldBytes > table.shareBytes()) {
-      // In a later turn, so that no recall can overtake the grant that is being made.
-      loop.execute(this::trim);
+    if (granted.size() > table.share()) {
+      trimLater();
     }
     return true;
   }
@@ -114,10 +114,8 @@ public final class ReadLeaseHolder {
       if (delayNanos >= SLOW_NANOS) {
         barredUntilNanos = nowNanos + PENALTY * Math.min(delayNanos, TERM_NANOS);
       }
-      for (Key key : recall.keys()) {
-        if (latestRecall.remove(key, recall.number()) && !held.contains(key)) {
-          table.remove(key, this);
-        }
+      for (long id : recall.ids()) {
+        table.removeRecalled(id, this, recall.number());
       }
       recall.done().complete(null);
     }
@@ -131,39 +129,35 @@ public final class ReadLeaseHolder {
   }
 
   /** From any thread. Completes once the client can no longer be using its copies of the keys. */
-  CompletableFuture<Void> recall(List<Key> keys) {
+  CompletableFuture<Void> recall(long... ids) {
     CompletableFuture<Void> done = new CompletableFuture<>();
-    loop.execute(() -> sendRecall(keys, done));
+    loop.execute(() -> sendRecall(ids, done));
     return done;
   }
 
-  private void sendRecall(List<Key> keys, CompletableFuture<Void> done) {
-    for (int from = 0; from < keys.size(); from += Limits.MAX_KEYS_PER_READ) {
-      int to = Math.min(keys.size(), from + Limits.MAX_KEYS_PER_READ);
-      link.send(new Reply.Recall(++lastNumber, keys.subList(from, to)));
+  private void sendRecall(long[] ids, CompletableFuture<Void> done) {
+    for (int from = 0; from < ids.length; from += Limits.MAX_KEYS_PER_READ) {
+      int[] hashes = new int[Math.min(ids.length - from, Limits.MAX_KEYS_PER_READ)];
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = ReadLeases.hashOf(ids[from + i]);
+      }
+      link.send(new Reply.Recall(++lastNumber, hashes));
     }
     long number = lastNumber;
-    for (Key key : keys) {
-      latestRecall.put(key, number);
-      if (held.remove(key)) {
-        heldBytes -= heapBytes(key);
-      }
+    for (long id : ids) {
+      table.markRecalled(id, this, number);
     }
-    counters.add(Count.LEASES_RECALLED, keys.size());
+    counters.add(Count.LEASES_RECALLED, ids.length);
     long nowNanos = loop.clock().nanos();
     Timer expiry =
         loop.schedule(Math.max(0, expiryNanos - nowNanos), () -> completeRecalls(number));
-    recalls.add(new Recall(number, keys, nowNanos, expiry, done));
+    recalls.add(new Recall(number, ids, nowNanos, expiry, done));
   }
 
   /** Clients never give leases back, so this is what bounds the table. */
   private void review() {
-    if (loop.clock().nanos() - expiryNanos >= 0) {
-      recallOldest(heldBytes);
-    } else {
-      trim();
-    }
-    active = !held.isEmpty();
+    trim();
+    active = granted.size() > 0;
     if (active) {
       loop.schedule(REVIEW_PAUSE, this::review);
     } else {
@@ -171,31 +165,34 @@ public final class ReadLeaseHolder {
     }
   }
 
-  private void trim() {
-    long shareBytes = table.shareBytes();
-    if (heldBytes > shareBytes) {
-      recallOldest(heldBytes - shareBytes + shareBytes / 64);
+  /** In a later turn, so that no recall can overtake a grant that is being made. */
+  private void trimLater() {
+    if (!trimQueued) {
+      trimQueued = true;
+      loop.execute(() -> {
+        trimQueued = false;
+        trim();
+      });
     }
   }
 
-  private void recallOldest(long bytes) {
-    List<Key> oldest = new ArrayList<>();
-    long freedBytes = 0;
-    while (freedBytes < bytes && !held.isEmpty()) {
-      oldest.add(held.removeFirst());
-      freedBytes += heapBytes(oldest.getLast());
+  /** Recalls the oldest leases beyond the holder's share, which is none once they have lapsed. */
+  private void trim() {
+    long share = loop.clock().nanos() - expiryNanos >= 0 ? 0 : table.share();
+    if (granted.size() <= share) {
+      return;
     }
-    heldBytes -= freedBytes;
-    if (!oldest.isEmpty()) {
-      sendRecall(oldest, new CompletableFuture<>());
+    long[] oldest = granted.take((int) Math.min(MAX_TRIM, granted.size() - share + share / 64));
+    long[] held = Arrays.stream(oldest).filter(id -> table.isHeld(id, this)).toArray();
+    if (held.length > 0) {
+      sendRecall(held, new CompletableFuture<>());
+    }
+    if (granted.size() > share) {
+      trimLater();
     }
   }
 
   private boolean isBarred(long nowNanos) {
     return nowNanos - barredUntilNanos < 0;
-  }
-
-  private static int heapBytes(Key key) {
-    return HEAP_BYTES_PER_LEASE + key.length();
   }
 }

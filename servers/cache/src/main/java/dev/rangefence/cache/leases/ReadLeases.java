@@ -1,18 +1,16 @@
 package dev.rangefence.cache.leases;
 
+import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  * its value is current; the write {@linkplain #block blocks} and only then recalls. So a grant is
  * either refused, or seen by the write, or made from that write's result. A release meets grants in
  * the same way, through the tenure's phase. A holder stays listed until its recall has completed.
+ *
+ * <p>A key is known here only by its <em>id</em>: its slice above its hash. Keys that share one are
+ * blocked and recalled together, which is never wrong.
  */
 public final class ReadLeases {
-  /** What a key has: its holders, and how many writers forbid new ones. */
-  private record Row(List<ReadLeaseHolder> holders, int blocks) {
-    static final Row EMPTY = new Row(List.of(), 0);
-  }
+  /** A row in tables that are about 40% full, and a place in its holder's queue. */
+  public static final int HEAP_BYTES_PER_LEASE = 56;
 
-  private final AtomicReferenceArray<@Nullable Map<Key, Row>> bySlice =
+  private final AtomicReferenceArray<@Nullable LeaseRows> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
   private final AtomicInteger activeHolders = new AtomicInteger();
@@ -48,36 +47,36 @@ public final class ReadLeases {
    * Forbids new leases on {@code key} until {@link #unblock}, and recalls those that it has (R2).
    */
   public CompletableFuture<Void> block(Key key) {
-    List<ReadLeaseHolder> holders =
-        update(key, row -> new Row(row.holders(), row.blocks() + 1)).holders();
-    return CompletableFuture.allOf(
-        holders.stream()
-            .map(holder -> holder.recall(List.of(key)))
-            .toArray(CompletableFuture[]::new));
+    long id = idOf(key);
+    List<ReadLeaseHolder> holders = rowsOf(id).block(hashOf(id));
+    CompletableFuture<?>[] recalls = new CompletableFuture<?>[holders.size()];
+    for (int i = 0; i < recalls.length; i++) {
+      recalls[i] = holders.get(i).recall(id);
+    }
+    return CompletableFuture.allOf(recalls);
   }
 
   public void unblock(Key key) {
-    update(key, row -> new Row(row.holders(), row.blocks() - 1));
+    rowsOf(idOf(key)).unblock(key.hashCode());
   }
 
-  /** Recalls every lease in {@code interval}, where grants must already have stopped (L6). */
+  /**
+   * Recalls every lease in the slices that {@code interval} touches. In the interval itself, grants
+   * must already have stopped (L6).
+   */
   public CompletableFuture<Void> recall(Interval interval) {
-    Map<ReadLeaseHolder, List<Key>> keysByHolder = new LinkedHashMap<>();
+    Map<ReadLeaseHolder, LongQueue> idsByHolder = new LinkedHashMap<>();
     for (int slice = Slices.of(interval.first()); slice <= Slices.of(interval.last()); slice++) {
-      Map<Key, Row> rows = bySlice.get(slice);
+      LeaseRows rows = bySlice.get(slice);
+      int inSlice = slice;
       if (rows != null) {
-        rows.forEach((key, row) -> {
-          if (interval.contains(key.position())) {
-            row.holders()
-                .forEach(holder ->
-                    keysByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(key));
-          }
-        });
+        rows.forEach((holder, hash) ->
+            idsByHolder.computeIfAbsent(holder, _ -> new LongQueue()).add(idOf(inSlice, hash)));
       }
     }
     return CompletableFuture.allOf(
-        keysByHolder.entrySet().stream()
-            .map(each -> each.getKey().recall(each.getValue()))
+        idsByHolder.entrySet().stream()
+            .map(each -> each.getKey().recall(each.getValue().take(each.getValue().size())))
             .toArray(CompletableFuture[]::new));
   }
 
@@ -86,33 +85,27 @@ public final class ReadLeases {
     return count.sum();
   }
 
-  /** Lists {@code holder}, and returns true, unless a write forbids it. */
-  boolean add(Key key, ReadLeaseHolder holder) {
-    Row after =
-        update(
-            key,
-            row -> {
-              if (row.blocks() > 0 || row.holders().contains(holder)) {
-                return row;
-              }
-              List<ReadLeaseHolder> holders = new ArrayList<>(row.holders());
-              holders.add(holder);
-              count.increment();
-              return new Row(List.copyOf(holders), 0);
-            });
-    return after.blocks() == 0;
+  /** Lists {@code holder}, unless a write forbids it. */
+  Grant add(long id, ReadLeaseHolder holder) {
+    Grant grant = rowsOf(id).add(hashOf(id), holder);
+    if (grant == Grant.FIRST) {
+      count.increment();
+    }
+    return grant;
   }
 
-  void remove(Key key, ReadLeaseHolder holder) {
-    update(
-        key,
-        row -> {
-          List<ReadLeaseHolder> holders = new ArrayList<>(row.holders());
-          if (holders.remove(holder)) {
-            count.decrement();
-          }
-          return new Row(List.copyOf(holders), row.blocks());
-        });
+  boolean isHeld(long id, ReadLeaseHolder holder) {
+    return rowsOf(id).isHeld(hashOf(id), holder);
+  }
+
+  void markRecalled(long id, ReadLeaseHolder holder, long number) {
+    rowsOf(id).markRecalled(hashOf(id), holder, number);
+  }
+
+  void removeRecalled(long id, ReadLeaseHolder holder, long number) {
+    if (rowsOf(id).removeRecalled(hashOf(id), holder, number)) {
+      count.decrement();
+    }
   }
 
   /** Counts a holder that has begun (+1) or ceased (-1) to have leases. */
@@ -120,24 +113,30 @@ public final class ReadLeases {
     activeHolders.addAndGet(change);
   }
 
-  long shareBytes() {
-    return limitBytes / Math.max(1, activeHolders.get());
+  /** How many leases each holder may have. */
+  long share() {
+    return limitBytes / HEAP_BYTES_PER_LEASE / Math.max(1, activeHolders.get());
   }
 
-  private Row update(Key key, UnaryOperator<Row> change) {
-    int slice = Slices.of(key.position());
-    Map<Key, Row> rows = bySlice.get(slice);
+  static long idOf(Key key) {
+    return idOf(Slices.of(key.position()), key.hashCode());
+  }
+
+  private static long idOf(int slice, int hash) {
+    return ((long) slice << Integer.SIZE) | Integer.toUnsignedLong(hash);
+  }
+
+  static int hashOf(long id) {
+    return (int) id;
+  }
+
+  private LeaseRows rowsOf(long id) {
+    int slice = (int) (id >>> Integer.SIZE);
+    LeaseRows rows = bySlice.get(slice);
     while (rows == null) {
-      bySlice.compareAndSet(slice, null, new ConcurrentHashMap<>());
+      bySlice.compareAndSet(slice, null, new LeaseRows());
       rows = bySlice.get(slice);
     }
-    Row after =
-        rows.compute(
-            key,
-            (_, row) -> {
-              Row changed = change.apply(row == null ? Row.EMPTY : row);
-              return changed.equals(Row.EMPTY) ? null : changed;
-            });
-    return after == null ? Row.EMPTY : after;
+    return rows;
   }
 }

@@ -23,7 +23,7 @@ final class LeaseRacesTest {
           new ReadLeaseHolder(table, new IdleLink(new Races.HeldLoop()), new Counters());
       boolean[] outcomes = new boolean[2];
       Races.run(
-          () -> outcomes[0] = table.add(KEY, holder),
+          () -> outcomes[0] = table.add(ReadLeases.idOf(KEY), holder) != LeaseRows.Grant.REFUSED,
           () -> outcomes[1] = !table.block(KEY).isDone());
       require(!outcomes[0] || outcomes[1], "the write waits for the holder");
     });
@@ -43,7 +43,7 @@ final class LeaseRacesTest {
     });
   }
 
-  private record IdleLink(Loop loop) implements Link<CacheMessage> {
+  record IdleLink(Loop loop) implements Link<CacheMessage> {
     @Override
     public void send(long call, CacheMessage message) {}
 
