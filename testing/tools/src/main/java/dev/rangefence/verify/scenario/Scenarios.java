@@ -21,6 +21,7 @@ public final class Scenarios implements Iterable<String> {
           new Failover(),
           new ThousandServers(),
           new Overload(),
+          new Surplus(),
           new Rebalance(),
           new RollingRestart());
 
