@@ -8,25 +8,29 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one read, as columns. A key is known by its <em>index</em> here, which its answer
  * repeats.
  *
- * <p>On the wire it is a count, and for each key 16 bits (two flags, one spare bit and the key's
- * length), the version that the client holds if it holds one, and the key.
+ * <p>On the wire it is a count, and for each key 16 bits (three flags and the key's length), the
+ * version that the client holds if it holds one, and the key.
  */
 public final class AskBatch {
   public static final Codec<AskBatch> CODEC = Codec.of(AskBatch::writeTo, AskBatch::readFrom);
 
   private static final int WANTS_LEASE = 1 << 15;
   private static final int HOLDS_VERSION = 1 << 14;
-  private static final int KEY_LENGTH = HOLDS_VERSION - 1;
+  private static final int RETRIED = 1 << 13;
+  private static final int KEY_LENGTH = RETRIED - 1;
 
   private Key[] keys;
   private long[] held;
   private boolean[] wantsLease;
+  private @Nullable BitSet retried;
   private int size;
 
   /** Grows past {@code expectedSize} as needed. */
@@ -49,6 +53,17 @@ public final class AskBatch {
     held[size] = heldVersion;
     wantsLease[size++] = lease;
     return this;
+  }
+
+  /** Says of the last key that it was turned away for overload, and its read chosen to go on. */
+  public AskBatch markRetried() {
+    retried = retried == null ? new BitSet() : retried;
+    retried.set(size - 1);
+    return this;
+  }
+
+  public boolean isRetried(int index) {
+    return retried != null && retried.get(index);
   }
 
   public int size() {
@@ -78,6 +93,7 @@ public final class AskBatch {
       out.writeShort(
           (wantsLease[i] ? WANTS_LEASE : 0)
               | (held[i] != 0 ? HOLDS_VERSION : 0)
+              | (isRetried(i) ? RETRIED : 0)
               | keys[i].length());
       if (held[i] != 0) {
         out.writeLong(held[i]);
@@ -95,6 +111,9 @@ public final class AskBatch {
       byte[] key = new byte[head & KEY_LENGTH];
       in.readBytes(key);
       asks.add(Key.wrap(key), held, (head & WANTS_LEASE) != 0);
+      if ((head & RETRIED) != 0) {
+        asks.markRetried();
+      }
     }
     return asks;
   }

@@ -33,6 +33,9 @@ abstract class Call {
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
 
+  /** It was sent and then abandoned, and its reply will be ignored. */
+  void onPurged() {}
+
   /** False if more keys can join it for as long as it waits. */
   boolean full() {
     return true;

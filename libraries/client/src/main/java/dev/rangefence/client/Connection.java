@@ -54,6 +54,7 @@ final class Connection implements Receiver<CacheMessage> {
   private final Transits transits = new Transits();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Queue<Call> waitingReads = new ArrayDeque<>();
+  private final WriteLine writes;
   private final Map<Long, Call> sent = new LinkedHashMap<>();
 
   private State state = State.CONNECTING;
@@ -78,6 +79,7 @@ final class Connection implements Receiver<CacheMessage> {
     this.listener = listener;
     this.problem = problem;
     this.leases = new ReadLeases(clock);
+    this.writes = new WriteLine(loop, this::onWritable);
     this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
   }
 
@@ -124,7 +126,18 @@ final class Connection implements Receiver<CacheMessage> {
     enqueue(read, waitingReads);
   }
 
-  private void enqueue(Call call, Queue<Call> queue) {
+  void startWrite(WriteLine.Attempt write) {
+    enqueue(write, writes.waiting());
+    if (state == State.OPEN && write.equals(writes.waiting().peekLast())) {
+      write.onHeld();
+    }
+  }
+
+  WriteLine writes() {
+    return writes;
+  }
+
+  private <C extends Call> void enqueue(C call, Queue<C> queue) {
     if (problem != null) {
       call.onLost(problem);
       return;
@@ -198,6 +211,13 @@ final class Connection implements Receiver<CacheMessage> {
         window.sent(lastCall, read.sentNanos);
       }
     }
+    while (state == State.OPEN && !writes.waiting().isEmpty() && link.writable()) {
+      Call write = writes.take();
+      if (write == null) {
+        break;
+      }
+      send(write);
+    }
   }
 
   /** Only the newest read can still grow. */
@@ -269,13 +289,15 @@ final class Connection implements Receiver<CacheMessage> {
     if (++ticks % PURGE_TICKS == 0) {
       waiting.removeIf(Call::abandoned);
       waitingReads.removeIf(Call::abandoned);
-      sent.values().removeIf(Call::abandoned);
+      writes.waiting().removeIf(Call::abandoned);
+      sent.values().removeIf(Connection::purge);
     }
     boolean leasesInUse = leases.tick();
     boolean expecting =
         state == State.CONNECTING
             || !sent.isEmpty()
             || !waiting.isEmpty()
+            || !writes.waiting().isEmpty()
             || !waitingReads.isEmpty();
     quietTicks = expecting ? quietTicks + 1 : 0;
     if (quietTicks >= PROBE_TICKS || (leasesInUse && leases.halfSpent())) {
@@ -290,6 +312,14 @@ final class Connection implements Receiver<CacheMessage> {
     }
     ticking = expecting || leasesInUse;
     return ticking;
+  }
+
+  private static boolean purge(Call call) {
+    boolean abandoned = call.abandoned();
+    if (abandoned) {
+      call.onPurged();
+    }
+    return abandoned;
   }
 
   private void fallSilent() {
@@ -327,7 +357,7 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   private void loseWaiting(Failure why) {
-    for (Queue<Call> queue : List.of(waiting, waitingReads)) {
+    for (Queue<? extends Call> queue : List.of(waiting, waitingReads, writes.waiting())) {
       while (!queue.isEmpty()) {
         queue.remove().onLost(why);
       }

@@ -124,6 +124,9 @@ final class OpenOperations {
     if (operation.older != null) {
       operation.older.newer = operation.newer;
     }
+    if (operation.ticket != null) {
+      operation.ticket.end();
+    }
     operation.owner = null;
     operation.older = null;
     operation.newer = null;

@@ -18,6 +18,9 @@ abstract class Operation<T> {
   /** The bytes of the values that have arrived for it so far. */
   long gatheredBytes;
 
+  /** Null unless it is a read that a server has turned away for overload. */
+  RetryWindow.@Nullable Ticket ticket;
+
   // The links of OpenOperations' list.
   @Nullable OpenOperations owner;
   @Nullable Operation<?> older;
@@ -56,6 +59,14 @@ abstract class Operation<T> {
     if (owner != null) {
       owner.gather(this, bytes);
     }
+  }
+
+  /**
+   * Whether it has waited for room for as long as it has left. It is then refused and not sent,
+   * since work that its caller gives up on is lost, and a write's outcome would be unknown.
+   */
+  final boolean hasWaitedTooLong(long sinceNanos, long nowNanos) {
+    return nowNanos - sinceNanos >= deadlineNanos - nowNanos;
   }
 
   private void leave() {

@@ -1,6 +1,8 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
@@ -17,7 +19,8 @@ import java.util.function.Function;
  */
 final class PendingWrite<T> extends Operation<T> {
   /** What all of a client's writes work with. */
-  record Context(Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
+  record Context(
+      Clock clock, Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
 
   private final Context context;
   private final Key key;
@@ -25,6 +28,11 @@ final class PendingWrite<T> extends Operation<T> {
   private final Function<BatchOutcome, T> toResult;
   private boolean inDoubt;
   private int refusals;
+
+  /** Whether it waits for room at its owner, as opposed to waiting for an owner, and since when. */
+  private boolean held;
+
+  private long heldSinceNanos;
 
   PendingWrite(
       Context context,
@@ -45,8 +53,9 @@ final class PendingWrite<T> extends Operation<T> {
     }
     Connection owner = context.router.owner(key);
     if (owner != null && owner.problem() == null) {
-      owner.start(new Attempt(owner, context.router.epoch()));
+      owner.startWrite(new Attempt(owner));
     } else {
+      held = false;
       context.router.awaitRoute(this, owner, this::start);
       if (owner != null) {
         context.onOwnerOut.accept(key);
@@ -66,13 +75,33 @@ final class PendingWrite<T> extends Operation<T> {
     finish(toResult.apply(outcome));
   }
 
-  private final class Attempt extends Call {
+  private final class Attempt extends WriteLine.Attempt {
     private final Connection connection;
-    private final long mapEpoch;
+    private final long mapEpoch = context.router.epoch();
 
-    Attempt(Connection connection, long mapEpoch) {
+    Attempt(Connection connection) {
       this.connection = connection;
-      this.mapEpoch = mapEpoch;
+    }
+
+    @Override
+    long weightBytes() {
+      return weightBytes;
+    }
+
+    @Override
+    void onHeld() {
+      obstacle = Failure.of(connection.address(), Refusal.OVERLOADED);
+      if (!held) {
+        held = true;
+        heldSinceNanos = context.clock.nanos();
+      }
+    }
+
+    @Override
+    void onTurn() {
+      if (held && !done() && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
+        fail(Failure.of(connection.address(), Refusal.OVERLOADED));
+      }
     }
 
     @Override
@@ -84,6 +113,11 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     boolean onReply(Reply reply) {
+      if (reply instanceof Reply.Refused refused && refused.why() == Refusal.OVERLOADED) {
+        connection.writes().shed(this);
+      } else {
+        connection.writes().accepted(this);
+      }
       if (reply instanceof Reply.Committed committed) {
         end(new BatchOutcome.Committed(committed.version(), committed.removed()));
       } else if (reply instanceof Reply.Conflict conflict) {
@@ -101,15 +135,24 @@ final class PendingWrite<T> extends Operation<T> {
       Failure failure = Failure.of(connection.address(), refused.why()).causedBy(refused.cause());
       inDoubt = false;
       obstacle = failure;
+      held &= refused.why() == Refusal.OVERLOADED;
       switch (refused.why()) {
         case WRONG_OWNER -> {
           context.counters.redirects.increment();
           context.router.awaitMapAfter(mapEpoch, PendingWrite.this::start);
         }
-        case OVERLOADED, UNAVAILABLE ->
-            context.retries.backOff(refusals++, PendingWrite.this::start);
+        case OVERLOADED -> {
+          onHeld();
+          start();
+        }
+        case UNAVAILABLE -> context.retries.backOff(refusals++, PendingWrite.this::start);
         case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> fail(failure);
       }
+    }
+
+    @Override
+    void onPurged() {
+      connection.writes().ended(this);
     }
 
     @Override

@@ -48,6 +48,7 @@ final class Reads {
   private final Loop loop;
   private final Router router;
   private final Retries retries;
+  private final RetryWindow retryWindow;
   private final CopyTable copies;
   private final Counters counters;
   private final Map<Connection, ReadCall> toOwners = new LinkedHashMap<>();
@@ -62,6 +63,7 @@ final class Reads {
     this.loop = loop;
     this.router = router;
     this.retries = retries;
+    this.retryWindow = new RetryWindow(loop, retries);
     this.copies = copies;
     this.counters = counters;
   }
@@ -145,9 +147,15 @@ final class Reads {
         counters.redirects.increment();
         router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
       }
-      case OVERLOADED, UNAVAILABLE -> {
+      case OVERLOADED ->
+          retryWindow.retry(
+              want.query,
+              failure,
+              want.refusals,
+              () -> route(want.query, want.slot, want.refusals + 1, false));
+      case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
-        boolean avoidOwner = why == Refusal.UNAVAILABLE && !backup;
+        boolean avoidOwner = !backup;
         retries.backOff(
             want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
       }
@@ -212,6 +220,9 @@ final class Reads {
       }
       wants.add(new Want(query, slot, query.round(), refusals, held));
       asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
+      if (query.ticket != null && refusals > 0) {
+        asks.markRetried();
+      }
     }
 
     @Override

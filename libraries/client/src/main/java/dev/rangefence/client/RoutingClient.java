@@ -53,7 +53,7 @@ final class RoutingClient implements RangefenceClient {
         new Router(
             settings.seeds(), network, loop, ticker, retries, this::recall, this::forgetCluster);
     this.reads = new Reads(loop, router, retries, copies, counters);
-    this.writes = new PendingWrite.Context(router, retries, counters, this::reportOwnerOut);
+    this.writes = new PendingWrite.Context(clock, router, retries, counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
     loop.execute(() -> router.start(loop.random().nextInt()));
   }

@@ -45,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -153,7 +154,10 @@ final class HitPathRaceTest {
           CompletableFuture<Reply> reply = new CompletableFuture<>();
           cache
               .shards()
-              .write(new Request.Write(1, Transaction.of(key, Bytes.EMPTY)), reply::complete);
+              .write(
+                  new Request.Write(1, Transaction.of(key, Bytes.EMPTY)),
+                  new AtomicLong(),
+                  reply::complete);
           if (reply.get() instanceof Reply.Committed(Version written, _)) {
             assertThat(holders).noneMatch(holder -> holder.holdsBelow(written));
           }

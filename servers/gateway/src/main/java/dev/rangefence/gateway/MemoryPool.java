@@ -1,6 +1,6 @@
 package dev.rangefence.gateway;
 
-import dev.rangefence.net.internal.FairShare;
+import dev.rangefence.core.internal.FairShare;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -61,7 +61,7 @@ public final class VerifyCommand implements Callable<Integer> {
       names = "--episode",
       paramLabel = "NAME",
       split = ",",
-      description = "Plays only these episodes of 'operators'.")
+      description = "Plays only these episodes of 'operators' or 'surplus'.")
   private List<String> episodes = List.of();
 
   @Override

@@ -1,5 +1,6 @@
 package dev.rangefence.net.internal;
 
+import dev.rangefence.core.internal.FairShare;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;

@@ -5,6 +5,7 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.FairShare;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -32,8 +32,9 @@ import java.util.function.ToLongFunction;
  * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
  */
 public final class Shards {
-  private static final int MAX_WAITING_READS = 65_536;
-  private static final long MAX_WAITING_WRITE_BYTES = 64 << 20;
+  /** Room for the largest write beside others. More would only lengthen the wait of each. */
+  private static final long MAX_WAITING_WRITE_BYTES = 32 << 20;
+
   private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
@@ -46,12 +47,13 @@ public final class Shards {
 
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
-  private final AtomicInteger waitingReads = new AtomicInteger();
+  private final MissGate gate;
   private final AtomicLong waitingWriteBytes = new AtomicLong();
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
+    this.gate = new MissGate(shared.clock());
     ListingMemory listingMemory = new ListingMemory(listingBytes);
     for (Loop loop : loops) {
       shards.add(
@@ -81,7 +83,7 @@ public final class Shards {
 
           @Override
           public void found(Stored stored, long sinceNanos) {
-            waitingReads.decrementAndGet();
+            gate.leave();
             reader.found(stored, sinceNanos);
           }
 
@@ -91,7 +93,7 @@ public final class Shards {
             reader.declined(why);
           }
         };
-    if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
+    if (!gate.enter()) {
       counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(key.position()));
@@ -110,7 +112,7 @@ public final class Shards {
 
           @Override
           public void found(KeyPage page, long sinceNanos) {
-            waitingReads.decrementAndGet();
+            gate.leave();
             reader.found(page, sinceNanos);
           }
 
@@ -122,7 +124,7 @@ public final class Shards {
         };
     long position = request.prefix().position();
     shared.ownership().recordLoad(position, LISTING_LOAD);
-    if (waitingReads.incrementAndGet() > MAX_WAITING_READS) {
+    if (!gate.enter()) {
       counted.declined(Decline.OVERLOADED);
     } else {
       Shard shard = shards.get(numberOf(position));
@@ -131,13 +133,21 @@ public final class Shards {
   }
 
   private void countDeclined(Decline why) {
-    waitingReads.decrementAndGet();
+    gate.leave();
     if (why.isOverload()) {
+      gate.shed();
       shared.counters().add(Count.SHED);
     }
   }
 
-  public void write(Request.Write write, Consumer<Reply> onReply) {
+  public MissGate gate() {
+    return gate;
+  }
+
+  /**
+   * @param sendersBytes counts the waiting writes of one link, which gets its {@link FairShare}
+   */
+  public void write(Request.Write write, AtomicLong sendersBytes, Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
@@ -148,9 +158,11 @@ public final class Shards {
         reply -> {
           shared.writeLatencies().stop(startNanos);
           waitingWriteBytes.addAndGet(-bytes);
+          sendersBytes.addAndGet(-bytes);
           onReply.accept(reply);
         };
-    if (waitingWriteBytes.addAndGet(bytes) > MAX_WAITING_WRITE_BYTES) {
+    long freeBytes = MAX_WAITING_WRITE_BYTES - waitingWriteBytes.addAndGet(bytes);
+    if (!FairShare.allows(sendersBytes.addAndGet(bytes), freeBytes)) {
       shared.counters().add(Count.SHED);
       counted.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
     } else {

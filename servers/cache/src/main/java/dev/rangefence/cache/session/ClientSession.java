@@ -20,6 +20,7 @@ import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
   private final Queue<ReadCall> awaitingRoom = new ArrayDeque<>();
 
+  private final AtomicLong writeBytes = new AtomicLong();
   private Request.@Nullable AwaitMap awaitedMap;
   private long awaitedMapCall;
   private long overdraftBytes;
@@ -93,7 +95,7 @@ public final class ClientSession implements Receiver<CacheMessage> {
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
-          shards.write(write, reply -> link.loop().run(() -> link.send(call, reply)));
+          shards.write(write, writeBytes, reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Ping _ ->
           link.send(
               call,

@@ -171,12 +171,17 @@ final class ReadCall {
   }
 
   private void dispatch(BitSet misses) {
-    AnswerBatch redirects = new AnswerBatch(0);
+    AnswerBatch refusals = new AnswerBatch(0);
+    boolean gateClosed = session.shards().gate().isClosed();
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = asks.key(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
-        redirects.declined(index, Refusal.WRONG_OWNER);
+        shared.counters().add(Count.REDIRECTS);
+        refusals.declined(index, Refusal.WRONG_OWNER);
+      } else if (gateClosed && !asks.isRetried(index)) {
+        shared.counters().add(Count.SHED);
+        refusals.declined(index, Refusal.OVERLOADED);
       } else {
         if (!owned && request.backup()) {
           shared.ownership().ownerSilent(key.position());
@@ -185,9 +190,8 @@ final class ReadCall {
         session.shards().read(key, new Miss(index));
       }
     }
-    if (redirects.size() > 0) {
-      shared.counters().add(Count.REDIRECTS, redirects.size());
-      send(redirects, false, 0, Trace.of(startNanos));
+    if (refusals.size() > 0) {
+      send(refusals, false, 0, Trace.of(startNanos));
     }
   }
 

@@ -1,4 +1,4 @@
-package dev.rangefence.net.internal;
+package dev.rangefence.core.internal;
 
 /**
  * How much of a shared memory limit one user may hold: three times what it leaves free. A user who
