@@ -11,7 +11,8 @@
  * stored it, and 0 is "not found". Variables under "ghost" are read by assertions alone.
  *
  * Optional parts: GUARD_LOSS, HAND_OVER, BACKUP_READS, REVALIDATION, KEY_SETS, RESTORE,
- * STORAGE_RENEWS. Each BUG_ name breaks one rule, and `check` requires that an assertion then
+ * STORAGE_RENEWS, SUCCESSION.
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then
  * fails. TOKENS and WRITES bound the search. OVERLAPS adds the readers of a marked key.
  */
 
@@ -66,6 +67,11 @@ typedef Server {
   bool mayWrite;              /* the guard of this very token went in */
   byte entry = NOTHING;
   byte hint = NOTHING;
+  byte hintTenure;            /* M1: the tenure whose entry the hint was, or 0 */
+  byte leftEntry = NOTHING;   /* M1: what its last tenure left, */
+  byte leftTenure;
+  byte leftUnder;             /* and the guard under which that ended, or 0 */
+  bool logged;                /* M1: it has sent a write since the copy began */
   byte mark;                  /* C4: the write in flight, or 0 */
   mtype fill;                 /* C3: a storage read that may still enter the cache */
   byte fillValue;
@@ -89,6 +95,9 @@ Write write[WRITES + 1];      /* write[0] stands for the absence at first */
 byte writes;
 byte installsSent, installsConfirmed, releasesSent; /* sets of tokens */
 
+byte replaced[TOKENS + 1];    /* M1: the guard that each token's install found */
+byte copyTo = NOBODY;         /* M1: there is one copy in a run */
+
 /* ---- One read, between its lookup and its answer ---- */
 byte staleReadAt = NOBODY;
 byte staleReadTenure;
@@ -108,6 +117,9 @@ byte appliedWrites, refusedWrites;
 inline install(t) {
   if
   :: valueOf(t) > floor && (valueOf(t) > valueOf(guard) || isOwnGuard(t)) ->  /* G2, G6 */
+#ifdef SUCCESSION
+     replaced[t] = guard;
+#endif
      guard = t;
 #ifdef STORAGE_RENEWS
      if
@@ -297,7 +309,7 @@ inline dropKeySet() { me.listing = 0; me.listed = false; me.inKeySet = false }
 
 inline endTenure() {
   me.tenure = 0; me.token = 0; me.sequence = 0; me.serving = false; me.mayWrite = false;
-  me.entry = NOTHING; me.hint = NOTHING; discardFill(); forget(me.mark); me.mark = 0;
+  me.entry = NOTHING; me.hint = NOTHING; me.hintTenure = 0; discardFill(); forget(me.mark); me.mark = 0;
   dropKeySet()
 }
 
@@ -347,7 +359,7 @@ inline filled() {
      me.entry = me.hint                                           /* L9: the bytes were here */
   :: else -> me.entry = me.fillValue
   fi;
-  me.hint = NOTHING;
+  me.hint = NOTHING; me.hintTenure = 0;
   discardFill()
 }
 
@@ -388,6 +400,9 @@ inline sendWrite(tenureInMap) {
 #ifndef BUG_WRITE_NOT_NOTED
   me.inKeySet = (me.listing != 0);                                /* C9 */
 #endif
+#ifdef SUCCESSION
+  me.logged = (copyTo != NOBODY);                                 /* M1 */
+#endif
   me.mark = writes
 }
 
@@ -411,6 +426,24 @@ inline settleWrite(w) {
   me.mark = 0
 }
 
+#define other server[1 - s]
+
+#ifdef BUG_ANY_GUARD_SUCCEEDED
+#define succeeds (other.leftUnder != 0)
+#else
+#define succeeds (other.leftUnder != 0 && other.leftUnder == replaced[me.token])  /* M1 */
+#endif
+
+#if defined(BUG_LAST_OWNERS_WRITES_UNNAMED)
+#define unwritten (!me.logged)
+#elif defined(BUG_OWN_WRITES_UNLOGGED)
+#define unwritten (!other.logged)
+#else
+#define unwritten (!me.logged && !other.logged)                   /* M1 */
+#endif
+
+#define ofLastTenure (me.hintTenure == other.leftTenure)          /* M1 */
+
 /* Hits, shared misses and reads that waited for a write all answer from `entry`. */
 active [2] proctype CacheServer() {
   byte s = _pid - 3;
@@ -427,7 +460,7 @@ end:
 #ifdef BUG_WORD_FROM_REPLY
   :: d_step { me.word == RenewedTooLate -> me.word = Valid }
 #endif
-#else
+#elif !defined(NO_LAPSES)
   :: d_step { me.lease == Valid && owner == s -> me.lease = Lapsed }
 #endif
   :: d_step { me.lease == RenewedInTime -> me.lease = Valid }     /* L4: it keeps its entries */
@@ -440,7 +473,22 @@ end:
   :: d_step { me.heard < issued -> hearAssignment() }
   :: d_step { !me.mayWrite && has(installsConfirmed, me.token) && mayBegin ->
        me.serving = true; me.mayWrite = true; unreleased = (unreleased && (owner != s || me.token != issued)) }
-  :: d_step { me.tenure != 0 -> add(releasesSent, me.tenure); endTenure() }
+  :: d_step { me.tenure != 0 ->
+#ifdef SUCCESSION
+       me.leftEntry = me.entry; me.leftTenure = me.tenure;
+       me.leftUnder = (me.mayWrite -> me.token : 0);
+#endif
+       add(releasesSent, me.tenure); endTenure() }
+#ifdef SUCCESSION
+  /* A copy begins before the install is answered. Its pages come at any later time. */
+  :: d_step { copyTo == NOBODY && !me.serving -> copyTo = s }
+  :: d_step { copyTo == s && other.entry != NOTHING ->
+       me.hint = other.entry; me.hintTenure = other.tenure }
+  :: d_step { copyTo == s && other.leftEntry != NOTHING ->
+       me.hint = other.leftEntry; me.hintTenure = other.leftTenure }
+  :: d_step { me.mayWrite && me.hint != NOTHING && succeeds && ofLastTenure && unwritten ->
+       me.entry = me.hint; me.hint = NOTHING; me.hintTenure = 0 }
+#endif
 #ifdef HAND_OVER
   :: d_step { me.tenure != 0 && !me.serving && me.hint == NOTHING ->  /* prefetched at any time */
        me.hint = 0 }

@@ -128,7 +128,7 @@ final class Changes {
 
   private static InstallResult ofInstall(Outcome outcome) {
     return switch (outcome.kind()) {
-      case DONE -> new InstallResult.Covered(outcome.interval());
+      case DONE -> new InstallResult.Covered(outcome.interval(), outcome.token());
       case OUTRANKED -> new InstallResult.Outranked(outcome.interval(), outcome.token());
       case LOST -> new InstallResult.GuardsLost(outcome.interval(), outcome.token());
       case NOT_INSTALLED -> new InstallResult.Retry();

@@ -112,7 +112,7 @@ final class PostgresStore implements RestorableStore {
     Lanes lanes = storage.lanes();
     return call(lanes.installs, new Install(interval, token, holder))
         .handle((result, failure) -> {
-          if (result instanceof InstallResult.Covered(Interval covered)) {
+          if (result instanceof InstallResult.Covered(Interval covered, _)) {
             loop.schedule(
                 SWEEP_DELAY, () -> lanes.sweeps.offer(new Install(covered, token, holder)));
           }

@@ -38,7 +38,7 @@ final class Schema {
       """;
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 3;
+  private static final int ROUTINES = 4;
 
   private static final List<String> ROUTINE_SCRIPTS =
       List.of("guards.sql", "history.sql", "listing.sql");

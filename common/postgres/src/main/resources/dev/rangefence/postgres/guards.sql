@@ -111,11 +111,13 @@ end $$;
 -- Kinds: 0 done, 1 a higher token is in the way, 2 guards are lost, 3 the token is not installed.
 
 -- Raises the guard from the start of an interval, as far as no higher token is in the way (G2, G3),
--- nor the same token for another holder (G10).
+-- nor the same token for another holder (G10). When done, it names the guard that it replaced, if
+-- that was one throughout (M1).
 create or replace function rangefence.install_one(lo bigint, hi bigint, t bigint, h bigint)
 returns bigint[] language plpgsql as $$
 declare
   g rangefence.guards := rangefence.settled_guard_at(lo);
+  replaced bigint := case when g.high >= hi and not g.lost then g.token else 0 end;
   upto bigint;
 begin
   if g.lost and g.token >= t then
@@ -130,7 +132,7 @@ begin
     exit when g.token > t or (g.token = t and (g.lost or g.holder <> h));
   end loop;
   perform rangefence.set_guard(lo, upto, t, h);
-  return array[0, lo, upto, t];
+  return array[0, lo, upto, replaced];
 end $$;
 
 -- Changes all of the keys or none: all if the token is the guard and the version is above each

@@ -146,7 +146,9 @@ class PoolersAndSettingsTest {
         Version version = Version.of(token, 1);
         assertThat(
                 this.<InstallResult>await(s -> s.install(Interval.ALL, current, HolderId.NOBODY)))
-            .isEqualTo(new InstallResult.Covered(Interval.ALL));
+            .isEqualTo(
+                new InstallResult.Covered(
+                    Interval.ALL, current.equals(TOKEN) ? TOKEN : new Token(current.value() - 1)));
         List<CompletableFuture<Stored>> answers = new ArrayList<>();
         for (Key key : keys) {
           answers.add(start(s -> s.write(key, version, key.bytes()).thenCompose(_ -> s.read(key))));

@@ -121,7 +121,7 @@ class PostgresStoreTest extends StoreContract {
       }
       assertThat(
               this.<InstallResult>await(s -> s.install(Interval.ALL, old.next(), HolderId.NOBODY)))
-          .isEqualTo(new InstallResult.Covered(Interval.ALL));
+          .isEqualTo(new InstallResult.Covered(Interval.ALL, old));
       List<Version> atTheFence = await(s -> s.versions(keys));
       writers.forEach(CompletableFuture::join);
       assertThat(this.<List<Version>>await(s -> s.versions(keys))).isEqualTo(atTheFence);
@@ -146,7 +146,9 @@ class PostgresStoreTest extends StoreContract {
         while (last < interval.last() && model.get(last + 1) <= token) {
           last++;
         }
-        assertThat(result).isEqualTo(new InstallResult.Covered(new Interval(first, last)));
+        Token replaced = new Token(model.spans(interval).size() == 1 ? model.get(first) : 0);
+        assertThat(result)
+            .isEqualTo(new InstallResult.Covered(new Interval(first, last), replaced));
         model.put(new Interval(first, last), token);
       }
     }

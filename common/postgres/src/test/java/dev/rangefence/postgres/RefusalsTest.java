@@ -74,7 +74,8 @@ class RefusalsTest {
 
     assertThat(node.write("key", 2, "new")).isEqualTo(APPLIED);
     assertThat(node.write("key", 3, null)).isEqualTo(APPLIED);
-    assertThat(node.install(TOKEN.next())).isEqualTo(new InstallResult.Covered(Interval.ALL));
+    assertThat(node.install(TOKEN.next()))
+        .isEqualTo(new InstallResult.Covered(Interval.ALL, TOKEN));
     assertThat(node.write("key", 4, "late")).isInstanceOf(WriteResult.Fenced.class);
     Servers.await(() -> server.sql("select count(*) from rangefence.objects").equals("0"));
     long instance = node.instance().id();

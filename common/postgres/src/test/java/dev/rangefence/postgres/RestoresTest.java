@@ -176,6 +176,7 @@ class RestoresTest {
     assertThat(node.read("door")).isEqualTo("granted");
     assertThat(node.write("door", 2, "a version that was given out before"))
         .isEqualTo(new WriteResult.GuardsLost(Interval.ALL, floor));
-    assertThat(node.install(floor.next())).isEqualTo(new InstallResult.Covered(Interval.ALL));
+    assertThat(node.install(floor.next()))
+        .isEqualTo(new InstallResult.Covered(Interval.ALL, Token.NONE));
   }
 }

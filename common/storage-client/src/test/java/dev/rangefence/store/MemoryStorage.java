@@ -139,12 +139,13 @@ public final class MemoryStorage implements Store.Opener {
     } else if (isLost(guard.token())) {
       return new InstallResult.GuardsLost(Interval.ALL, floor);
     }
+    Token replaced = Guard.sameThroughout(guards, interval);
     highest = highest.max(guard.token());
     guards.gaps(interval).forEach(gap -> guards.put(gap, guard));
     guards.update(interval, old -> old.raisedTo(guard));
     IntervalMap.Span<Guard> first = guards.spans(interval).getFirst();
     return first.value().equals(guard)
-        ? new InstallResult.Covered(first.interval())
+        ? new InstallResult.Covered(first.interval(), replaced)
         : new InstallResult.Outranked(first.interval(), first.value().token());
   }
 

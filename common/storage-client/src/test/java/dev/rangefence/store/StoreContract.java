@@ -98,13 +98,23 @@ public abstract class StoreContract {
   void anInstallNeverLowersAGuardAndSaysWhereItWasOutranked() {
     cover(new Interval(110, 119), 9);
     assertThat(install(new Interval(100, 130), 7))
-        .isEqualTo(new InstallResult.Covered(new Interval(100, 109)));
+        .isEqualTo(new InstallResult.Covered(new Interval(100, 109), Token.NONE));
     assertThat(install(new Interval(110, 130), 7))
         .isEqualTo(new InstallResult.Outranked(new Interval(110, 119), new Token(9)));
-    assertThat(install(new Interval(120, 130), 7))
-        .isEqualTo(new InstallResult.Covered(new Interval(120, 130)));
+    assertThat(((InstallResult.Covered) install(new Interval(120, 130), 7)).interval())
+        .isEqualTo(new Interval(120, 130));
     assertThat(install(new Interval(110, 119), 9))
-        .isEqualTo(new InstallResult.Covered(new Interval(110, 119)));
+        .isEqualTo(new InstallResult.Covered(new Interval(110, 119), new Token(9)));
+  }
+
+  @Test
+  void anInstallNamesTheGuardThatItReplacedOnlyIfThatStoodThroughout() {
+    Interval range = new Interval(100, 130);
+    cover(new Interval(90, 140), 5);
+    assertThat(install(range, 6)).isEqualTo(new InstallResult.Covered(range, new Token(5)));
+    assertThat(install(range, 6)).isEqualTo(new InstallResult.Covered(range, new Token(6)));
+    cover(Interval.at(120), 7);
+    assertThat(install(range, 8)).isEqualTo(new InstallResult.Covered(range, Token.NONE));
   }
 
   @Test
@@ -204,11 +214,11 @@ public abstract class StoreContract {
         interval -> await(store -> store.install(interval, new Token(7), new HolderId(42)));
 
     assertThat(installForAnother.apply(new Interval(100, 130)))
-        .isEqualTo(new InstallResult.Covered(new Interval(100, 109)));
+        .isEqualTo(new InstallResult.Covered(new Interval(100, 109), Token.NONE));
     assertThat(installForAnother.apply(new Interval(110, 130)))
         .isEqualTo(new InstallResult.Outranked(new Interval(110, 119), new Token(7)));
     assertThat(install(new Interval(110, 119), 7))
-        .isEqualTo(new InstallResult.Covered(new Interval(110, 119)));
+        .isEqualTo(new InstallResult.Covered(new Interval(110, 119), new Token(7)));
     assertThat(install(new Interval(100, 119), 7))
         .isEqualTo(new InstallResult.Outranked(new Interval(100, 109), new Token(7)));
   }

@@ -55,6 +55,8 @@ public record CacheStats(
     HANDOVER_BYTES,
     /** Entries taken over whose version storage was asked to confirm (L9). */
     HANDOVER_CHECKS,
+    /** Entries that were copied and then served without asking storage. */
+    HANDOVER_ADOPTED,
     /** Keys that were scanned, so that others are known to be absent (C9). */
     KEYS_LISTED,
     /** Pages of listings that were answered from memory, those that batches check included. */

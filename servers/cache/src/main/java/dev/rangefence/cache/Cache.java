@@ -7,17 +7,21 @@ import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.KeySets;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.Transfers;
 import dev.rangefence.cache.leases.ReadLeases;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.cache.session.ClientSession;
 import dev.rangefence.cache.session.MapWatchers;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.ReadSamples;
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
@@ -38,9 +42,6 @@ import java.util.concurrent.CompletableFuture;
  * its parts to the clients' links on one side, and to changes of ownership on the other.
  */
 public final class Cache {
-  /** How long a range's entries stay after it has left, for its next owner to copy. */
-  private static final Duration KEEP_AFTER_TENURE = Duration.ofSeconds(10);
-
   /** A server that leaves stays until nobody has copied from it for this long. */
   private static final Duration HANDOVER_QUIET = Duration.ofMillis(250);
 
@@ -66,6 +67,7 @@ public final class Cache {
             ownership,
             new Entries(settings.memoryBytes(), loops),
             new KeySets(),
+            new Transfers(),
             new ReadLeases(settings.leaseTableBytes()),
             new WritePauses(),
             firstLoop.clock(),
@@ -75,10 +77,15 @@ public final class Cache {
             new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
     this.shards =
         new Shards(shared, loops, stores, settings.keySetBytes(), settings.listingBytes());
-    this.donor = new Donor(shared.entries());
-    long handoverBytes = Math.min(settings.handoverBytes(), settings.memoryBytes() / 4);
+    this.donor = new Donor(shared, shards, firstLoop);
     this.prefetcher =
-        new Prefetcher(network, loops.getLast(), shards, shared.counters(), handoverBytes);
+        new Prefetcher(
+            network,
+            loops.getLast(),
+            shared,
+            shards,
+            settings.memoryBytes(),
+            settings.handoverBytes());
   }
 
   /**
@@ -102,7 +109,7 @@ public final class Cache {
         CacheMessage.PROTOCOL,
         loops,
         link -> new ClientSession(link, cache.shared, cache.shards, cache.watchers, cache::stats));
-    server.serve(HandoverMessage.PROTOCOL, loops, cache.donor::accept);
+    server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;
   }
@@ -202,7 +209,17 @@ public final class Cache {
     @Override
     public void ended(Interval interval) {
       shards.tenureEnded(interval);
-      firstLoop.execute(() -> firstLoop.schedule(KEEP_AFTER_TENURE, () -> shards.purge(interval)));
+      donor.ended(interval);
+    }
+
+    @Override
+    public void leaving(Claim claim, List<Tenure.Run> tenures) {
+      donor.leaving(claim, tenures);
+    }
+
+    @Override
+    public void installed(Interval interval, Token replaced) {
+      prefetcher.installed(interval, replaced);
     }
 
     @Override

@@ -31,10 +31,10 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
     }
   }
 
-  /** 1 GiB, a thread for each core up to eight, and 256 MiB of hand-over. */
+  /** 1 GiB, a thread for each core up to eight, and no limit on a hand-over but the memory. */
   public static CacheSettings defaults() {
     return new CacheSettings(
-        1L << 30, Math.min(8, Runtime.getRuntime().availableProcessors()), 256 << 20);
+        1L << 30, Math.min(8, Runtime.getRuntime().availableProcessors()), Entries.MAX_BYTES);
   }
 
   public CacheSettings withMemoryBytes(long bytes) {

@@ -26,6 +26,64 @@ final class HandoverTest extends Story {
     assertThat(ofB.getAll(keys).stream().map(this::await)).containsOnly(VALUE);
     assertThat(await(ofB.get("none"))).isEqualTo("absent");
     assertThat(b.cache().count(Count.STORAGE_READS)).isZero();
+    assertThat(b.cache().count(Count.HANDOVER_CHECKS)).isZero();
+  }
+
+  @Test
+  void storageIsAskedOnlyAboutWhatChangedBehindTheCopy() {
+    String[] keys = fill(300);
+    prefetch(a, b);
+    world.runFor(Duration.ofMillis(100));
+    committed(client.put(keys[7], "new"));
+    move(a, b);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(b.cache().count(Count.HANDOVER_ADOPTED)).isEqualTo(299);
+    assertThat(b.cache().count(Count.HANDOVER_CHECKS)).isEqualTo(1);
+    assertThat(await(clientOf(b).get(keys[7]))).isEqualTo("new");
+  }
+
+  @Test
+  void afterAnUncleanEndStorageChecksEveryHint() {
+    fill(300);
+    prefetch(a, b);
+    world.runFor(Duration.ofMillis(100));
+    a.owner().endTenure();
+    grant(b);
+    world.runFor(Duration.ofSeconds(1));
+
+    assertThat(b.cache().count(Count.HANDOVER_ADOPTED)).isZero();
+    assertThat(b.cache().count(Count.HANDOVER_CHECKS)).isEqualTo(300);
+  }
+
+  @Test
+  void aCopyIsNotTrustedIfAnotherOwnerCameBetween() {
+    Node c = node("c", 0);
+    committed(client.put("k", "old"));
+    prefetch(a, b);
+    settle();
+    move(a, c);
+    committed(clientOf(c).put("k", "new"));
+    move(c, b);
+    assertThat(await(clientOf(b).get("k"))).isEqualTo("new");
+  }
+
+  @Test
+  void aLatePageDoesNotUndoAWriteOfTheNewOwner() {
+    committed(client.put("k", "old"));
+    world.wires().hold("a", "b");
+    prefetch(a, b);
+    move(a, b);
+    RawClient ofB = clientOf(b);
+    committed(ofB.put("k", "new"));
+    b.cache().shared().entries().partition(partitionOf(b, "k")).remove(Key.of("k"));
+    world.wires().heal();
+    settle();
+    assertThat(await(ofB.get("k"))).isEqualTo("new");
+  }
+
+  private static int partitionOf(Node node, String key) {
+    return node.cache().shared().entries().partitionOf(Key.of(key).position());
   }
 
   @Test
@@ -71,7 +129,8 @@ final class HandoverTest extends Story {
     prefetch(a, b);
     settle();
     Runnable letCheckReturn = b.stores().reads.shut();
-    move(a, b);
+    a.owner().endTenure();
+    grant(b);
     b.stores().reads.bypass();
     RawClient ofB = clientOf(b);
     committed(ofB.put("k", "new"));

@@ -146,7 +146,7 @@ final class HitPathRaceTest {
               server,
               new CompositeMeterRegistry());
       owner.beginTenure(1);
-      owner.serveUnder(new Token(1));
+      owner.serveUnder(new Token(1), Token.NONE);
       ConcurrentLinkedQueue<EagerHolder> holders = new ConcurrentLinkedQueue<>();
       loops.list().forEach(loop -> holders.add(new EagerHolder(loop, key, server)));
       try {

@@ -4,6 +4,7 @@ import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
@@ -40,8 +41,9 @@ final class ScriptedOwner implements Ownership {
     tenure = new Held(firstEpoch);
   }
 
-  void serveUnder(Token installed) {
+  void serveUnder(Token installed, Token replaced) {
     token = installed;
+    dataPath.installed(Interval.ALL, replaced);
     tenure.guardedSinceNanos = clock.nanos();
     tenure.phase = Tenure.Phase.SERVING;
     dataPath.writable(Interval.ALL);
@@ -52,6 +54,12 @@ final class ScriptedOwner implements Ownership {
     CompletableFuture<Void> recalled = new CompletableFuture<>();
     dataPath.recall(Interval.ALL, () -> recalled.complete(null));
     return recalled;
+  }
+
+  void release() {
+    dataPath.leaving(
+        new Claim(Interval.ALL, token), List.of(new Tenure.Run(Interval.ALL, tenure.id())));
+    endTenure();
   }
 
   void endTenure() {

@@ -10,6 +10,7 @@ import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.HolderId;
+import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
@@ -82,13 +83,13 @@ abstract class Story {
 
   final void freshToken(Node node) {
     token = token.next();
-    world.await(controller.install(Interval.ALL, token, HolderId.NOBODY));
-    node.owner().serveUnder(token);
+    InstallResult result = world.await(controller.install(Interval.ALL, token, HolderId.NOBODY));
+    node.owner().serveUnder(token, ((InstallResult.Covered) result).replaced());
   }
 
   final void move(Node from, Node to) {
     world.await(from.owner().beginRelease());
-    from.owner().endTenure();
+    from.owner().release();
     grant(to);
   }
 

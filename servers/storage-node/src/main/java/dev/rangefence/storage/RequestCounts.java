@@ -61,7 +61,7 @@ final class RequestCounts {
       case StorageMessage.Apply(Write write) -> noteWrite(sender, write, reply);
       case Install install when reply instanceof Installed(InstallResult result) -> {
         installs.increment();
-        if (result instanceof InstallResult.Covered(Interval part)
+        if (result instanceof InstallResult.Covered(Interval part, _)
             && !part.equals(install.interval())) {
           partialInstalls.increment();
         }

@@ -89,11 +89,9 @@ final class StorageStoriesTest {
 
     InstallResult result = storage.await(store -> store.install(whole, token, HOLDER));
 
-    assertThat(result)
-        .isEqualTo(
-            new InstallResult.Covered(
-                storage.overview().locate(whole.first()).orElseThrow().route().bounds()));
-    assertThat(result).isNotEqualTo(new InstallResult.Covered(whole));
+    assertThat(((InstallResult.Covered) result).interval())
+        .isEqualTo(storage.overview().locate(whole.first()).orElseThrow().route().bounds())
+        .isNotEqualTo(whole);
     assertThat(storage.settle().counters().partialInstalls()).isEqualTo(1);
   }
 

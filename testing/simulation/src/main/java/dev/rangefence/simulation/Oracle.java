@@ -90,7 +90,7 @@ final class Oracle {
   }
 
   private void installed(Install install, Reply reply) {
-    if (reply instanceof Installed(InstallResult.Covered(Interval covered))) {
+    if (reply instanceof Installed(InstallResult.Covered(Interval covered, _))) {
       highest.update(covered, install.guard().token()::max);
       tally.add(covered.equals(install.interval()) ? "install whole" : "install partial");
     }

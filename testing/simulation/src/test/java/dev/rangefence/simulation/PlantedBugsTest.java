@@ -81,6 +81,19 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withTheLastOwnersWritesUnnamedAHandedOverEntryIsStale() {
+    assertCaught(
+        "HITS_ARE_FRESH",
+        new Mutant("cache.keys.Arrival", "wasWrittenBySender", Mutant::returnFalse));
+  }
+
+  @Test
+  void withEveryHintTakenForTheLastOwnersAHandedOverEntryIsStale() {
+    assertCaught(
+        "HITS_ARE_FRESH", new Mutant("cache.keys.Arrival", "isOfLastTenure", Mutant::returnTrue));
+  }
+
+  @Test
   void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
     assertCaught(
         "HISTORY", new Mutant("cache.keys.BackupReads", "isConfirmed", Mutant::returnTrue));

@@ -58,6 +58,7 @@ class SimulationTest {
                 "read through a backup",
                 "cache LEASES_RECALLED",
                 "cache HANDOVER_CHECKS",
+                "cache HANDOVER_ADOPTED",
                 "cache EVICTIONS",
                 "storage applied Split",
                 "storage applied Activate",

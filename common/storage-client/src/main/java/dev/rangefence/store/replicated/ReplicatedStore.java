@@ -183,7 +183,7 @@ public final class ReplicatedStore implements Store {
       CompletableFuture<InstallResult> next = installPart(part, guard);
       result =
           result.thenCompose(sofar ->
-              sofar instanceof InstallResult.Covered(Interval covered) && covered.precedes(part)
+              sofar instanceof InstallResult.Covered covered && covered.interval().precedes(part)
                   ? next.thenApply(more -> extend(covered, more))
                   : completedFuture(sofar));
     }
@@ -197,18 +197,16 @@ public final class ReplicatedStore implements Store {
           if (!(reply instanceof Installed(InstallResult result))) {
             return new InstallResult.Retry();
           }
-          if (result instanceof InstallResult.Covered(Interval covered) && !covered.equals(part)) {
+          if (result instanceof InstallResult.Covered(Interval covered, _)
+              && !covered.equals(part)) {
             router.routes.doubt(part.first()); // The tablet has probably split.
           }
           return result;
         });
   }
 
-  private static InstallResult extend(Interval covered, InstallResult next) {
-    return new InstallResult.Covered(
-        next instanceof InstallResult.Covered(Interval more)
-            ? new Interval(covered.first(), more.last())
-            : covered);
+  private static InstallResult extend(InstallResult.Covered covered, InstallResult next) {
+    return next instanceof InstallResult.Covered more ? covered.followedBy(more) : covered;
   }
 
   @Override

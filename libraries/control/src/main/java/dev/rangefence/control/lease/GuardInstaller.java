@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts guards into storage. A tablet may split under an install, so each is repeated from where the
@@ -22,7 +23,10 @@ public final class GuardInstaller {
 
   /** Hears how installs end. It hears nothing of one that was cancelled. */
   public interface Listener {
-    void installed(Claim claim);
+    /**
+     * @param replaced the guard of the whole claim until this install, or {@link Token#NONE}
+     */
+    void installed(Claim claim, Token replaced);
 
     /** Storage will take only a token above {@code above} for part of the claim. */
     void outranked(Claim claim, Token above);
@@ -83,8 +87,9 @@ public final class GuardInstaller {
     switch (result) {
       case InstallResult.Covered covered -> {
         List<Interval> rest = install.rest.minus(covered.interval());
+        install.covered = install.covered == null ? covered : install.covered.followedBy(covered);
         if (rest.isEmpty()) {
-          listener.installed(install.claim);
+          listener.installed(install.claim, install.covered.replaced());
         } else {
           install.rest = new Interval(rest.getFirst().first(), install.rest.last());
           enqueue(install);
@@ -105,6 +110,7 @@ public final class GuardInstaller {
     private final Claim claim;
     private final HolderId holder;
     private Interval rest;
+    private InstallResult.@Nullable Covered covered;
     private boolean cancelled;
 
     private Install(Claim claim, HolderId holder) {

@@ -1,49 +1,146 @@
 package dev.rangefence.cache.handover;
 
 import dev.rangefence.cache.keys.Ages;
+import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Hint;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.WriteLog;
 import dev.rangefence.cache.memory.Entries;
+import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.time.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Gives a range's next owner whatever is cached for it, before the move or after. It checks neither
- * lease nor tenure, because the receiver trusts none of it (L9).
+ * Gives a range's next owner whatever is cached for it, before the move or after, and then says
+ * what has changed behind the copy (M1). Pages need neither lease nor tenure, because the receiver
+ * takes them for hints (L9). On one loop, but for the methods that say otherwise.
  */
 public final class Donor {
-  /** Small enough that the hits behind a page are hardly delayed. */
-  private static final int PAGE_BYTES = 128 << 10;
+  /** A page keeps the hits behind it waiting for some tens of microseconds. */
+  private static final int PAGE_BYTES = 64 << 10;
 
-  private final Entries entries;
+  /** How long what is known of a range stays, once it has left and nobody copies it any more. */
+  private static final Duration KEEP = Duration.ofSeconds(10);
+
+  private static final int MAX_COPIES = 4096;
+
+  private static final class Copy {
+    final Interval interval;
+    final WriteLog log;
+    boolean fetchedLately;
+
+    Copy(Interval interval, WriteLog log) {
+      this.interval = interval;
+      this.log = log;
+    }
+  }
+
+  private final Shared shared;
+  private final Shards shards;
+  private final Loop loop;
+  private final Map<Long, Copy> copies = new HashMap<>();
+  private final Map<Claim, List<Tenure.Run>> released = new HashMap<>();
   private final AtomicLong pagesSent = new AtomicLong();
 
-  public Donor(Entries entries) {
-    this.entries = entries;
+  public Donor(Shared shared, Shards shards, Loop loop) {
+    this.shared = shared;
+    this.shards = shards;
+    this.loop = loop;
   }
 
   public Receiver<HandoverMessage> accept(Link<HandoverMessage> link) {
     return (call, message) -> {
-      if (message instanceof HandoverMessage.Fetch fetch && fetch.cursor() >= 0) {
-        sendPage(link, call, fetch);
-      } else {
-        link.close();
+      switch (message) {
+        case HandoverMessage.Fetch fetch when fetch.first() && fetch.cursor() >= 0 ->
+            begin(link, call, fetch);
+        case HandoverMessage.Fetch fetch when fetch.cursor() >= 0 -> sendPage(link, call, fetch);
+        case HandoverMessage.Succeeded succeeded -> link.send(call, changes(succeeded));
+        default -> link.close();
       }
     };
   }
 
-  /** Rises for as long as other servers are still copying from this one. */
+  /** Rises for as long as other servers are still copying from this one. Any thread. */
   public long pagesSent() {
     return pagesSent.get();
   }
 
+  /** From any thread. {@code tenures} end under the guard of {@code claim}. */
+  public void leaving(Claim claim, List<Tenure.Run> tenures) {
+    loop.execute(() -> {
+      released.put(claim, tenures);
+      loop.schedule(KEEP, () -> released.remove(claim));
+    });
+  }
+
+  /** From any thread. Frees what the tenures in {@code interval} left, once it has been copied. */
+  public void ended(Interval interval) {
+    loop.execute(() -> loop.schedule(KEEP, () -> purgeUnlessCopying(interval)));
+  }
+
+  private void purgeUnlessCopying(Interval interval) {
+    if (copies.values().stream()
+        .anyMatch(copy -> copy.fetchedLately && copy.interval.intersection(interval) != null)) {
+      ended(interval);
+    } else {
+      shards.purge(interval);
+    }
+  }
+
+  private void begin(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {
+    if (copies.size() < MAX_COPIES && !copies.containsKey(fetch.copy())) {
+      Copy copy = new Copy(fetch.interval(), shared.transfers().logWrites(fetch.interval()));
+      copies.put(fetch.copy(), copy);
+      loop.schedule(KEEP.dividedBy(2), () -> forgetIfIdle(fetch.copy(), copy, false));
+    }
+    // A shard may be between passing the logs and dropping the key's entry, in one of its turns.
+    Futures.whenDone(shards.passTurn(), loop, (_, _) -> sendPage(link, call, fetch));
+  }
+
+  private void forgetIfIdle(long number, Copy copy, boolean wasIdle) {
+    boolean idle = !copy.fetchedLately;
+    copy.fetchedLately = false;
+    if (idle && wasIdle) {
+      copy.log.close();
+      copies.remove(number);
+    } else {
+      loop.schedule(KEEP.dividedBy(2), () -> forgetIfIdle(number, copy, idle));
+    }
+  }
+
+  private HandoverMessage.Changes changes(HandoverMessage.Succeeded succeeded) {
+    Copy copy = copies.get(succeeded.copy());
+    int[] written = copy == null ? null : copy.log.close();
+    return copy == null || written == null
+        ? new HandoverMessage.Changes(List.of(), new int[0])
+        : new HandoverMessage.Changes(
+            endedUnder(new Claim(copy.interval, succeeded.guard())), written);
+  }
+
+  private List<Tenure.Run> endedUnder(Claim claim) {
+    return released.getOrDefault(claim, List.of());
+  }
+
   private void sendPage(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {
     pagesSent.incrementAndGet();
+    Copy copy = copies.get(fetch.copy());
+    if (copy != null) {
+      copy.fetchedLately = true;
+    }
     List<Hint> hints = new ArrayList<>();
-    long nowNanos = link.loop().clock().nanos();
+    long nowNanos = loop.clock().nanos();
     int[] bytes = {0};
+    Entries entries = shared.entries();
     int pin = entries.pin();
     try {
       long cursor =
@@ -53,9 +150,14 @@ public final class Donor {
               entry -> {
                 int uses = entry.uses();
                 if (fetch.minUses() <= uses && uses <= fetch.maxUses()) {
-                  long ageNanos = Ages.of(nowNanos, entry.sinceNanos());
                   hints.add(
-                      new Hint(entry.copyKey(), entry.version(), entry, ageNanos, (byte) uses));
+                      new Hint(
+                          entry.copyKey(),
+                          entry.version(),
+                          entry,
+                          Ages.of(nowNanos, entry.sinceNanos()),
+                          (byte) uses,
+                          Math.max(0, entry.tenureId())));
                   bytes[0] += hints.getLast().key().length() + entry.length();
                 }
                 return bytes[0] < PAGE_BYTES;

@@ -1,13 +1,16 @@
 package dev.rangefence.cache.handover;
 
+import dev.rangefence.cache.keys.Arrival;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Hint;
 import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
-import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -15,56 +18,87 @@ import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the entries of arriving ranges from their last owners, the most used first, up to a budget
- * of bytes for each. A move waits only for the start of the copy, and the rest follows while the
- * range is served. A copy that fails is dropped, which costs only misses.
+ * Copies the entries of arriving ranges from their last owners, the most used first, and after the
+ * install asks what has changed behind the copy (M1). A move waits only for the start of the copy,
+ * and the rest follows while the range is served. A copy that fails is dropped, which costs only
+ * misses.
  */
 public final class Prefetcher {
   private static final int CONCURRENT_COPIES = 8;
-  private static final int MAX_QUEUED = 4096;
+  private static final int MAX_COPIES = 1024;
   private static final int LINKS_KEPT = 16;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(1);
+  /** Time for a move to end after its copy, and for the shards to adopt the hints. */
+  private static final Duration KEEP_AFTER_COPY = Duration.ofSeconds(2);
 
   /** The least count of uses that each pass over a range takes. */
   private static final int[] PASSES = {Entry.MAX_USES, 1, 0};
 
   private final Loop loop;
   private final Caller<HandoverMessage> caller;
+  private final Shared shared;
   private final Shards shards;
-  private final Counters counters;
+  private final long memoryBytes;
   private final long budgetBytes;
+  private final Map<Interval, Copy> awaitingInstall = new ConcurrentHashMap<>();
   private final Queue<Copy> queued = new ArrayDeque<>();
   private final SequencedSet<Address> linked = new LinkedHashSet<>();
   private int running;
 
+  /**
+   * @param budgetBytes the most to copy for one range
+   */
   public Prefetcher(
-      Network network, Loop loop, Shards shards, Counters counters, long budgetBytes) {
+      Network network,
+      Loop loop,
+      Shared shared,
+      Shards shards,
+      long memoryBytes,
+      long budgetBytes) {
     this.loop = loop;
     this.caller = new Caller<>(network, HandoverMessage.PROTOCOL, loop);
+    this.shared = shared;
     this.shards = shards;
-    this.counters = counters;
-    this.budgetBytes = budgetBytes;
+    this.memoryBytes = memoryBytes;
+    this.budgetBytes = Math.min(budgetBytes, memoryBytes);
   }
 
-  /** From any thread. Completes when the move should go ahead. */
+  /** On the agent's loop. Completes when the move should go ahead. */
   public CompletableFuture<Void> prefetch(Interval interval, Address from) {
     Copy copy = new Copy(interval, from);
+    if (shared.ownership().tenureAt(interval.first()) == null) {
+      awaitingInstall.put(interval, copy);
+    } else {
+      copy.close();
+    }
     loop.execute(() -> {
-      if (queued.size() < MAX_QUEUED) {
+      if (queued.size() < MAX_COPIES) {
         queued.add(copy);
         startQueued();
       } else {
         copy.ready.complete(null);
+        copy.close();
       }
     });
     return copy.ready;
+  }
+
+  /** On the agent's loop, before the tenure that the install was for can change. */
+  public void installed(Interval interval, Token replaced) {
+    Copy copy = awaitingInstall.remove(interval);
+    Tenure tenure = shared.ownership().tenureAt(interval.first());
+    if (copy != null && tenure != null) {
+      copy.begun.thenRunAsync(() -> copy.askForChanges(replaced, tenure), loop);
+    }
   }
 
   public void close() {
@@ -80,15 +114,22 @@ public final class Prefetcher {
 
   private final class Copy {
     final CompletableFuture<Void> ready = new CompletableFuture<>();
+
+    /** The first request has left, and a later one cannot overtake it. */
+    final CompletableFuture<Void> begun = new CompletableFuture<>();
+
     private final Interval interval;
     private final Address from;
+    private final Arrival arrival;
     private CompletableFuture<Void> lastPageStored = CompletableFuture.completedFuture(null);
+    private long number;
     private int pass;
     private long bytes;
 
     Copy(Interval interval, Address from) {
       this.interval = interval;
       this.from = from;
+      this.arrival = new Arrival(shared.transfers(), interval);
     }
 
     void start() {
@@ -96,15 +137,18 @@ public final class Prefetcher {
       if (linked.size() > LINKS_KEPT) {
         caller.disconnect(linked.removeFirst());
       }
+      number = loop.random().nextLong();
       fetch(Entries.SCAN_START);
+      begun.complete(null);
       ready.complete(null);
     }
 
     private void fetch(long cursor) {
       int maxUses = pass == 0 ? Entry.MAX_USES : PASSES[pass - 1] - 1;
-      HandoverMessage request = new HandoverMessage.Fetch(interval, PASSES[pass], maxUses, cursor);
-      Futures.whenDone(
-          caller.call(from, request, PAGE_TIMEOUT), loop, (reply, _) -> received(reply));
+      HandoverMessage request =
+          new HandoverMessage.Fetch(
+              number, !begun.isDone(), interval, PASSES[pass], maxUses, cursor);
+      Futures.whenDone(caller.call(from, request, TIMEOUT), loop, (reply, _) -> received(reply));
     }
 
     private void received(@Nullable HandoverMessage reply) {
@@ -112,13 +156,17 @@ public final class Prefetcher {
         finish();
         return;
       }
-      long pageBytes = page.hints().stream().mapToLong(this::bytesOf).sum();
+      long pageBytes = 0;
+      for (Hint hint : page.hints()) {
+        pageBytes += (long) hint.key().length() + hint.value().length();
+      }
       bytes += pageBytes;
-      counters.add(Count.HANDOVER_BYTES, pageBytes);
+      shared.counters().add(Count.HANDOVER_BYTES, pageBytes);
       // Staying only one page ahead of the shards keeps pages from piling up on the heap.
       CompletableFuture<Void> pageBeforeStored = lastPageStored;
-      lastPageStored = shards.addHints(page.hints());
-      if (bytes >= budgetBytes || (page.cursor() < 0 && ++pass == PASSES.length)) {
+      lastPageStored = shards.addHints(page.hints(), arrival);
+      pass += page.cursor() < 0 ? 1 : 0;
+      if (bytes >= budgetBytes || pass == PASSES.length || (PASSES[pass] == 0 && !hasRoom())) {
         finish();
       } else {
         long cursor = page.cursor() < 0 ? Entries.SCAN_START : page.cursor();
@@ -126,13 +174,36 @@ public final class Prefetcher {
       }
     }
 
-    private long bytesOf(Hint hint) {
-      return (long) hint.key().length() + hint.value().length();
+    /** An entry that has not been read since it was made is not worth evicting another for. */
+    private boolean hasRoom() {
+      return shared.entries().bytes() < memoryBytes - memoryBytes / 8;
+    }
+
+    void askForChanges(Token replaced, Tenure tenure) {
+      Futures.whenDone(
+          caller.call(from, new HandoverMessage.Succeeded(number, replaced), TIMEOUT),
+          loop,
+          (reply, _) -> {
+            if (reply instanceof HandoverMessage.Changes changes) {
+              arrival.succeed(changes.tenures(), changes.written(), tenure);
+              shards.checkHints(interval);
+            } else {
+              close();
+            }
+          });
     }
 
     private void finish() {
+      loop.schedule(KEEP_AFTER_COPY, this::close);
       running--;
       startQueued();
+    }
+
+    void close() {
+      awaitingInstall.remove(interval, this);
+      if (arrival.close()) {
+        shards.checkHints(interval);
+      }
     }
   }
 }

@@ -152,7 +152,9 @@ final class BackupReads {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       long sinceNanos = sinceNanos(new Stamp(stored.value() != null, stored.version()));
       long ageNanos = Ages.of(shard.loop().clock().nanos(), sinceNanos);
-      shard.hints().add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0)));
+      shard
+          .hints()
+          .add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0, 0)), null);
       takeSent().forEach(reader -> reader.found(stored, sinceNanos));
       endRound();
     }

@@ -16,21 +16,22 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks after one shard's entries that belong to no current tenure: those that were handed over or
  * read as a backup, and those that an earlier tenure left. None is a hit. One becomes a real entry
- * only through a {@link Fill}, when storage names its version under the new guard (L9). On the
- * shard's loop.
+ * when its {@link Arrival} vouches for it (M1), or else through a {@link Fill}, when storage names
+ * its version under the new guard (L9). On the shard's loop.
  */
 final class Hints {
-  /** No tenure has this id. */
-  private static final long HANDED_OVER = 0;
+  /** No tenure has this id, nor any of the lower ones that arrivals give their hints. */
+  private static final long NO_TENURE = 0;
 
   private static final int KEYS_PER_CHECK = 128;
   private static final int CONCURRENT_LATE_CHECKS = 2;
   private static final int MAX_LATE = 32_768;
-  private static final int SCANS_PER_TURN = 4;
+  private static final int SCANS_PER_TURN = 1;
 
   /** A walk over some positions, a little at a time. */
   private static final class Sweep {
@@ -55,21 +56,58 @@ final class Hints {
     this.shard = shard;
   }
 
-  /** Stores hints, and has storage check those whose guard is already in. */
-  void add(List<Hint> hints) {
+  /** Call it before a write to {@code key} is sent. */
+  void willWrite(Key key) {
+    shard.transfers().willWrite(key);
+  }
+
+  /** Stores hints. Those whose guard is already in are adopted, or checked by storage. */
+  void add(List<Hint> hints, @Nullable Arrival arrival) {
     long nowNanos = shard.loop().clock().nanos();
     for (Hint hint : hints) {
       if (!shard.isClosed() && isWanted(hint)) {
         Bytes value = hint.version().isAbsent() ? null : (Bytes) hint.value();
         int uses = Math.clamp(hint.uses(), 0, Entry.MAX_USES);
         long sinceNanos = nowNanos - hint.ageNanos();
-        shard.partition().put(hint.key(), hint.version(), value, sinceNanos, HANDED_OVER, uses);
-        if (shard.unbrokenTenureAt(hint.key().position()) != null) {
+        long label = arrival == null ? NO_TENURE : arrival.labelOf(hint.tenureId());
+        shard.partition().put(hint.key(), hint.version(), value, sinceNanos, label, uses);
+        Entry entry = shard.entries().find(hint.key());
+        if (entry != null && needsCheck(entry)) {
           noteLate(hint.key());
         }
       }
     }
     checkLate();
+  }
+
+  /** Lets a read find its hint adopted, without waiting for the sweep. */
+  void adopt(Key key) {
+    Entry entry = shard.isClosed() ? null : shard.entries().find(key);
+    if (entry != null) {
+      needsCheck(entry);
+    }
+  }
+
+  /**
+   * Adopts {@code entry} if that is possible (M1), and returns whether it is left for storage to
+   * check. It is not while its arrival awaits the last owner's word, which brings another sweep.
+   */
+  private boolean needsCheck(Entry entry) {
+    Tenure tenure = shard.unbrokenTenureAt(entry.position());
+    if (tenure == null || Hits.belongsTo(entry, tenure)) {
+      return false;
+    }
+    Arrival arrival = shard.transfers().arrivalLabelled(entry.tenureId());
+    if (arrival == null) {
+      return true;
+    }
+    boolean settled = arrival.isSettled();
+    if (settled && arrival.vouchesFor(entry, tenure)) {
+      entry.setTenureId(tenure.id());
+      shard.counters().add(Count.HANDOVER_ADOPTED);
+      return false;
+    }
+    return settled;
   }
 
   private void noteLate(Key key) {
@@ -114,7 +152,7 @@ final class Hints {
     return !shard.isBusy(hint.key()) && (entry == null || !isCurrent(entry));
   }
 
-  /** Has storage check the hints in {@code part}, whose guard is now in. */
+  /** Adopts the hints in {@code part}, whose guard is in, or has storage check them. */
   void check(Interval part) {
     start(checks, part, this::checkSome);
   }
@@ -134,7 +172,7 @@ final class Hints {
 
   private void checkSome() {
     List<Key> keys = new ArrayList<>();
-    collect(checks, entry -> !isCurrent(entry), entry -> keys.add(entry.copyKey()));
+    collect(checks, this::needsCheck, entry -> keys.add(entry.copyKey()));
     check(keys, () -> goOn(checks, this::checkSome));
   }
 
@@ -144,7 +182,7 @@ final class Hints {
     collect(
         purges,
         entry ->
-            entry.tenureId() != HANDED_OVER && shard.ownership().tenureAt(entry.position()) == null,
+            entry.tenureId() > NO_TENURE && shard.ownership().tenureAt(entry.position()) == null,
         entry -> leftOver.add(entry.copyKey()));
     leftOver.forEach(shard.partition()::remove);
     goOn(purges, this::purgeSome);

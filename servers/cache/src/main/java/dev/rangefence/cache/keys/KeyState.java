@@ -128,6 +128,7 @@ final class KeyState {
   void mark(Stored next) {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
+    shard.hints().willWrite(key);
     Entry entry = shard.entries().find(key);
     mark =
         new Mark(shard, this, entry != null && Hits.belongsTo(entry, tenure) ? entry : null, next);

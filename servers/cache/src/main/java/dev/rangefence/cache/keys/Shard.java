@@ -75,6 +75,7 @@ final class Shard {
       return;
     }
     Tenure tenure = unbrokenTenureAt(key.position());
+    hints.adopt(key);
     Entry entry = find(key);
     if (tenure == null || !mayAnswer(tenure, key.position())) {
       backupReads.read(key, reader);
@@ -226,6 +227,10 @@ final class Shard {
 
   Entries entries() {
     return shared.entries();
+  }
+
+  Transfers transfers() {
+    return shared.transfers();
   }
 
   ReadLeases leases() {

@@ -206,13 +206,18 @@ public final class Shards {
     }
   }
 
+  /** Completes once each shard has finished what it was doing at the time of the call. */
+  public CompletableFuture<Void> passTurn() {
+    return onEach(_ -> true, (_, done) -> done.run());
+  }
+
   /** Completes once the hints are stored. */
-  public CompletableFuture<Void> addHints(List<Hint> page) {
+  public CompletableFuture<Void> addHints(List<Hint> page, Arrival arrival) {
     return deal(
         page,
         hint -> hint.key().position(),
         (number, own, done) -> {
-          shards.get(number).hints().add(own);
+          shards.get(number).hints().add(own, arrival);
           done.run();
         });
   }
@@ -235,7 +240,7 @@ public final class Shards {
         (number, own, _) -> shards.get(number).keySetLoader().open(own));
   }
 
-  /** Has storage check the hints in {@code interval}, whose guard is now in. */
+  /** Adopts the hints in {@code interval}, whose guard is in, or has storage check them. */
   public void checkHints(Interval interval) {
     sweep(interval, (number, part) -> shards.get(number).hints().check(part));
   }

@@ -20,6 +20,7 @@ public record Shared(
     Ownership ownership,
     Entries entries,
     KeySets keySets,
+    Transfers transfers,
     ReadLeases leases,
     WritePauses pauses,
     Clock clock,

@@ -201,7 +201,8 @@ public final class Entry implements Payload.OffHeap {
     return size(keyLength(), length());
   }
 
-  int hash() {
+  /** The key's {@link Key#hashCode}. */
+  public int hash() {
     return MEMORY.get(JAVA_INT_UNALIGNED, address + HASH);
   }
 

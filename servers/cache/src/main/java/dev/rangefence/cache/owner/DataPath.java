@@ -1,7 +1,10 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.protocol.map.CacheServer;
+import java.util.List;
 
 /**
  * What the owner's agent asks of the cache and tells it. Calls come on the agent's loop, after the
@@ -17,6 +20,15 @@ public interface DataPath {
 
   /** {@code interval} is now releasing. Recall its read leases, and wait for them (L6). */
   void recall(Interval interval, Runnable done);
+
+  /**
+   * The recall is over, and {@code tenures} are about to end, with the claim's guard in. Their
+   * entries stay good for whoever replaces that very guard (M1).
+   */
+  default void leaving(Claim claim, List<Tenure.Run> tenures) {}
+
+  /** A guard has gone in for {@code interval}, in place of {@code replaced} if that is a token. */
+  default void installed(Interval interval, Token replaced) {}
 
   /**
    * The tenure at {@code interval} has just ended, after a recall. Give its writes in flight a few

@@ -229,12 +229,13 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim) {
+  public void installed(Claim claim, Token replaced) {
     HeldRange range = find(claim);
     if (range != null) {
       range.install = null;
       range.guardIn = true;
       confirm(range);
+      dataPath.get().installed(claim.interval(), replaced);
       serveIfFenced(range);
     }
   }
@@ -323,6 +324,9 @@ final class Holdings implements GuardInstaller.Listener {
 
   private void drain(HeldRange range) {
     range.stage = Stage.DRAINING;
+    if (range.guardIn) {
+      dataPath.get().leaving(range.claim, tenures.runsIn(range.claim.interval()));
+    }
     endTenures(range.claim.interval());
     dataPath
         .get()

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.core.Interval;
+
 /**
  * One server's unbroken ownership of some positions. Any thread may ask.
  *
@@ -19,6 +21,9 @@ public interface Tenure {
     /** Given up, or never part of this tenure. */
     ENDED
   }
+
+  /** Some positions, and the id of their tenure. */
+  record Run(Interval interval, long id) {}
 
   /** Positive, and unique within one {@link Ownership}. */
   long id();

@@ -55,6 +55,12 @@ final class Tenures {
     return runs;
   }
 
+  List<Tenure.Run> runsIn(Interval interval) {
+    List<Tenure.Run> runs = new ArrayList<>();
+    table.forEach(interval, (part, tenure) -> runs.add(new Tenure.Run(part, tenure.id())));
+    return runs;
+  }
+
   /** Returns whether there was any tenure to end. */
   boolean end(Interval interval) {
     if (table.values(interval).isEmpty()) {

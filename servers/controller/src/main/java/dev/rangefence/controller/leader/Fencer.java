@@ -93,7 +93,11 @@ final class Fencer implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim) {
+  public void installed(Claim claim, Token replaced) {
+    installed(claim);
+  }
+
+  void installed(Claim claim) {
     state.ranges().under(claim).forEach(this::callOff);
     if (needsGrace(claim)) {
       leaderTerm.after(LeaseMessage.FENCE_GRACE, () -> fenced.add(claim));

@@ -65,7 +65,7 @@ final class StorageMarker implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim) {
+  public void installed(Claim claim, Token replaced) {
     install = null;
   }
 

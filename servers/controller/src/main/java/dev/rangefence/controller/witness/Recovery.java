@@ -78,7 +78,7 @@ final class Recovery implements GuardInstaller.Listener {
   }
 
   @Override
-  public void installed(Claim claim) {
+  public void installed(Claim claim, Token replaced) {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
     leaderTerm.after(WAIT, () -> done.complete(null));
   }

@@ -30,7 +30,7 @@ public final class CacheCommand extends MemberCommand {
       names = "--handover",
       paramLabel = "SIZE",
       converter = Converters.Size.class,
-      description = "The most to copy from a range's last owner (default: ${DEFAULT-VALUE} bytes).")
+      description = "The most to copy from a range's last owner (default: what fits in memory).")
   private long handoverBytes = CacheSettings.defaults().handoverBytes();
 
   public CacheCommand() {

@@ -91,6 +91,7 @@ public final class Guards {
     if (isUnderFloor(token)) {
       return new InstallResult.GuardsLost(bounds, floor);
     }
+    Token replaced = Guard.sameThroughout(guards, here);
     if (token.isAbove(Token.NONE)) {
       highest = highest.max(token);
       guards.gaps(here).forEach(gap -> guards.put(gap, guard));
@@ -98,11 +99,11 @@ public final class Guards {
     }
     Span<Guard> first = guards.spanAt(here.first());
     if (first == null) {
-      return new InstallResult.Covered(guards.gaps(here).getFirst());
+      return new InstallResult.Covered(guards.gaps(here).getFirst(), Token.NONE);
     }
     Interval prefix = requireNonNull(first.interval().intersection(here));
     return isOwnGuard(first.value(), guard)
-        ? new InstallResult.Covered(prefix)
+        ? new InstallResult.Covered(prefix, replaced)
         : new InstallResult.Outranked(prefix, first.value().token());
   }
 

@@ -92,7 +92,7 @@ final class StoreLoad {
             throw new IllegalStateException("storage refuses the benchmark's token: " + result);
           }
           List<Interval> rest =
-              result instanceof InstallResult.Covered(Interval part)
+              result instanceof InstallResult.Covered(Interval part, _)
                   ? interval.minus(part)
                   : List.of(interval);
           return rest.isEmpty() ? completedFuture(null) : cover(rest.getFirst());
