@@ -4,13 +4,10 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Converters;
 import dev.rangefence.launcher.Exit;
-import dev.rangefence.store.Cursor;
-import dev.rangefence.store.Page;
-import dev.rangefence.store.Stored;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageOverview;
@@ -20,14 +17,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -38,7 +29,6 @@ import picocli.CommandLine.Parameters;
  */
 @Command(name = "backup", description = "Save every key as of one instant, or what has changed.")
 public final class BackupCommand extends TargetedCommand {
-  private static final int READS_PER_GROUP = 2;
   private static final int MAX_THREADS = 64;
 
   @Parameters(paramLabel = "DIR", description = "The folder of this cluster's backups.")
@@ -51,8 +41,20 @@ public final class BackupCommand extends TargetedCommand {
       description = "How long to try while nothing new is copied (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
+  @Option(
+      names = "--speed",
+      paramLabel = "SIZE",
+      defaultValue = "64m",
+      converter = Converters.Size.class,
+      description =
+          "The most to read from each storage group in a second (default: ${DEFAULT-VALUE}).")
+  private long bytesPerSecond;
+
   @Override
   protected void run() throws IOException {
+    if (bytesPerSecond <= 0) {
+      throw new IllegalArgumentException("--speed must be above zero");
+    }
     BackupFolder folder = new BackupFolder(path);
     if (target.storage().overview().join().groups().isEmpty()) {
       throw new CommandFailure(
@@ -90,12 +92,12 @@ public final class BackupCommand extends TargetedCommand {
     ClusterView view = ClusterView.open(access.network(), access.loop(), overview).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
-    PartCopier.Source source = new Paced(view);
+    PartCopier.Source source = new PacedSource(view, bytesPerSecond);
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
     try {
       Parts.forEach(
-          Math.min(MAX_THREADS, 2 * READS_PER_GROUP * overview.groups().size()),
+          Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),
           index -> {
             PartCopier copier = new PartCopier(source, draft.folder, draft.number, index, progress);
             draft.replace(index, copier.copyOver(draft.part(index)));
@@ -106,36 +108,5 @@ public final class BackupCommand extends TargetedCommand {
     }
     progress.report();
     return draft.finish(instant);
-  }
-
-  /** Keeps a few reads open at each group: enough to keep one of its readers busy, and no more. */
-  private static final class Paced implements PartCopier.Source {
-    private final ClusterView view;
-    private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
-
-    Paced(ClusterView view) {
-      this.view = view;
-    }
-
-    @Override
-    public Page keys(Cursor cursor) {
-      return inTurn(cursor.interval().first(), () -> view.keys(cursor));
-    }
-
-    @Override
-    public List<Stored> values(List<Key> keys) {
-      return inTurn(keys.getFirst().position(), () -> view.values(keys));
-    }
-
-    private <T> T inTurn(long position, Supplier<CompletableFuture<T>> read) {
-      Semaphore turn =
-          turns.computeIfAbsent(view.groupAt(position), _ -> new Semaphore(READS_PER_GROUP, true));
-      turn.acquireUninterruptibly();
-      try {
-        return read.get().join();
-      } finally {
-        turn.release();
-      }
-    }
   }
 }

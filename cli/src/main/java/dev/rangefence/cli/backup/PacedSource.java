@@ -1,0 +1,69 @@
+package dev.rangefence.cli.backup;
+
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Key;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Stored;
+import dev.rangefence.store.backup.ClusterView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** Reads a view no faster than leaves each storage group free for its users. */
+final class PacedSource implements PartCopier.Source {
+  static final int READS_PER_GROUP = 2;
+
+  /** Finding a key costs storage about as much as reading this many bytes of a value. */
+  private static final int KEY_COST_BYTES = 256;
+
+  private final ClusterView view;
+  private final double nanosPerByte;
+  private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
+
+  PacedSource(ClusterView view, long bytesPerSecond) {
+    this.view = view;
+    this.nanosPerByte = READS_PER_GROUP * 1e9 / bytesPerSecond;
+  }
+
+  @Override
+  public Page keys(Cursor cursor) {
+    return inTurn(
+        cursor.interval().first(),
+        () -> view.keys(cursor),
+        page -> (long) KEY_COST_BYTES * page.entries().size());
+  }
+
+  @Override
+  public List<Stored> values(List<Key> keys) {
+    return inTurn(
+        keys.getFirst().position(),
+        () -> view.values(keys),
+        values ->
+            values.stream()
+                .mapToLong(it -> KEY_COST_BYTES + Objects.requireNonNull(it.value()).length())
+                .sum());
+  }
+
+  private <T> T inTurn(
+      long position, Supplier<CompletableFuture<T>> read, ToLongFunction<T> costBytes) {
+    Semaphore turn =
+        turns.computeIfAbsent(view.groupAt(position), _ -> new Semaphore(READS_PER_GROUP, true));
+    turn.acquireUninterruptibly();
+    try {
+      long startNanos = System.nanoTime();
+      T found = read.get().join();
+      long dueNanos = startNanos + (long) (costBytes.applyAsLong(found) * nanosPerByte);
+      Waiting.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+      return found;
+    } finally {
+      turn.release();
+    }
+  }
+}
