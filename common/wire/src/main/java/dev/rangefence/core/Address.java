@@ -1,11 +1,16 @@
 package dev.rangefence.core;
 
-import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Where a node listens. The host is looked up anew for each connection. */
 public record Address(String host, int port) {
+  /** Wider than a URI's host, since container engines put underscores and digits anywhere. */
+  private static final Pattern HOST_AND_PORT =
+      Pattern.compile("(\\w[\\w.-]{0,252}|\\[[\\p{XDigit}:.]+(?:%[\\w.-]+)?]):(0|[1-9]\\d{0,4})");
+
   public Address {
     if (host.isEmpty() || port < 0 || port > 65_535) {
       throw new IllegalArgumentException("not an address: '" + host + ":" + port + "'");
@@ -18,17 +23,11 @@ public record Address(String host, int port) {
 
   /** Reads {@code HOST:PORT}, with an IPv6 host in square brackets. */
   public static Address parse(String text) {
-    String wrong = "expected HOST:PORT, not '" + text + "'";
-    URI uri;
-    try {
-      uri = URI.create("//" + text.strip());
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(wrong, e);
+    Matcher parts = HOST_AND_PORT.matcher(text.strip());
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("expected HOST:PORT, not '" + text + "'");
     }
-    if (uri.getHost() == null || !text.strip().equals(uri.getHost() + ":" + uri.getPort())) {
-      throw new IllegalArgumentException(wrong);
-    }
-    return new Address(uri.getHost(), uri.getPort());
+    return new Address(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
   /** Reads {@code HOST:PORT[,HOST:PORT...]}. */

@@ -8,6 +8,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.DialedLink;
+import dev.rangefence.net.internal.HostLookup;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -52,15 +53,12 @@ public final class NettyNetwork implements Network {
   /** Runs at most one look-up per address at a time, so that a dead resolver costs few threads. */
   private CompletableFuture<InetSocketAddress> resolve(Address address) {
     if (NetUtil.isValidIpV4Address(address.host())) {
-      return CompletableFuture.completedFuture(lookUp(address));
+      return CompletableFuture.completedFuture(HostLookup.of(address));
     }
     CompletableFuture<InetSocketAddress> lookup =
         lookups.computeIfAbsent(
-            address, unused -> CompletableFuture.supplyAsync(() -> lookUp(address), LOOKUPS));
+            address,
+            unused -> CompletableFuture.supplyAsync(() -> HostLookup.of(address), LOOKUPS));
     return lookup.whenComplete((found, failure) -> lookups.remove(address, lookup));
-  }
-
-  private static InetSocketAddress lookUp(Address address) {
-    return new InetSocketAddress(address.host(), address.port());
   }
 }

@@ -50,7 +50,15 @@ class ValuesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"cache-1:7000", "127.0.0.1:1", "[::1]:65535"})
+  @ValueSource(
+      strings = {
+        "cache-1:7000",
+        "127.0.0.1:1",
+        "[::1]:65535",
+        "shop_cache_1:7200",
+        "cache.7f3a9c:1",
+        "cache-0.cache.svc.:1"
+      })
   void anAddressReadsBackAsWritten(String text) {
     assertThat(Address.parse(text)).hasToString(text);
   }

@@ -13,6 +13,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.storage.engine.RocksEngines;
+import dev.rangefence.storage.engine.RocksLibrary;
 import dev.rangefence.storage.group.GroupContext;
 import java.io.IOException;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class StorageNode implements RunningNode {
   private final ClusterTracker tracker;
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
+    RocksLibrary.load(settings.folder());
     consensus =
         JRaftConsensus.start(
             new Member(host.name(), host.address()),

@@ -168,10 +168,13 @@ public final class StorageServer {
       return completedFuture(
           new BackupMessage.Failed(Kind.REFUSED, "a backup needs the rights 'read' and 'admin'"));
     }
-    return request instanceof BackupMessage.ToGroup(int id, long view, BackupMessage.Step step)
-            && groups.get(id) instanceof Group group
-        ? group.backUp(view, step)
-        : completedFuture(
-            new BackupMessage.Failed(Kind.UNAVAILABLE, self.name() + " has no such group"));
+    if (!(request instanceof BackupMessage.ToGroup asked)) {
+      return completedFuture(new BackupMessage.Failed(Kind.REFUSED, "not a request"));
+    }
+    Group group = groups.get(asked.group());
+    return group == null
+        ? completedFuture(
+            new BackupMessage.Failed(Kind.UNAVAILABLE, self.name() + " has no such group"))
+        : group.backUp(asked.view(), asked.step());
   }
 }

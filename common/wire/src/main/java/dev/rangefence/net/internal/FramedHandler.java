@@ -99,8 +99,12 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
       dismiss(Closure.lost(String.valueOf(cause.getMessage())));
     } else if (cause instanceof NotSslRecordException) {
       end(Closure.rejected("the other end does not use TLS"));
-    } else if (cause instanceof SSLHandshakeException) {
-      end(Closure.rejected("TLS failed: " + cause.getMessage()));
+    } else if (cause instanceof SSLHandshakeException || TlsFailure.isRefusal(cause)) {
+      String why = "TLS failed: " + TlsFailure.explain(cause);
+      if (closure == null && channel.parent() != null) {
+        LOG.log(Level.WARNING, "closing the link with " + channel.remoteAddress() + ": " + why);
+      }
+      end(Closure.rejected(why));
     } else if (cause instanceof NotYetConnectedException) {
       end(Closure.lost("the connection failed")); // Epoll reports some failed connects as a read.
     } else if (cause instanceof IOException) {

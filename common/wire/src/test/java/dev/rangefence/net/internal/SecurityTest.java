@@ -10,6 +10,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
@@ -18,6 +19,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -80,7 +82,26 @@ class SecurityTest {
     assertThatThrownBy(() -> call(CACHE, stranger)).hasMessageContaining(server.toString());
     server = echoes.start(NODE, node(newAuthority(), Role.STORAGE));
     assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
-        .hasMessageContaining("TLS failed");
+        .hasMessageContaining("TLS failed: the other end's certificate is not signed");
+  }
+
+  @Test
+  void anExpiredCertificateIsBlamedOnItsHolder() throws Exception {
+    X509Bundle old =
+        new CertificateBuilder()
+            .subject("CN=node,OU=cache")
+            .notBefore(Instant.now().minusSeconds(7200))
+            .notAfter(Instant.now().minusSeconds(3600))
+            .buildIssuedBy(authority);
+    Security expired =
+        Tls.forNode(
+            trusted, save(old.getCertificatePEM()), save(old.getPrivateKeyPEM()), Accounts.NONE);
+
+    assertThatThrownBy(() -> call(CACHE, expired))
+        .hasMessageContaining("the other end refused this process's certificate");
+    server = echoes.start(CACHE, expired);
+    assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, READER)))
+        .hasMessageContaining("the other end's certificate has expired");
   }
 
   @Test

@@ -18,7 +18,8 @@ public final class CacheCommand extends MemberCommand {
       paramLabel = "SIZE",
       converter = Converters.Size.class,
       description = "The limit on cached keys and values (default: ${DEFAULT-VALUE} bytes).")
-  private long memoryBytes = CacheSettings.defaults().memoryBytes();
+  private long memoryBytes =
+      Math.min(CacheSettings.defaults().memoryBytes(), MachineMemory.bytes() / 3);
 
   @Option(
       names = "--threads",
@@ -41,6 +42,11 @@ public final class CacheCommand extends MemberCommand {
   Starter prepare() {
     store.check();
     CacheSettings settings = new CacheSettings(memoryBytes, threads, handoverBytes);
+    MachineMemory.require(
+        "a cache server",
+        "--memory",
+        memoryBytes,
+        bytes -> bytes + new CacheSettings(bytes, 1, handoverBytes).heapBytes());
     HeapLimit.aimFor(settings.heapBytes());
     return process -> CacheNode.start(process.host(), settings, () -> store.open(process.host()));
   }

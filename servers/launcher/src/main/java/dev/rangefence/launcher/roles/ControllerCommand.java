@@ -21,6 +21,11 @@ import picocli.CommandLine.Option;
 /** Runs a {@link ControllerNode}, and the status page beside it. */
 @Command(name = "controller", description = "Run a controller.")
 public final class ControllerCommand extends MemberCommand {
+  private static final long LEAST_BYTES = 256 << 20;
+
+  /** Leaves room above what 1,000 servers and 64,000 ranges keep alive, so the collector rests. */
+  private static final long HEAP_BYTES = 512 << 20;
+
   @Mixin private DataOption data;
   @Mixin private StoreOption store;
 
@@ -71,6 +76,8 @@ public final class ControllerCommand extends MemberCommand {
   @Override
   Starter prepare() {
     store.check();
+    MachineMemory.require("a controller", LEAST_BYTES);
+    HeapLimit.aimFor(HEAP_BYTES);
     Path folder = data.folder();
     ControllerSettings settings =
         ControllerSettings.defaults()

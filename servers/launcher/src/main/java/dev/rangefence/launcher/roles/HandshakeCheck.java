@@ -47,7 +47,7 @@ final class HandshakeCheck {
           } else if (call.kind() != CallFailure.Kind.REJECTED) {
             host.loop().schedule(PAUSE, () -> ask(peer));
           } else if (++rejections > peers.size() / 2) {
-            host.fail(new StartupException("turned away by " + call.getMessage()));
+            host.fail(new StartupException("cannot join the cluster at " + call.getMessage()));
           }
         });
   }

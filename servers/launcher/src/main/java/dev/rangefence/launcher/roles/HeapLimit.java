@@ -1,6 +1,7 @@
 package dev.rangefence.launcher.roles;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.VMOption;
 import com.sun.management.VMOption.Origin;
 import java.lang.management.ManagementFactory;
 
@@ -16,10 +17,14 @@ final class HeapLimit {
    */
   static void aimFor(long bytes) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    Origin origin = jvm.getVMOption(SOFT_LIMIT).getOrigin();
-    boolean chosenByUser = origin != Origin.DEFAULT && origin != Origin.ERGONOMIC;
-    if (!chosenByUser && bytes < Runtime.getRuntime().maxMemory()) {
-      jvm.setVMOption(SOFT_LIMIT, Long.toString(bytes));
+    if (!isChosenByUser(jvm.getVMOption(SOFT_LIMIT))) {
+      // The collector needs the rest to work in.
+      long most = Runtime.getRuntime().maxMemory() / 4 * 3;
+      jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.min(bytes, most)));
     }
+  }
+
+  static boolean isChosenByUser(VMOption option) {
+    return option.getOrigin() != Origin.DEFAULT && option.getOrigin() != Origin.ERGONOMIC;
   }
 }

@@ -6,6 +6,7 @@ import dev.rangefence.launcher.LayeredSettings;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;
+import dev.rangefence.node.NativeCode;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.security.TlsFolder;
 import java.nio.file.Path;
@@ -97,6 +98,13 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
     if (cluster.isEmpty() || listen.port() == 0) {
       throw new IllegalArgumentException("--cluster cannot be empty, nor the port of --listen 0");
     }
+    // Without its native code Netty goes on, but more slowly.
+    NativeCode.folder()
+        .ifPresent(folder ->
+            System.getProperties().putIfAbsent("io.netty.native.workdir", folder.toString()));
+    // A container comes back at a new address, and by default the JVM keeps the old one for 30 s.
+    java.security.Security.setProperty("networkaddress.cache.ttl", "2");
+    java.security.Security.setProperty("networkaddress.cache.negative.ttl", "1");
     TlsFolder certificates = tls == null ? null : new TlsFolder(tls);
     Security security = certificates == null ? Security.none() : certificates.forNode(role);
     Address address = advertised(listen);

@@ -14,6 +14,11 @@ import picocli.CommandLine.Option;
 public final class StorageCommand extends MemberCommand {
   private static final StorageSettings DEFAULTS = StorageSettings.defaults(Path.of(""));
 
+  /** RocksDB's write buffers for four replicas, and a heap for the bounded queues. */
+  private static final long LEAST_BYTES = 768 << 20;
+
+  private static final long HEAP_BYTES = 768 << 20;
+
   @Mixin private DataOption data;
 
   @Option(
@@ -28,7 +33,7 @@ public final class StorageCommand extends MemberCommand {
       paramLabel = "SIZE",
       converter = Converters.Size.class,
       description = "Memory for recently read records (default: ${DEFAULT-VALUE} bytes).")
-  private long cacheBytes = DEFAULTS.cacheBytes();
+  private long cacheBytes = Math.min(DEFAULTS.cacheBytes(), MachineMemory.bytes() / 16);
 
   /** Set by a local cluster that has faults. Dropped guards refuse writes, so it risks no data. */
   @Option(names = "--fault-testing", hidden = true)
@@ -42,6 +47,9 @@ public final class StorageCommand extends MemberCommand {
   Starter prepare() {
     Path folder = data.folder();
     settings(folder);
+    MachineMemory.require(
+        "a storage node", "--block-cache", cacheBytes, bytes -> bytes + LEAST_BYTES);
+    HeapLimit.aimFor(HEAP_BYTES);
     return process -> StorageNode.start(process.host(), settings(process.claim(folder)));
   }
 

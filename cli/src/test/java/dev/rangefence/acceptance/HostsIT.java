@@ -1,0 +1,51 @@
+package dev.rangefence.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.link.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What containers do to a node: little memory, names of their own making, shared names. */
+final class HostsIT {
+  @TempDir Path folder;
+
+  @Test
+  void everyRoleRunsInLittleMemoryAndLeavesNoFilesBehind() throws IOException {
+    Path temporary = Files.createDirectory(folder.resolve("tmp"));
+    ClusterSpec spec = ClusterSpec.defaults();
+    for (Role role : ClusterSpec.ROLES) {
+      String memory = "-XX:MaxRAM=" + (role == Role.STORAGE ? "1200m" : "600m");
+      spec = spec.withCount(role, 1).withJvmOptions(role, memory, "-Djava.io.tmpdir=" + temporary);
+    }
+    try (LocalCluster cluster = LocalCluster.temporary(spec)) {
+      Cli.on(cluster).ok("put", "key", "value");
+      assertThat(temporary).isEmptyDirectory();
+
+      Path hosts =
+          Files.writeString(
+              folder.resolve("hosts"), "127.0.0.9 my_cache.1\n127.0.0.1 my_cache.1\n");
+      Cli named = Cli.rangefence().with("RANGEFENCE_JAVA_OPTS", "-Djdk.net.hosts.file=" + hosts);
+      String service = "my_cache.1:" + cluster.node("cache-1").address().port();
+      assertThat(named.ok("get", "key", "--connect", service).out()).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void whatDoesNotFitIsRefusedInOneLine() {
+    Cli small = Cli.rangefence().with("RANGEFENCE_JAVA_OPTS", "-XX:MaxRAM=2000000000");
+    small.run("cache", "--memory", "900g").fails(2, "has 1907 MiB", "--memory can be up to");
+    small
+        .run("storage", "--data", folder, "--block-cache", "4g")
+        .fails(2, "--block-cache can be up to");
+    Cli.rangefence()
+        .with("RANGEFENCE_JAVA_OPTS", "-XX:MaxRAM=200m")
+        .run("controller", "--data", folder)
+        .fails(2, "a controller needs");
+  }
+}
