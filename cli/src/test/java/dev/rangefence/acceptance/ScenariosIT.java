@@ -36,7 +36,8 @@ class ScenariosIT {
   private static final Duration BETWEEN_STARTS = Duration.ofSeconds(12);
 
   private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance", "operators");
-  private static final List<String> ON_POSTGRES = List.of("stalled-write", "churn", "guard-loss");
+  private static final List<String> ON_POSTGRES =
+      List.of("stalled-write", "churn", "guard-loss", "controller-outage");
   private static final ExecutorService RUNS =
       Executors.newFixedThreadPool(
           Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_SCENARIO));

@@ -4,13 +4,15 @@ import dev.rangefence.client.Reason;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.faults.Rule;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Three things that turn the peak load on storage: a controller outage, the loss of a third of the
- * cache servers, and a cold start of them all. The surplus is refused, storage goes on answering,
- * and the overload ends with its cause.
+ * Three things that turn the peak load on storage: a controller outage with no guards to go on by,
+ * the loss of a third of the cache servers, and a cold start of them all. The surplus is refused,
+ * storage goes on answering, and the overload ends with its cause.
  */
 final class Overload implements Scenario {
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(30);
@@ -61,14 +63,7 @@ final class Overload implements Scenario {
   private static void controllerOutage(Run run, PeakLoad peak, StorageProbe probe) {
     long expiredBefore = run.admin().status().join().expiredLeases();
     Map<Reason, Long> failures =
-        endure(
-            run,
-            peak,
-            probe,
-            "controller outage",
-            () ->
-                Episode.blackout(_ -> run.cluster().nodes(Role.CONTROLLER))
-                    .play(run, () -> Waiting.sleep(OUTAGE)));
+        endure(run, peak, probe, "controller outage", () -> lapseEveryLease(run));
     long expired = run.admin().status().join().expiredLeases() - expiredBefore;
     run.expect(
         "controller outage: every server keeps its lease, and so its entries",
@@ -79,6 +74,18 @@ final class Overload implements Scenario {
         "controller outage: the surplus is refused as overload, and not left to time out",
         shed > 10 * failures.getOrDefault(Reason.TIMEOUT, 0L),
         failures.toString());
+  }
+
+  /** Owners would go on under storage's word (L10), so storage loses its guards as well. */
+  private static void lapseEveryLease(Run run) {
+    Episode.onLinks(_ -> List.of(Rule.hold(Role.CACHE.label(), Role.CONTROLLER.label())))
+        .play(
+            run,
+            () -> {
+              run.fault("storage loses its guards", () -> run.backing().dropGuards(false));
+              Episode.blackout(_ -> run.cluster().nodes(Role.CONTROLLER))
+                  .play(run, () -> Waiting.sleep(OUTAGE));
+            });
   }
 
   private static Map<Reason, Long> endure(

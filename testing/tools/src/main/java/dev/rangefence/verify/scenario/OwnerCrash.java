@@ -12,7 +12,14 @@ import java.util.function.Predicate;
 /** The largest owner is killed, paused and silently cut off. Reads go on, and writes resume. */
 final class OwnerCrash implements Scenario {
   private static final Duration READ_LIMIT = Duration.ofMillis(250);
+
+  /** If the server's silence is the only sign of trouble (L11). */
+  private static final Duration QUICK_WRITE_LIMIT = Duration.ofSeconds(3);
+
   private static final Duration WRITE_LIMIT = Duration.ofSeconds(8);
+
+  /** After this, the leader has forgotten the last fault, and the start of the cluster. */
+  private static final Duration CALM = Duration.ofSeconds(20);
 
   /** Long enough for every read lease to have lapsed, and its holder to have met the silence. */
   private static final Duration READ_WINDOW = Duration.ofSeconds(2);
@@ -30,12 +37,15 @@ final class OwnerCrash implements Scenario {
     run.admin().setSharder(false).join();
     do {
       for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE, NodeFault.ISOLATE)) {
-        crash(run, ClusterQueries.largestOwner(run), fault);
+        // The short form has no time for calm, and may share its machine.
+        boolean calm = !run.settings().isShort();
+        Waiting.sleep(calm && fault != NodeFault.KILL ? CALM : Duration.ZERO);
+        crash(run, ClusterQueries.largestOwner(run), fault, calm ? QUICK_WRITE_LIMIT : WRITE_LIMIT);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
   }
 
-  private static void crash(Run run, LocalNode owner, NodeFault fault) {
+  private static void crash(Run run, LocalNode owner, NodeFault fault, Duration writeLimit) {
     Load load = run.load();
     Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
     List<Key> read = run.newKeys("read").filter(owned).limit(16).toList();
@@ -49,7 +59,7 @@ final class OwnerCrash implements Scenario {
 
     long faultNanos = fault.strike(run, owner);
     long struckNanos = run.recorder().nanos();
-    Waiting.sleep(WRITE_LIMIT.plusSeconds(1));
+    Waiting.sleep(writeLimit.plusSeconds(1));
     load.awaitRecovery();
     probes.forEach(load::cancel);
 
@@ -67,7 +77,10 @@ final class OwnerCrash implements Scenario {
         what + "no read of its ranges fails",
         reads.failures() == 0,
         reads.failures() + " of " + reads.operations().size() + " failed");
-    run.expectWithin(what + "writes resume within 8 s", WRITE_LIMIT, resumedNanos - faultNanos);
+    run.expectWithin(
+        what + "writes resume within " + writeLimit.toSeconds() + " s",
+        writeLimit,
+        resumedNanos - faultNanos);
 
     fault.repair(run, owner);
     Waiting.sleep(Duration.ofSeconds(2));

@@ -14,6 +14,8 @@ public final class Scenarios implements Iterable<String> {
           new Churn(),
           new GuardLoss(),
           new OwnerCrash(),
+          new ControllerOutage(),
+          new MassTakeover(),
           new Snapshots(),
           new Chaos(),
           new Traps(),
