@@ -177,6 +177,13 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  /** Gives back the memory of an unfinished command, which gets an error if it ever ends. */
+  void shed() {
+    if (!words.isEmpty() || wordLength > Command.LONGEST_KEYWORD) {
+      drop("the command arrived too slowly while the gateway was short of memory");
+    }
+  }
+
   private void releaseHeld() {
     memory.release(heldBytes);
     heldBytes = 0;

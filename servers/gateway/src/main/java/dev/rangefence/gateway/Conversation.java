@@ -15,6 +15,7 @@ final class Conversation {
 
   private final LoopContext shard;
   private final MemoryPool.Account memory;
+  private final KeyReads reads;
   private final Transaction transaction;
   private final long id;
   private Set<Right> rights;
@@ -25,10 +26,11 @@ final class Conversation {
   private boolean wantedOtherDatabaseAtMulti;
   private boolean over;
 
-  Conversation(LoopContext shard, MemoryPool.Account memory, long id) {
+  Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id) {
+    this.reads = reads;
     this.memory = memory;
     this.shard = shard;
-    this.transaction = new Transaction(shard, memory);
+    this.transaction = new Transaction(shard, memory, reads);
     this.id = id;
     this.rights = rightsWithNoLogin(shard);
   }
@@ -51,6 +53,10 @@ final class Conversation {
 
   boolean resp3() {
     return resp3;
+  }
+
+  KeyReads reads() {
+    return reads;
   }
 
   Transaction transaction() {

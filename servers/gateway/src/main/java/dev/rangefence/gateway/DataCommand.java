@@ -3,7 +3,6 @@ package dev.rangefence.gateway;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
-import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
@@ -12,7 +11,10 @@ import java.util.function.Function;
 
 /** What a command asks for and how it is answered, whether it runs alone or in a transaction. */
 sealed interface DataCommand {
-  record Read(List<Key> keys, Function<List<Versioned>, Resp> reply) implements DataCommand {}
+  /**
+   * @param showsValues false if the reply needs only the versions
+   */
+  record Read(List<Key> keys, boolean showsValues, Function<Answers, Resp> reply) implements DataCommand {}
 
   record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {}
 

@@ -1,9 +1,10 @@
 package dev.rangefence.gateway;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
-import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
@@ -21,27 +22,35 @@ final class DataCommands {
   private DataCommands() {}
 
   static DataCommand get(Command command) {
-    return new Read(command.keys(), answers -> valueOf(answers.getFirst()));
+    return new Read(command.keys(), true, answers -> answers.value(0));
   }
 
   static DataCommand getAll(Command command) {
-    return new Read(
-        command.keys(),
-        answers -> new Resp.Array(answers.stream().map(DataCommands::valueOf).toList()));
+    return new Read(command.keys(), true, DataCommands::allValues);
+  }
+
+  private static Resp allValues(Answers answers) {
+    Resp[] values = new Resp[answers.size()];
+    Arrays.setAll(values, answers::value);
+    return new Resp.Array(Arrays.asList(values));
   }
 
   static DataCommand exists(Command command) {
     return new Read(
         command.keys(),
-        answers -> new Resp.Count(answers.stream().filter(Versioned::found).count()));
+        false,
+        answers ->
+            new Resp.Count(
+                IntStream.range(0, answers.size())
+                    .filter(index -> !answers.version(index).isAbsent())
+                    .count()));
   }
 
   static DataCommand getWithVersion(Command command) {
     return new Read(
         command.keys(),
-        answers ->
-            new Resp.Array(
-                List.of(valueOf(answers.getFirst()), versionOf(answers.getFirst().version()))));
+        true,
+        answers -> new Resp.Array(List.of(answers.value(0), versionOf(answers.version(0)))));
   }
 
   /** {@code RF.LIST prefix [AFTER key] [COUNT n]}. */
@@ -73,10 +82,6 @@ final class DataCommands {
   static Resp keysOf(Listing page) {
     return new Resp.Array(
         page.keys().stream().<Resp>map(key -> new Resp.Bulk(key.bytes())).toList());
-  }
-
-  private static Resp valueOf(Versioned answer) {
-    return answer.found() ? new Resp.Bulk(answer.value()) : new Resp.Null();
   }
 
   /** As text, because JavaScript's numbers would round it. */

@@ -132,7 +132,7 @@ final class Execution {
     try {
       Draft draft =
           new Draft(commands, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
-      return written.isEmpty() ? completedFuture(draft.reply(Version.ABSENT)) : commit(draft);
+      return written.isEmpty() ? completedFuture(draft.reply(Version.ABSENT)) : commit(draft, seen);
     } catch (BadCommand conflict) {
       return completedFuture(conflict.reply());
     }
@@ -156,12 +156,14 @@ final class Execution {
   }
 
   /** Room for the reply is taken first, since a committed transaction must be told so. */
-  private CompletableFuture<Resp> commit(Draft draft) {
+  private CompletableFuture<Resp> commit(Draft draft, Seen seen) {
     long replyBytes = draft.reply(LONGEST_VERSION).maxBytes();
+    long heldBytes =
+        Math.max(replyBytes, seen.keys.values().stream().mapToLong(Versioned::length).sum());
     Duration timeout = timeLeft();
     if (!timeout.isPositive()) {
       return completedFuture(Failures.refused("the transaction's reads took too long"));
-    } else if (replyBytes > MAX_REPLY_BYTES || !memory.tryTake(replyBytes)) {
+    } else if (replyBytes > MAX_REPLY_BYTES || !memory.tryTake(heldBytes)) {
       return completedFuture(
           Failures.refused("the gateway has no room for the transaction's reply"));
     }
@@ -175,7 +177,7 @@ final class Execution {
     return context
         .client()
         .write(batch, timeout)
-        .whenComplete((_, _) -> memory.release(replyBytes))
+        .whenComplete((_, _) -> memory.release(heldBytes))
         .thenCompose(outcome ->
             switch (outcome) {
               case BatchOutcome.Committed done -> completedFuture(draft.reply(done.version()));

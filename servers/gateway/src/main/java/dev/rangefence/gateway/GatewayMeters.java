@@ -17,7 +17,7 @@ final class GatewayMeters {
   private final List<RangefenceClient> clients;
   private final LongAdder commands = new LongAdder();
 
-  GatewayMeters(MeterRegistry registry, List<RangefenceClient> clients, Collection<?> connections) {
+  GatewayMeters(MeterRegistry registry, List<RangefenceClient> clients, Collection<?> connections, MemoryPool memory) {
     this.registry = registry;
     this.clients = clients;
     FunctionCounter.builder("rangefence.gateway.commands", commands, LongAdder::sum)
@@ -28,6 +28,9 @@ final class GatewayMeters {
         .register(registry);
     Gauge.builder("rangefence.gateway.copy.bytes", () -> total(ClientStats::copyBytes))
         .description("Memory that copies take")
+        .register(registry);
+    Gauge.builder("rangefence.gateway.held.bytes", memory::usedBytes)
+        .description("Memory that commands, transactions and unsent replies take")
         .register(registry);
     countReads("local", ClientStats::local);
     countReads("revalidated", ClientStats::revalidated);

@@ -1,5 +1,8 @@
 package dev.rangefence.gateway;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
@@ -39,6 +42,7 @@ public final class GatewayNode implements RunningNode {
   private final List<RangefenceClient> clients;
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final AtomicLong lastId = new AtomicLong();
+  private final ByteBufAllocator buffers;
   private final Channel listener;
   private volatile CompletableFuture<Void> joined;
   private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
@@ -47,8 +51,10 @@ public final class GatewayNode implements RunningNode {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
     tls = Tls.of(host.security()).accepting();
     clients = loops.stream().map(loop -> newClient(host, settings, loop)).toList();
-    GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections);
-    long bufferBytes = Runtime.getRuntime().maxMemory() / 4 / settings.threads();
+    MemoryPool memory = new MemoryPool(Runtime.getRuntime().maxMemory() / 4);
+    GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections, memory);
+    // With no cache for each thread, which would hand out the buffer that has been idle longest.
+    buffers = new PooledByteBufAllocator(true, 1, settings.threads(), 8192, 9, 0, 0, false);
     for (int i = 0; i < clients.size(); i++) {
       Loop loop = loops.get(i);
       shards.put(
@@ -57,7 +63,7 @@ public final class GatewayNode implements RunningNode {
               clients.get(i),
               loop.clock(),
               host.security().enabled() ? Tls.of(host.security()).accounts() : null,
-              new MemoryPool(bufferBytes),
+              memory,
               meters));
     }
     joined = join();
@@ -101,6 +107,11 @@ public final class GatewayNode implements RunningNode {
   }
 
   private void accept(SocketChannel channel) {
+    // All of one read is parsed, and tiny commands take thirty times their size in the queue.
+    channel
+        .config()
+        .setAllocator(buffers)
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 64 << 10));
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }

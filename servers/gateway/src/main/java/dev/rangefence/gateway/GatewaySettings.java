@@ -13,6 +13,9 @@ import java.util.List;
  */
 public record GatewaySettings(
     List<Address> cacheServers, int threads, Copies copies, long copyMemoryBytes) {
+  /** Four times the Java client's, since a gateway serves all the processes of a machine. */
+  public static final long DEFAULT_COPY_MEMORY_BYTES = 256 << 20;
+
   public GatewaySettings {
     if (cacheServers.isEmpty()) {
       throw new IllegalArgumentException(

@@ -17,16 +17,7 @@ final class LoneCommands {
   static CompletableFuture<Resp> run(Conversation from, DataCommand command, Duration timeout) {
     RangefenceClient client = from.shard().client();
     return switch (command) {
-      case DataCommand.Read read ->
-          client
-              .getAllAsync(read.keys(), timeout)
-              .handle((answers, failure) -> {
-                if (failure != null) {
-                  return Failures.ofRead(failure);
-                }
-                from.transaction().noticeRead(read.keys(), answers);
-                return read.reply().apply(answers);
-              });
+      case DataCommand.Read read -> from.reads().start(from.transaction().noticing(read), timeout);
       case DataCommand.ListKeys list ->
           client
               .listAsync(list.cursor(), timeout)

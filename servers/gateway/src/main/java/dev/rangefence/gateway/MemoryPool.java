@@ -1,27 +1,28 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.internal.FairShare;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the bytes that one thread's connections hold in commands and replies. Each connection has
- * a small allowance that others cannot use up, so a few hoarders leave everyday commands working.
- * Beyond that, the connections of one user together get a {@link FairShare}.
+ * Bounds the bytes that all connections of the process hold in commands, transactions and replies.
+ *
+ * <p>A connection gets a {@link FairShare}, and so do the connections of one user together. The
+ * more one holds the sooner it is turned down, so hoarders of large values leave room for smaller
+ * ones. Each connection also has a small allowance for everyday commands, which may take the total
+ * to one and a half times the limit.
  */
 final class MemoryPool {
   private static final int ALLOWANCE_BYTES = 32 << 10;
 
   private final long limitBytes;
-  private long usedBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong refusals = new AtomicLong();
 
   /** Only users who have logged in get an entry, so the cluster's list of users bounds it. */
-  private final Map<String, User> users = new HashMap<>();
-
-  private static final class User {
-    long heldBytes;
-  }
+  private final Map<String, AtomicLong> bytesByUser = new ConcurrentHashMap<>();
 
   MemoryPool(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -32,46 +33,63 @@ final class MemoryPool {
   }
 
   long usedBytes() {
-    return usedBytes;
+    return usedBytes.get();
+  }
+
+  /** How often a connection has been turned down. */
+  long refusals() {
+    return refusals.get();
   }
 
   /** Whether there is memory to spare for what could also wait. */
   boolean hasPlenty() {
-    return usedBytes < limitBytes / 2;
+    return usedBytes() < limitBytes / 2;
   }
 
-  /** One connection's share. */
+  /** Whether even the allowances are used up. */
+  boolean isExhausted() {
+    return usedBytes() > limitBytes + limitBytes / 2;
+  }
+
+  /** One connection's share. Only that connection's thread uses it. */
   final class Account {
     private long heldBytes;
-    private @Nullable User user;
+    private @Nullable AtomicLong userBytes;
 
     /** Counts what the connection holds, now and later, as this user's. */
-    void assignTo(String name) {
+    void assignTo(String user) {
       long bytes = heldBytes;
       release(bytes);
-      user = users.computeIfAbsent(name, _ -> new User());
+      userBytes = bytesByUser.computeIfAbsent(user, _ -> new AtomicLong());
       take(bytes);
+    }
+
+    boolean isPastAllowance() {
+      return heldBytes > ALLOWANCE_BYTES;
     }
 
     boolean tryTake(long bytes) {
-      if (heldBytes + bytes > ALLOWANCE_BYTES && !fits(bytes)) {
-        return false;
+      take(bytes); // First, so that two threads cannot both get the last of the memory.
+      long claim = heldBytes + (userBytes == null ? 0 : userBytes.get());
+      if (isPastAllowance() ? FairShare.allows(claim, limitBytes - usedBytes()) : !isExhausted()) {
+        return true;
       }
-      take(bytes);
-      return true;
+      release(bytes);
+      refusals.incrementAndGet();
+      return false;
     }
 
-    private boolean fits(long bytes) {
-      long freeBytes = limitBytes - usedBytes - bytes;
-      return user == null ? freeBytes >= 0 : FairShare.allows(user.heldBytes + bytes, freeBytes);
+    /** Whether it could have this much if nobody held anything. */
+    boolean couldEverTake(long bytes) {
+      return FairShare.allows(userBytes == null ? bytes : 2 * bytes, limitBytes - bytes);
     }
 
     /** For what cannot be turned down, and is bounded by other means. */
     void take(long bytes) {
       heldBytes += bytes;
-      usedBytes += bytes;
-      if (user != null) {
-        user.heldBytes += bytes;
+      usedBytes.addAndGet(bytes);
+      if (userBytes != null) {
+        userBytes.addAndGet(bytes);
       }
     }
 

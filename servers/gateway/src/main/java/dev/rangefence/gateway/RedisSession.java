@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command that is left in the socket has no known arrival. So a full queue stops the reading
  * only while it moves: once it is held up, the rest of the pipeline is read, as memory allows.
+ *
+ * <p>When memory is short, a client that {@link Stalls} loses what it holds: an unfinished command
+ * or transaction gets an error, and only unread replies cost it the connection.
  */
 final class RedisSession extends ChannelInboundHandlerAdapter {
   /** What the node and the {@link CommandReader} tell a session. */
@@ -61,7 +64,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private final LoopContext shard;
   private final Conversation conversation;
   private final MemoryPool.Account memory;
+  private final CommandReader reader;
   private final Replies replies;
+  private final Stalls stalls;
   private final Queue<Queued> queue = new ArrayDeque<>();
 
   private long queuedBytes;
@@ -81,15 +86,16 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shard = shard;
     this.memory = shard.memory().newAccount();
-    this.conversation = new Conversation(shard, memory, id);
+    this.conversation = new Conversation(shard, memory, new KeyReads(channel, shard, memory), id);
+    this.reader = new CommandReader(memory, conversation::loggedIn);
+    this.stalls = new Stalls(shard.memory());
     this.replies = new Replies(channel, memory, shard.meters(), this::advance);
   }
 
   /** Adds all that speaks the Redis protocol to the end of {@code channel}'s pipeline. */
   static RedisSession attach(Channel channel, LoopContext shard, long id) {
     RedisSession session = new RedisSession(channel, shard, id);
-    CommandReader reader = new CommandReader(session.memory, session.conversation::loggedIn);
-    channel.pipeline().addLast(new RedisDecoder(true), reader, session);
+    channel.pipeline().addLast(new RedisDecoder(true), session.reader, session);
     if (!session.conversation.loggedIn()) {
       Future<?> timer =
           channel.eventLoop().schedule(session::requireLogin, LOGIN_SECONDS, TimeUnit.SECONDS);
@@ -124,11 +130,23 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       memory.take(QUEUE_ENTRY_BYTES);
       if (!channel.isWritable()) {
         // It neither reads nor stops sending, so there is no way to tell it anything.
-        abandon();
-        channel.close();
+        cutOff();
+      } else if (shard.memory().isExhausted()) {
+        finishWith(new Resp.Problem("ERR the gateway has no memory left for this connection"));
       }
     }
     advance();
+  }
+
+  private void cutOff() {
+    abandon();
+    channel.close();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    stalls.noteInput();
+    keepLooking();
   }
 
   /** Starts all that may start. Commands that end at once call this again, from inside. */
@@ -154,12 +172,17 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void regulateReading() {
-    boolean room = queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES;
+    boolean plenty = shard.memory().hasPlenty();
+    boolean room =
+        plenty ? queue.size() < MAX_QUEUED && queuedBytes < MAX_QUEUED_BYTES : queue.isEmpty();
     // Some clients send a whole pipeline before they read, and would wait for us for ever.
-    boolean read =
-        room || !channel.isWritable() || (hasWaited(HELD_UP_NANOS) && shard.memory().hasPlenty());
+    boolean read = room || !channel.isWritable() || (plenty && hasWaited(HELD_UP_NANOS));
     channel.config().setAutoRead(read);
-    if (!queue.isEmpty() && !willLookAgain) {
+    keepLooking();
+  }
+
+  private void keepLooking() {
+    if (!willLookAgain && (!queue.isEmpty() || (memory.isPastAllowance() && channel.isActive()))) {
       willLookAgain = true;
       Future<?> _ =
           channel.eventLoop().schedule(this::lookAgain, HELD_UP_NANOS, TimeUnit.NANOSECONDS);
@@ -168,6 +191,16 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void lookAgain() {
     willLookAgain = false;
+    if (running > 0 || !queue.isEmpty()) {
+      stalls.noteInput(); // Its client is waiting for us.
+    }
+    stalls.look(shard.clock().nanos(), replies.hasUnsent(), replies.progress());
+    if (memory.isPastAllowance() && stalls.stoppedReading()) {
+      cutOff();
+    } else if (memory.isPastAllowance() && stalls.stoppedSending()) {
+      reader.shed();
+      conversation.transaction().shed();
+    }
     advance();
   }
 

@@ -1,5 +1,7 @@
 package dev.rangefence.gateway;
 
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.function.Consumer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -37,7 +39,9 @@ final class Replies {
     void fill(Resp answer, boolean inResp3, boolean ofWrite) {
       long bytes = answer.maxBytes();
       window = Math.clamp(Math.min(window + 1, WINDOW_BYTES / bytes), MIN_WINDOW, MAX_WINDOW);
-      if (ofWrite || bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
+      if (answer instanceof Resp.Charged charged) {
+        memory.take(bytes - charged.heldBytes());
+      } else if (ofWrite || bytes <= SMALL_BYTES || answer instanceof Resp.Problem) {
         memory.take(bytes);
       } else if (bytes > MAX_REPLY_BYTES || !memory.tryTake(bytes)) {
         fill(Failures.unavailable("the gateway has no memory left for replies"), inResp3, false);
@@ -61,6 +65,8 @@ final class Replies {
   private final Queue<Slot> slots = new ArrayDeque<>();
   private Resp.@Nullable Problem last;
   private int window = FIRST_WINDOW;
+  private int unsentBatches;
+  private long sentBytes;
   private boolean flushQueued;
   private boolean closing;
   private boolean closed;
@@ -114,8 +120,8 @@ final class Replies {
   private void flush() {
     flushQueued = false;
     try {
-      for (long bytes = readyBytes(); bytes > 0; bytes = readyBytes()) {
-        write((int) bytes);
+      while (!slots.isEmpty() && slots.element().reply != null) {
+        writeBatch();
       }
       if (closing && slots.isEmpty()) {
         close();
@@ -135,25 +141,51 @@ final class Replies {
     }
   }
 
-  /** The size of the next batch of replies that are ready. */
-  private long readyBytes() {
+  /** Writes the first replies, which are ready. Values that have their own buffers stay there. */
+  private void writeBatch() {
+    int count = 0;
     long bytes = 0;
+    long looseBytes = 0;
     for (Slot slot : slots) {
       if (slot.reply == null || bytes >= BATCH_BYTES) {
         break;
       }
+      count++;
       bytes += slot.heldBytes;
+      looseBytes += slot.reply.maxBytes(false);
     }
-    return bytes;
+    ByteBuf loose = channel.alloc().ioBuffer((int) looseBytes);
+    Consumer<ByteBuf> insert =
+        value -> {
+          if (loose.isReadable()) {
+            channel.write(loose.readRetainedSlice(loose.readableBytes()), channel.voidPromise());
+          }
+          channel.write(value, channel.voidPromise());
+        };
+    for (; count > 0; count--) {
+      Slot slot = slots.remove();
+      Objects.requireNonNull(slot.reply).writeTo(loose, insert, slot.resp3);
+    }
+    long batchBytes = bytes;
+    unsentBatches++;
+    channel.writeAndFlush(loose).addListener(_ -> onSent(batchBytes));
   }
 
-  private void write(int bytes) {
-    ByteBuf out = channel.alloc().ioBuffer(bytes);
-    for (long left = bytes; left > 0; ) {
-      Slot slot = slots.remove();
-      Objects.requireNonNull(slot.reply).writeTo(out, slot.resp3);
-      left -= slot.heldBytes;
-    }
-    channel.writeAndFlush(out).addListener(_ -> memory.release(bytes));
+  private void onSent(long bytes) {
+    unsentBatches--;
+    sentBytes += bytes;
+    memory.release(bytes);
+  }
+
+  /** Whether the socket has been offered more than it has taken. */
+  boolean hasUnsent() {
+    return unsentBatches > 0;
+  }
+
+  /** A number that changes whenever the socket takes more, be it only a part of one value. */
+  long progress() {
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return sentBytes
+        + (unsent == null ? 0 : unsent.currentProgress() - unsent.totalPendingWriteBytes());
   }
 }

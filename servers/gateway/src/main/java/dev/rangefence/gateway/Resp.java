@@ -1,5 +1,8 @@
 package dev.rangefence.gateway;
 
+import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.rangefence.core.Bytes;
@@ -34,6 +37,18 @@ sealed interface Resp {
 
   record Bulk(Bytes bytes) implements Resp {}
 
+  /** Bytes that are ready for the socket. Writing the reply hands the buffer on. */
+  record Encoded(ByteBuf bytes) implements Resp {
+    static Encoded bulk(ByteBuffer value, ByteBufAllocator buffers) {
+      ByteBuf out = buffers.ioBuffer(value.remaining() + FRAMING_BYTES);
+      line(out, '$', Integer.toString(value.remaining()));
+      return new Encoded(out.writeBytes(value).writeShort(CRLF));
+    }
+  }
+
+  /** A reply for which the connection's account already holds this much. */
+  record Charged(Resp reply, long heldBytes) implements Resp {}
+
   record Null() implements Resp {}
 
   /** What a transaction answers if a watch has stopped it. */
@@ -48,34 +63,38 @@ sealed interface Resp {
     return new Bulk(Bytes.utf8(text));
   }
 
-  /** An upper bound on the bytes that {@link #writeTo} appends. */
+  /** An upper bound on its bytes. */
   default long maxBytes() {
+    return maxBytes(true);
+  }
+
+  /** The same, with or without the parts that are {@link Encoded}. */
+  default long maxBytes(boolean withEncoded) {
     return FRAMING_BYTES
         + switch (this) {
+          case Encoded(ByteBuf bytes) -> withEncoded ? bytes.readableBytes() : 0;
+          case Bulk(Bytes bytes) -> bytes.length();
+          case Array(List<Resp> items) -> maxBytes(items, withEncoded);
+          case Charged(Resp reply, long _) -> reply.maxBytes(withEncoded);
           case Status(String text) -> text.length();
           case Problem(String text) -> text.length();
-          case Bulk(Bytes bytes) -> bytes.length();
-          case Array(List<Resp> items) -> maxBytes(items);
-          case Pairs(List<Resp> items) -> maxBytes(items);
+          case Pairs(List<Resp> items) -> maxBytes(items, withEncoded);
           case Count _, Null _, NullArray _ -> 0;
         };
   }
 
-  private static long maxBytes(List<Resp> items) {
+  private static long maxBytes(List<Resp> items, boolean withEncoded) {
     long total = 0;
     for (Resp item : items) {
-      total += item.maxBytes();
+      total += item.maxBytes(withEncoded);
     }
     return total;
   }
 
-  default void writeTo(ByteBuf out, boolean resp3) {
+  /** Appends to {@code out}, but gives each {@link Encoded} part to {@code insert} in its turn. */
+  default void writeTo(ByteBuf out, Consumer<ByteBuf> insert, boolean resp3) {
     switch (this) {
-      case Status(String text) -> line(out, '+', text);
-      case Problem(String text) -> line(out, '-', text);
-      case Count(long value) -> line(out, ':', Long.toString(value));
-      case Null _ -> line(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
-      case NullArray _ -> line(out, resp3 ? '_' : '*', resp3 ? "" : "-1");
+      case Encoded(ByteBuf bytes) -> insert.accept(bytes);
       case Bulk(Bytes bytes) -> {
         line(out, '$', Integer.toString(bytes.length()));
         Raw.write(bytes, out);
@@ -83,11 +102,17 @@ sealed interface Resp {
       }
       case Array(List<Resp> items) -> {
         line(out, '*', Integer.toString(items.size()));
-        items.forEach(item -> item.writeTo(out, resp3));
+        items.forEach(item -> item.writeTo(out, insert, resp3));
       }
+      case Charged(Resp reply, long _) -> reply.writeTo(out, insert, resp3);
+      case Null _ -> line(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
+      case Status(String text) -> line(out, '+', text);
+      case Problem(String text) -> line(out, '-', text);
+      case Count(long value) -> line(out, ':', Long.toString(value));
+      case NullArray _ -> line(out, resp3 ? '_' : '*', resp3 ? "" : "-1");
       case Pairs(List<Resp> items) -> {
         line(out, resp3 ? '%' : '*', Integer.toString(resp3 ? items.size() / 2 : items.size()));
-        items.forEach(item -> item.writeTo(out, resp3));
+        items.forEach(item -> item.writeTo(out, insert, resp3));
       }
     }
   }

@@ -2,7 +2,6 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
-import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -31,6 +30,7 @@ final class Transaction {
 
   private final LoopContext context;
   private final MemoryPool.Account memory;
+  private final KeyReads reads;
   private final List<DataCommand> queued = new ArrayList<>();
   private final Map<Key, Version> watchedKeys = new LinkedHashMap<>();
   private final Map<Prefix, Listing> watchedPrefixes = new LinkedHashMap<>();
@@ -40,7 +40,8 @@ final class Transaction {
   private boolean broken;
   private boolean sawAChange;
 
-  Transaction(LoopContext context, MemoryPool.Account memory) {
+  Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads) {
+    this.reads = reads;
     this.context = context;
     this.memory = memory;
   }
@@ -79,16 +80,26 @@ final class Transaction {
   }
 
   /**
-   * A watched key that is absent, created and deleted has its first version again. That is harmless
-   * unless this connection saw it in between.
+   * Returns the same read, which also tells the watches what it saw. A watched key that is absent,
+   * created and deleted has its first version again. That is harmless unless this connection saw it
+   * in between.
    */
-  void noticeRead(List<Key> keys, List<Versioned> answers) {
-    for (int i = 0; i < keys.size() && isWatching(); i++) {
-      noticeKey(keys.get(i), answers.get(i).version());
+  DataCommand.Read noticing(DataCommand.Read read) {
+    if (!isWatching()) {
+      return read;
     }
+    return new DataCommand.Read(
+        read.keys(),
+        read.showsValues(),
+        answers -> {
+          for (int i = 0; i < answers.size(); i++) {
+            noticeKey(read.keys().get(i), answers.version(i));
+          }
+          return read.reply().apply(answers);
+        });
   }
 
-  /** As {@link #noticeRead}, for the keys that a listing showed. */
+  /** As {@link #noticing}, for the keys that a listing showed. */
   void noticeListing(Listing page) {
     if (isWatching()) {
       page.items().forEach(item -> noticeKey(item.key(), item.version()));
@@ -132,19 +143,19 @@ final class Transaction {
       throw new BadCommand("ERR too many keys are watched; the limit is " + Limits.MAX_BATCH_KEYS);
     }
     hold(added.stream().mapToLong(key -> key.length() + COMMAND_OVERHEAD_BYTES).sum());
-    return context
-        .client()
-        .getAllAsync(keys, timeout)
-        .handle((answers, failure) -> {
-          if (failure != null) {
-            return breakWith(Failures.ofRead(failure));
-          }
-          noticeRead(keys, answers);
-          for (int i = 0; i < keys.size(); i++) {
-            watchedKeys.putIfAbsent(keys.get(i), answers.get(i).version());
-          }
-          return Resp.Status.OK;
-        });
+    DataCommand.Read versions =
+        new DataCommand.Read(
+            keys,
+            false,
+            answers -> {
+              for (int i = 0; i < keys.size(); i++) {
+                watchedKeys.putIfAbsent(keys.get(i), answers.version(i));
+              }
+              return Resp.Status.OK;
+            });
+    return reads
+        .start(noticing(versions), timeout)
+        .thenApply(reply -> reply instanceof Resp.Problem problem ? breakWith(problem) : reply);
   }
 
   /** {@code RF.WATCH prefix} answers with the very keys that must then stay as they are. */
@@ -227,6 +238,16 @@ final class Transaction {
     open = false;
     broken = false;
     sawAChange = false;
+  }
+
+  /** Gives its memory back, and has the next {@code EXEC} fail. */
+  void shed() {
+    if (heldBytes > 0) {
+      boolean wasOpen = open;
+      clear();
+      open = wasOpen;
+      broken = true;
+    }
   }
 
   private Resp breakWith(Resp.Problem problem) {

@@ -125,7 +125,7 @@ public final class BenchCommand implements Callable<Integer> {
   private Optional<RunResult> run(Contender contender, TrafficSpec traffic, Dataset data)
       throws IOException {
     long copyBytes = (long) (trafficOptions.copyShare * data.bytes());
-    try (Deployment system = deploy(contender, data);
+    try (Deployment system = deploy(contender, data, copyBytes);
         var generator =
             new GeneratorProcess(
                 new Setup(
@@ -149,9 +149,9 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Deployment deploy(Contender contender, Dataset data) throws IOException {
+  private Deployment deploy(Contender contender, Dataset data, long copyBytes) throws IOException {
     if (!remote.isGiven()) {
-      return systemOptions.start(contender, data);
+      return systemOptions.start(contender, data, trafficOptions.copies, copyBytes);
     } else if (contender != Contender.RANGEFENCE) {
       return new RemotePeer(new Endpoint(contender.library, remote.addresses(), null));
     }

@@ -1,5 +1,8 @@
 package dev.rangefence.bench;
 
+import java.util.Locale;
+import dev.rangefence.client.Copies;
+import dev.rangefence.gateway.GatewaySettings;
 import static dev.rangefence.bench.BenchCommand.require;
 
 import dev.rangefence.bench.deploy.Cores;
@@ -125,10 +128,11 @@ final class SystemOptions {
         .toList();
   }
 
-  Deployment start(Contender contender, Dataset data) throws IOException {
+  /** Takes the kinds of copies that each client may keep, and its room for them. */
+  Deployment start(Contender contender, Dataset data, Copies copies, long copyBytes) throws IOException {
     long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
     return switch (contender) {
-      case RANGEFENCE -> new OwnCluster(clusterSpec(data), cores(), movesPerMinute, logFolder);
+      case RANGEFENCE -> new OwnCluster(clusterSpec(data, copies, copyBytes), cores(), movesPerMinute, logFolder);
       case VALKEY, VALKEY_TRACKING, VALKEY_LETTUCE ->
           Peers.valkey(cores(), contender.library, valkeyBytes);
       case MEMCACHED ->
@@ -162,11 +166,14 @@ final class SystemOptions {
         : (long) (cacheShare * data.bytes() / servers);
   }
 
-  private ClusterSpec clusterSpec(Dataset data) {
+  private ClusterSpec clusterSpec(Dataset data, Copies copies, long copyBytes) {
+    long gatewayCopyBytes = Math.min(copyBytes * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
     ClusterSpec spec =
         ClusterSpec.defaults()
             .withCount(Role.CACHE, linked() ? 0 : serverCores)
             .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
+            .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
+            .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
             .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
             .withSetting(Role.CACHE, "threads", 1)
             .withSetting(Role.CONTROLLER, "ranges", ranges);

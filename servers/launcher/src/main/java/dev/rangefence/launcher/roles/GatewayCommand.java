@@ -37,8 +37,8 @@ public final class GatewayCommand extends NodeCommand {
       names = "--copy-memory",
       paramLabel = "SIZE",
       converter = Converters.Size.class,
-      description = "The limit on those copies (default: ${DEFAULT-VALUE} bytes).")
-  private long copyBytes = ClientBuilder.DEFAULT_COPY_MEMORY_BYTES;
+      description = "The limit on those copies (default: 256MiB, or an eighth of the heap if less).")
+  private long copyBytes = Math.min(GatewaySettings.DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   public GatewayCommand() {
     super(Role.GATEWAY, 6379);

@@ -58,7 +58,7 @@ public final class OwnCluster implements Deployment {
     }
     return cluster.nodes(Role.GATEWAY).isEmpty()
         ? running.endpoint()
-        : new Endpoint(Library.JEDIS, cluster.addresses(Role.GATEWAY), null);
+        : new Endpoint(Library.GATEWAY, cluster.addresses(Role.GATEWAY), null);
   }
 
   @Override

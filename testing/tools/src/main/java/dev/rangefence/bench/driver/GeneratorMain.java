@@ -78,6 +78,10 @@ public final class GeneratorMain {
       case LINKED ->
           new LinkedDriver(setup.endpoint(), traffic, setup.linkedServers(), setup.linkedBytes());
       case JEDIS -> new JedisDriver(setup.endpoint(), traffic, 0);
+      case GATEWAY -> {
+        JedisDriver jedis = new JedisDriver(setup.endpoint(), traffic, 0);
+        yield () -> new GatewayClient(jedis::connect);
+      }
       case JEDIS_TRACKING -> new JedisDriver(setup.endpoint(), traffic, setup.copyBytes());
       case LETTUCE -> new LettuceDriver(servers, traffic);
       case MEMCACHED -> {

@@ -5,6 +5,7 @@ public enum Library {
   RANGEFENCE,
   /** A cache server inside the generator. */
   LINKED,
+  GATEWAY,
   JEDIS,
   /** Jedis with copies in the client, which Valkey invalidates. */
   JEDIS_TRACKING,

@@ -1,0 +1,202 @@
+package dev.rangefence.gateway;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.rangefence.client.ProvisionalReader;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Version;
+import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one connection's reads of keys. Each value is copied once, from where the Java client has it
+ * into the buffer that the socket takes, and is charged to the connection as it arrives.
+ *
+ * <p>A read whose values do not fit drops them and only adds up their sizes. It then waits for that
+ * much memory, within its time limit, and reads again.
+ */
+final class KeyReads {
+  /** Smaller values cost less to copy twice than to give a buffer of their own. */
+  private static final int OWN_BUFFER_BYTES = 1024;
+
+  private static final int LARGE_REPLY_BYTES = 1 << 20;
+  private static final long ROOM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final String NO_ROOM = "the gateway has no memory left for replies";
+  private static final Resp NULL = new Resp.Null();
+
+  private final Channel channel;
+  private final LoopContext context;
+  private final MemoryPool.Account memory;
+  private int running;
+  private long lastReplyBytes;
+
+  KeyReads(Channel channel, LoopContext context, MemoryPool.Account memory) {
+    this.channel = channel;
+    this.context = context;
+    this.memory = memory;
+  }
+
+  /** The future fails only for a bug. */
+  CompletableFuture<Resp> start(DataCommand.Read read, Duration timeout) {
+    Reading reading = new Reading(read, context.clock().nanos() + timeout.toNanos());
+    // A pipeline of large values would otherwise fetch far more than it is allowed to keep.
+    if (running++ > 0 && read.showsValues() && lastReplyBytes > LARGE_REPLY_BYTES) {
+      reading.awaitRoom(lastReplyBytes);
+    } else {
+      reading.ask(timeout);
+    }
+    return reading.reply;
+  }
+
+  private final class Reading implements ProvisionalReader, Answers {
+    private final CompletableFuture<Resp> reply = new CompletableFuture<>();
+    private final DataCommand.Read read;
+    private final long deadlineNanos;
+    private final long[] versions;
+    private final int[] sizes;
+    private final @Nullable Resp[] values;
+
+    /** The sum of {@link #sizes}, whether or not the values were kept. */
+    private long neededBytes;
+
+    private long heldBytes;
+    private boolean lacksRoom;
+
+    Reading(DataCommand.Read read, long deadlineNanos) {
+      this.read = read;
+      this.deadlineNanos = deadlineNanos;
+      versions = new long[read.keys().size()];
+      sizes = new int[versions.length];
+      values = new Resp[versions.length];
+    }
+
+    void ask(Duration timeout) {
+      Future<?> _ =
+          context
+              .client()
+              .readInPlace(read.keys(), this, timeout)
+              .handle((_, failure) -> onEnd(failure))
+              .exceptionally(reply::completeExceptionally);
+    }
+
+    @Override
+    public void found(int index, Version version, ByteBuffer value) {
+      versions[index] = version.value();
+      if (!read.showsValues()) {
+        return;
+      }
+      sizes[index] = value.remaining() + Resp.FRAMING_BYTES;
+      neededBytes += sizes[index];
+      if (!lacksRoom && hold(neededBytes)) {
+        values[index] = keep(value);
+      } else if (!memory.couldEverTake(neededBytes)) {
+        throw new BadCommand(NO_ROOM); // Ends the read, which could go on for gigabytes.
+      } else if (!lacksRoom) {
+        lacksRoom = true;
+        dropValues();
+      }
+    }
+
+    private Resp keep(ByteBuffer value) {
+      if (value.remaining() >= OWN_BUFFER_BYTES) {
+        return Resp.Encoded.bulk(value, channel.alloc());
+      }
+      byte[] bytes = new byte[value.remaining()];
+      value.get(bytes);
+      return new Resp.Bulk(Bytes.wrap(bytes));
+    }
+
+    private boolean hold(long bytes) {
+      if (bytes > heldBytes && !memory.tryTake(bytes - heldBytes)) {
+        return false;
+      }
+      heldBytes = Math.max(heldBytes, bytes);
+      return true;
+    }
+
+    @Override
+    public void missing(int index) {
+      versions[index] = 0;
+    }
+
+    @Override
+    public void withdrawn(int index) {
+      drop(index);
+      neededBytes -= sizes[index];
+      sizes[index] = 0;
+    }
+
+    private void drop(int index) {
+      if (values[index] instanceof Resp.Encoded encoded) {
+        encoded.bytes().release();
+      }
+      values[index] = null;
+    }
+
+    private void dropValues() {
+      for (int index = 0; index < values.length; index++) {
+        drop(index);
+      }
+      memory.release(heldBytes);
+      heldBytes = 0;
+    }
+
+    private boolean onEnd(@Nullable Throwable failure) {
+      if (failure != null) {
+        dropValues();
+        return finish(Failures.ofRead(failure));
+      }
+      lastReplyBytes = read.showsValues() ? neededBytes : lastReplyBytes;
+      if (!lacksRoom) {
+        Resp found = read.reply().apply(this);
+        return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes));
+      }
+      long bytes = neededBytes;
+      for (int index = 0; index < values.length; index++) {
+        withdrawn(index);
+      }
+      lacksRoom = false;
+      awaitRoom(bytes);
+      return false;
+    }
+
+    void awaitRoom(long bytes) {
+      long leftNanos = deadlineNanos - context.clock().nanos();
+      if (leftNanos <= 0 || !channel.isActive()) {
+        finish(Failures.unavailable(NO_ROOM));
+      } else if (hold(bytes)) {
+        ask(Duration.ofNanos(leftNanos));
+      } else {
+        Future<?> _ =
+            channel
+                .eventLoop()
+                .schedule(() -> awaitRoom(bytes), ROOM_POLL_NANOS, TimeUnit.NANOSECONDS);
+      }
+    }
+
+    private boolean finish(Resp answer) {
+      running--;
+      return reply.complete(answer);
+    }
+
+    @Override
+    public int size() {
+      return versions.length;
+    }
+
+    @Override
+    public Version version(int index) {
+      return new Version(versions[index]);
+    }
+
+    @Override
+    public Resp value(int index) {
+      return requireNonNullElse(values[index], NULL);
+    }
+  }
+}
