@@ -92,7 +92,7 @@ final class AcceptedHandshake extends FramedHandler {
       } else if (tls == null) {
         context.pipeline().remove(this);
       } else {
-        context.pipeline().replace(this, "tls", tls.newHandler(context.alloc()));
+        context.pipeline().replace(this, "tls", Tls.newHandler(tls, channel));
       }
     }
   }

@@ -79,7 +79,7 @@ public final class DialedLink<M> extends NettyLink<M> {
       sendHello();
       return;
     }
-    SslHandler handler = tls.newHandler(channel.alloc());
+    SslHandler handler = Tls.newHandler(tls, channel);
     channel.pipeline().addFirst(handler);
     handler
         .handshakeFuture()

@@ -1,5 +1,7 @@
 package dev.rangefence.net.internal;
 
+import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.Channel;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
@@ -72,6 +74,16 @@ public final class Tls extends Security {
 
   @Nullable Login login() {
     return login;
+  }
+
+  /**
+   * Links write whole batches. Each is encrypted into one buffer, where Netty would by default take
+   * a buffer, a promise and a pass through the pipeline for every 16 KiB.
+   */
+  static SslHandler newHandler(SslContext context, Channel channel) {
+    SslHandler handler = context.newHandler(channel.alloc());
+    handler.setWrapDataSize(0);
+    return handler;
   }
 
   private static SslContextBuilder dialer(Path authority) {

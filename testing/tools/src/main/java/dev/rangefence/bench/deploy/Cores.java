@@ -1,5 +1,6 @@
 package dev.rangefence.bench.deploy;
 
+import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -51,6 +52,11 @@ public record Cores(
           }
         });
     return cores;
+  }
+
+  /** For a process that does the work of both: a gateway, or an application with linked servers. */
+  public List<Integer> clientsAndServers() {
+    return Stream.concat(clients.stream(), servers.stream()).toList();
   }
 
   /** The words to put before a command so that it runs on these cores. */

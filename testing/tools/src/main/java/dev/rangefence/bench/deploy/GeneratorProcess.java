@@ -43,10 +43,7 @@ public final class GeneratorProcess implements AutoCloseable {
     words.addAll(jvmOptions);
     words.add(GeneratorMain.class.getName());
     ProcessBuilder builder = JavaCommand.of("tool", words).redirectError(Redirect.INHERIT);
-    List<Integer> pinned = new ArrayList<>(cores.clients());
-    if (library == Library.LINKED) {
-      pinned.addAll(cores.servers());
-    }
+    List<Integer> pinned = library == Library.LINKED ? cores.clientsAndServers() : cores.clients();
     builder.command().addAll(0, Cores.pinTo(pinned));
     process = builder.start();
     orders = process.outputWriter();
