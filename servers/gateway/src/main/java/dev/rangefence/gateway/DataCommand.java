@@ -14,7 +14,8 @@ sealed interface DataCommand {
   /**
    * @param showsValues false if the reply needs only the versions
    */
-  record Read(List<Key> keys, boolean showsValues, Function<Answers, Resp> reply) implements DataCommand {}
+  record Read(List<Key> keys, boolean showsValues, Function<Answers, Resp> reply)
+      implements DataCommand {}
 
   record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {}
 

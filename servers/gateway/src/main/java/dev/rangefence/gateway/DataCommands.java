@@ -1,7 +1,5 @@
 package dev.rangefence.gateway;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
@@ -12,7 +10,9 @@ import dev.rangefence.gateway.DataCommand.ListKeys;
 import dev.rangefence.gateway.DataCommand.Read;
 import dev.rangefence.gateway.DataCommand.Write;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the arguments of the commands that concern keys. Each may throw {@link BadCommand}. */

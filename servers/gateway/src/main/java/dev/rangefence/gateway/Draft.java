@@ -98,7 +98,8 @@ final class Draft {
   private Function<Version, Resp> play(DataCommand.Read get) {
     List<Function<Version, Versioned>> states = get.keys().stream().map(this::stateOf).toList();
     return committed ->
-        get.reply().apply(Answers.of(states.stream().map(state -> state.apply(committed)).toList()));
+        get.reply()
+            .apply(Answers.of(states.stream().map(state -> state.apply(committed)).toList()));
   }
 
   private Function<Version, Resp> play(Write write) {

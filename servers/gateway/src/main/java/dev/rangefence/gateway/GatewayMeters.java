@@ -17,7 +17,11 @@ final class GatewayMeters {
   private final List<RangefenceClient> clients;
   private final LongAdder commands = new LongAdder();
 
-  GatewayMeters(MeterRegistry registry, List<RangefenceClient> clients, Collection<?> connections, MemoryPool memory) {
+  GatewayMeters(
+      MeterRegistry registry,
+      List<RangefenceClient> clients,
+      Collection<?> connections,
+      MemoryPool memory) {
     this.registry = registry;
     this.clients = clients;
     FunctionCounter.builder("rangefence.gateway.commands", commands, LongAdder::sum)

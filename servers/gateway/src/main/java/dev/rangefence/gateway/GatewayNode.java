@@ -1,8 +1,5 @@
 package dev.rangefence.gateway;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
@@ -11,6 +8,9 @@ import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.StartupException;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;

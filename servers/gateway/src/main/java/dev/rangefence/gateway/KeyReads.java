@@ -1,5 +1,6 @@
 package dev.rangefence.gateway;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.rangefence.client.ProvisionalReader;
@@ -8,6 +9,8 @@ import dev.rangefence.core.Version;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * into the buffer that the socket takes, and is charged to the connection as it arrives.
  *
  * <p>A read whose values do not fit drops them and only adds up their sizes. It then waits for that
- * much memory, within its time limit, and reads again.
+ * much memory, within its time limit, and reads again. No later read may take memory meanwhile,
+ * since its reply could not leave before this one's.
  */
 final class KeyReads {
   /** Smaller values cost less to copy twice than to give a buffer of their own. */
@@ -32,6 +36,9 @@ final class KeyReads {
   private final Channel channel;
   private final LoopContext context;
   private final MemoryPool.Account memory;
+  private final Queue<Reading> waiting = new PriorityQueue<>(comparingLong(read -> read.number));
+  private boolean willPoll;
+  private long lastNumber;
   private int running;
   private long lastReplyBytes;
 
@@ -44,17 +51,43 @@ final class KeyReads {
   /** The future fails only for a bug. */
   CompletableFuture<Resp> start(DataCommand.Read read, Duration timeout) {
     Reading reading = new Reading(read, context.clock().nanos() + timeout.toNanos());
+    boolean isFirst = running++ == 0;
     // A pipeline of large values would otherwise fetch far more than it is allowed to keep.
-    if (running++ > 0 && read.showsValues() && lastReplyBytes > LARGE_REPLY_BYTES) {
-      reading.awaitRoom(lastReplyBytes);
-    } else {
+    boolean looksLarge = read.showsValues() && lastReplyBytes > LARGE_REPLY_BYTES;
+    if (!looksLarge || reading.hold(lastReplyBytes) || isFirst) {
       reading.ask(timeout);
+    } else {
+      reading.awaitRoom(lastReplyBytes);
     }
     return reading.reply;
   }
 
+  private void pollSoon() {
+    if (!willPoll && !waiting.isEmpty()) {
+      willPoll = true;
+      Future<?> _ = channel.eventLoop().schedule(this::poll, ROOM_POLL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void poll() {
+    willPoll = false;
+    while (!waiting.isEmpty()) {
+      Reading first = waiting.element();
+      long leftNanos = first.deadlineNanos - context.clock().nanos();
+      if (leftNanos <= 0 || !channel.isActive()) {
+        waiting.remove().finish(Failures.unavailable(NO_ROOM));
+      } else if (first.hold(first.awaitedBytes)) {
+        waiting.remove().ask(Duration.ofNanos(leftNanos));
+      } else {
+        break;
+      }
+    }
+    pollSoon();
+  }
+
   private final class Reading implements ProvisionalReader, Answers {
     private final CompletableFuture<Resp> reply = new CompletableFuture<>();
+    private final long number = ++lastNumber;
     private final DataCommand.Read read;
     private final long deadlineNanos;
     private final long[] versions;
@@ -65,6 +98,7 @@ final class KeyReads {
     private long neededBytes;
 
     private long heldBytes;
+    private long awaitedBytes;
     private boolean lacksRoom;
 
     Reading(DataCommand.Read read, long deadlineNanos) {
@@ -111,12 +145,14 @@ final class KeyReads {
       return new Resp.Bulk(Bytes.wrap(bytes));
     }
 
-    private boolean hold(long bytes) {
-      if (bytes > heldBytes && !memory.tryTake(bytes - heldBytes)) {
-        return false;
+    boolean hold(long bytes) {
+      if (bytes <= heldBytes) {
+        return true;
       }
-      heldBytes = Math.max(heldBytes, bytes);
-      return true;
+      boolean inTurn = waiting.isEmpty() || waiting.element().number >= number;
+      boolean taken = inTurn && memory.tryTake(bytes - heldBytes);
+      heldBytes = taken ? bytes : heldBytes;
+      return taken;
     }
 
     @Override
@@ -166,20 +202,12 @@ final class KeyReads {
     }
 
     void awaitRoom(long bytes) {
-      long leftNanos = deadlineNanos - context.clock().nanos();
-      if (leftNanos <= 0 || !channel.isActive()) {
-        finish(Failures.unavailable(NO_ROOM));
-      } else if (hold(bytes)) {
-        ask(Duration.ofNanos(leftNanos));
-      } else {
-        Future<?> _ =
-            channel
-                .eventLoop()
-                .schedule(() -> awaitRoom(bytes), ROOM_POLL_NANOS, TimeUnit.NANOSECONDS);
-      }
+      awaitedBytes = bytes;
+      waiting.add(this);
+      pollSoon();
     }
 
-    private boolean finish(Resp answer) {
+    boolean finish(Resp answer) {
       running--;
       return reply.complete(answer);
     }

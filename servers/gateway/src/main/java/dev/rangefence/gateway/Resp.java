@@ -1,14 +1,14 @@
 package dev.rangefence.gateway;
 
-import java.nio.ByteBuffer;
-import io.netty.buffer.ByteBufAllocator;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** A reply, and its form in RESP2 and RESP3. Netty's encoder knows only RESP2. */
 sealed interface Resp {

@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
  * half of the memory is free.
  */
 final class Stalls {
-  /** While others are being turned down. It leaves a read that waits for memory most of its time. */
+  /**
+   * While others are being turned down. It leaves a read that waits for memory most of its time.
+   */
   private static final long SHORT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Otherwise. The strictest stock client has given up by now. */

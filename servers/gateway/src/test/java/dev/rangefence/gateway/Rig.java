@@ -30,7 +30,8 @@ final class Rig implements Clock {
 
   Rig(Accounts accounts, MemoryPool memory) {
     this.memory = memory;
-    GatewayMeters meters = new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
+    GatewayMeters meters =
+        new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
     shard = new LoopContext(client, this, accounts, memory, meters);
     RedisSession.attach(channel, shard, 7);
   }

@@ -1,8 +1,5 @@
 package dev.rangefence.bench;
 
-import java.util.Locale;
-import dev.rangefence.client.Copies;
-import dev.rangefence.gateway.GatewaySettings;
 import static dev.rangefence.bench.BenchCommand.require;
 
 import dev.rangefence.bench.deploy.Cores;
@@ -10,13 +7,16 @@ import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.deploy.Peers;
 import dev.rangefence.bench.driver.GeneratorMain.Caller;
+import dev.rangefence.client.Copies;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.gateway.GatewaySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -129,10 +129,12 @@ final class SystemOptions {
   }
 
   /** Takes the kinds of copies that each client may keep, and its room for them. */
-  Deployment start(Contender contender, Dataset data, Copies copies, long copyBytes) throws IOException {
+  Deployment start(Contender contender, Dataset data, Copies copies, long copyBytes)
+      throws IOException {
     long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
     return switch (contender) {
-      case RANGEFENCE -> new OwnCluster(clusterSpec(data, copies, copyBytes), cores(), movesPerMinute, logFolder);
+      case RANGEFENCE ->
+          new OwnCluster(clusterSpec(data, copies, copyBytes), cores(), movesPerMinute, logFolder);
       case VALKEY, VALKEY_TRACKING, VALKEY_LETTUCE ->
           Peers.valkey(cores(), contender.library, valkeyBytes);
       case MEMCACHED ->
@@ -167,7 +169,8 @@ final class SystemOptions {
   }
 
   private ClusterSpec clusterSpec(Dataset data, Copies copies, long copyBytes) {
-    long gatewayCopyBytes = Math.min(copyBytes * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
+    long gatewayCopyBytes =
+        Math.min(copyBytes * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
     ClusterSpec spec =
         ClusterSpec.defaults()
             .withCount(Role.CACHE, linked() ? 0 : serverCores)

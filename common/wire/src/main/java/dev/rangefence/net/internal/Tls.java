@@ -1,13 +1,13 @@
 package dev.rangefence.net.internal;
 
-import io.netty.handler.ssl.SslHandler;
-import io.netty.channel.Channel;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;

@@ -37,8 +37,10 @@ public final class GatewayCommand extends NodeCommand {
       names = "--copy-memory",
       paramLabel = "SIZE",
       converter = Converters.Size.class,
-      description = "The limit on those copies (default: 256MiB, or an eighth of the heap if less).")
-  private long copyBytes = Math.min(GatewaySettings.DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+      description =
+          "The limit on those copies (default: 256MiB, or an eighth of the heap if less).")
+  private long copyBytes =
+      Math.min(GatewaySettings.DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
   public GatewayCommand() {
     super(Role.GATEWAY, 6379);

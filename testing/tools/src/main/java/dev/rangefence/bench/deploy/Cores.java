@@ -1,10 +1,10 @@
 package dev.rangefence.bench.deploy;
 
-import java.util.stream.Stream;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Which cores run what, the same for every system. Each list is empty if the machine is too small

@@ -1,0 +1,135 @@
+package dev.rangefence.gateway;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Many connections and one pool, some of whose clients stall. */
+class MemoryTest {
+  private static final int LIMIT_BYTES = 8 << 20;
+  private static final String LARGE = "$1048576|";
+
+  private final MemoryPool pool = new MemoryPool(LIMIT_BYTES);
+  private final List<Rig> rigs = new ArrayList<>();
+
+  private Rig connect() {
+    Rig rig = new Rig(null, pool);
+    rig.client.table.put(Key.of("large"), valueOf(1 << 20));
+    rig.client.table.put(Key.of("usual"), valueOf(50_000));
+    rigs.add(rig);
+    return rig;
+  }
+
+  private static Versioned valueOf(int bytes) {
+    return new Versioned(Bytes.wrap(new byte[bytes]), new Version(1));
+  }
+
+  /** Its socket takes nothing. */
+  private Rig stalledReader() {
+    Rig rig = connect();
+    rig.channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    rig.ask("GET large");
+    return rig;
+  }
+
+  private void pass(int millis) {
+    for (int i = 0; i < millis; i += 20) {
+      rigs.forEach(rig -> rig.pass(ofMillis(20)));
+      assertThat(pool.usedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
+    }
+  }
+
+  @Test
+  void stalledReadersOfLargeValuesKeepNobodyFromReading() {
+    List<Rig> stalled = new ArrayList<>();
+    for (int i = 0; i < 7; i++) {
+      stalled.add(stalledReader());
+    }
+    Rig healthy = connect();
+
+    assertThat(healthy.ask("GET usual")).startsWith("$50000|");
+    assertThat(healthy.ask("GET large")).as("it waits for memory").isEmpty();
+    pass(700);
+    assertThat(healthy.replies()).startsWith(LARGE);
+    assertThat(stalled.getFirst().channel.isOpen()).isFalse();
+    rigs.forEach(rig -> rig.channel.close());
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void aStalledReaderIsLeftAloneWhileThereIsPlenty() {
+    Rig stalled = stalledReader();
+    pass(5000);
+
+    assertThat(stalled.channel.isOpen()).isTrue();
+  }
+
+  @Test
+  void aReadThatNeverGetsMemoryIsAnsweredInTime() {
+    pool.newAccount().take(LIMIT_BYTES - (1 << 19));
+    Rig rig = connect();
+    rig.ask("GET large", "EXISTS large");
+    pass(1800);
+
+    assertThat(rig.replies()).matches("-UNAVAILABLE [^|]+memory[^|]+\\|:1\\|");
+  }
+
+  @Test
+  void aPipelineFetchesNoMoreLargeValuesThanItMayKeep() {
+    Rig rig = connect();
+    assertThat(rig.ask("GET large")).startsWith(LARGE);
+    rig.client.holding = true;
+    rig.ask(Collections.nCopies(200, "GET large").toArray(String[]::new));
+    pass(600);
+
+    assertThat(rig.client.held).hasSizeBetween(2, 7);
+    assertThat(rig.finish(0, ZERO)).startsWith(LARGE);
+  }
+
+  @Test
+  void unfinishedCommandsAndTransactionsLoseTheirMemoryButNotTheirConnections() {
+    pool.newAccount().take(LIMIT_BYTES / 2);
+    Rig halfSent = connect();
+    halfSent.send("*3\r\n$3\r\nSET\r\n$1\r\nk\r\n$1000000\r\n" + "v".repeat(999_999));
+    Rig idle = connect();
+    assertThat(idle.ask("MULTI", "SET k " + "v".repeat(800_000))).isEqualTo("+OK|+QUEUED|");
+    Rig other = connect();
+    other.client.table.put(Key.of("larger"), valueOf(3_000_000));
+    assertThat(other.ask("GET larger")).isEmpty();
+    pass(800);
+
+    assertThat(other.replies()).startsWith("$3000000|");
+    assertThat(halfSent.send("v\r\n")).startsWith("-REFUSED");
+    assertThat(halfSent.ask("EXISTS k")).isEqualTo(":0|");
+    assertThat(idle.ask("SET j v", "EXEC", "EXISTS k j"))
+        .matches("\\+QUEUED\\|-EXECABORT.*\\|:0\\|");
+  }
+
+  @Test
+  void manyConnectionsWithLongQueuesOfTinyCommandsStayNearTheLimit() {
+    for (int i = 0; i < 100; i++) {
+      Rig rig = connect();
+      rig.client.holding = true;
+      rig.send("DEL k\r\n".repeat(4000));
+    }
+
+    assertThat(pool.usedBytes()).isLessThan(LIMIT_BYTES * 3 / 2 + 100 * 1024);
+  }
+}
