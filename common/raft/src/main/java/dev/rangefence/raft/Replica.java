@@ -35,7 +35,7 @@ public interface Replica<C, R> {
    * together share one round of messages.
    *
    * @return true if it has led without a break since the call, nobody had replaced it at the time
-   *     of the call, and the machine has applied all that was committed by then
+   *     of the call, and the machine has applied all that any leader's had by then
    */
   CompletableFuture<Boolean> barrier();
 

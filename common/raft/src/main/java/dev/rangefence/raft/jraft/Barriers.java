@@ -1,30 +1,52 @@
 package dev.rangefence.raft.jraft;
 
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
-import com.alipay.sofa.jraft.closure.ReadIndexClosure;
-import com.alipay.sofa.jraft.option.ReadOnlyOption;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.EnumOutter.ReadOnlyType;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * G8: gathers a leader's barriers into rounds of ReadIndex, on the machine's loop. A barrier never
  * joins a round that has begun, since that round may have been confirmed before the call.
+ *
+ * <p>A round goes straight to the peer loop, and not through JRaft's service for reads, which costs
+ * a thread's wake-up and then waits for entries that are committed but not applied. Nobody has seen
+ * those: only a leader's machine shows anything, and this one led only after it had applied all
+ * that earlier leaders did. That holds while the term is the same, so a round checks it.
  */
 final class Barriers {
   private static final int MAX_ROUNDS_IN_FLIGHT = 2;
-  private static final byte[] NO_CONTEXT = {};
 
-  private final Node node;
+  private final NodeImpl node;
+  private final ReadIndexRequest request;
+  private final Executor peerLoop;
+  private final BooleanSupplier sameTerm;
   private final Loop loop;
   private final List<Round> inFlight = new ArrayList<>();
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
 
-  Barriers(Node node, Loop loop) {
+  /**
+   * @param sameTerm whether the node is still in the term in which its machine began to lead
+   */
+  Barriers(NodeImpl node, Loop loop, Executor peerLoop, BooleanSupplier sameTerm) {
+    this.peerLoop = peerLoop;
+    this.sameTerm = sameTerm;
     this.node = node;
     this.loop = loop;
+    this.request =
+        ReadIndexRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .setReadOnlyOptions(ReadOnlyType.READ_ONLY_SAFE)
+            .build();
   }
 
   CompletableFuture<Boolean> join() {
@@ -49,25 +71,25 @@ final class Barriers {
       Round round = new Round(waiting);
       waiting = new ArrayList<>();
       inFlight.add(round);
-      node.readIndex(ReadOnlyOption.ReadOnlySafe, NO_CONTEXT, round);
+      peerLoop.execute(() -> node.handleReadIndexRequest(request, round));
     }
   }
 
-  private final class Round extends ReadIndexClosure {
+  private final class Round extends RpcResponseClosureAdapter<ReadIndexResponse> {
     private final List<CompletableFuture<Boolean>> barriers;
 
     Round(List<CompletableFuture<Boolean>> barriers) {
-      super(-1); // It needs no timer of its own: its heartbeats have one.
       this.barriers = barriers;
     }
 
-    /** By now the entries up to {@code index} are queued on the loop, so this follows them. */
     @Override
-    public void run(Status status, long index, byte[] context) {
+    public void run(Status status) {
+      boolean confirmed = status.isOk() && getResponse().getSuccess();
       loop.execute(() -> {
         if (inFlight.remove(this)) {
           startRound();
-          barriers.forEach(barrier -> barrier.complete(status.isOk()));
+          boolean leads = confirmed && sameTerm.getAsBoolean();
+          barriers.forEach(barrier -> barrier.complete(leads));
         }
       });
     }

@@ -87,11 +87,11 @@ final class LeaderTerm<C, R> {
   private boolean ended;
   private volatile long leadingTerm;
 
-  LeaderTerm(NodeImpl node, StateMachine<C, R> machine, Loop loop) {
+  LeaderTerm(NodeImpl node, StateMachine<C, R> machine, Loop loop, Loop peerLoop, Vitals vitals) {
     this.node = node;
     this.machine = machine;
     this.loop = loop;
-    this.barriers = new Barriers(node, loop);
+    this.barriers = new Barriers(node, loop, peerLoop, () -> vitals.term() == leadingTerm);
   }
 
   boolean leading() {

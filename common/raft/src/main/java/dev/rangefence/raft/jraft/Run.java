@@ -87,7 +87,7 @@ final class Run<C, R> {
 
     node = Library.newNode(context.self().name());
     tasks = new TaskExecutor(node, context.loop());
-    leaderTerm = new LeaderTerm<>(node, group.machine(), group.loop());
+    leaderTerm = new LeaderTerm<>(node, group.machine(), group.loop(), context.loop(), vitals);
     driver =
         new MachineDriver<>(
             group.machine(),

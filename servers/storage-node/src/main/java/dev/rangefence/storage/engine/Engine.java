@@ -48,6 +48,12 @@ public interface Engine extends AutoCloseable {
   /** {@link #restore} and {@link #close} wait until every view is closed. */
   View view();
 
+  /**
+   * A view that never waits for the disk, but throws {@link NotInMemoryException}. It stays on this
+   * thread, and is closed before the next write.
+   */
+  View memoryView();
+
   /** Fills the empty {@code folder} with all that was written before this call. Any thread. */
   void checkpoint(Path folder) throws IOException;
 

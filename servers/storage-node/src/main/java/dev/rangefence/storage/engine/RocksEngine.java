@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -88,6 +89,11 @@ final class RocksEngine implements Engine {
   @Override
   public View view() {
     return new RocksView();
+  }
+
+  @Override
+  public View memoryView() {
+    return new MemoryView();
   }
 
   @Override
@@ -181,6 +187,30 @@ final class RocksEngine implements Engine {
 
   private UncheckedIOException fault(RocksDBException cause) {
     return new UncheckedIOException(new IOException(live + ": " + cause.getMessage(), cause));
+  }
+
+  private final class MemoryView implements View {
+    private final ReadOptions reads = new ReadOptions().setReadTier(ReadTier.BLOCK_CACHE_TIER);
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      try {
+        return db.get(reads, key);
+      } catch (RocksDBException e) {
+        // If it is a fault, an ordinary view meets it next, and reports it.
+        throw new NotInMemoryException();
+      }
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+      throw new NotInMemoryException();
+    }
+
+    @Override
+    public void close() {
+      reads.close();
+    }
   }
 
   private final class RocksView implements View {

@@ -4,6 +4,7 @@ import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.storage.engine.NotInMemoryException;
 import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Records;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One unbroken spell as a group's leader. Work that takes several steps goes through it, so that it
@@ -121,6 +123,15 @@ final class LeaderTerm {
       }
     });
     return result;
+  }
+
+  /** Runs a short {@code job} here and now. Null if it needs the disk, or finds damage. */
+  <T> @Nullable T readFromMemory(Function<Records, T> job) {
+    try (Records records = machine.recordsInMemory()) {
+      return job.apply(records);
+    } catch (NotInMemoryException | MalformedException e) {
+      return null;
+    }
   }
 
   static <T> CompletableFuture<T> deposed() {

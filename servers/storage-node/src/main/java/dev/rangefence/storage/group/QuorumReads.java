@@ -53,9 +53,11 @@ final class QuorumReads {
   private static final int CHUNK = 16;
 
   private static final int MAX_RUNNING_CHUNKS = 8;
+  private static final int MAX_BRIEF_KEYS = 16;
 
   private record Open(
       List<Long> positions,
+      boolean brief,
       Supplier<Function<Records, Reply>> plan,
       CompletableFuture<Reply> reply) {}
 
@@ -81,6 +83,7 @@ final class QuorumReads {
   CompletableFuture<Reply> versions(ReadVersions read) {
     return admit(
         read.keys().stream().map(Key::position).toList(),
+        read.keys().size() <= MAX_BRIEF_KEYS,
         () -> {
           List<Key> keys = read.keys();
           List<Token> guards = keys.stream().map(this::guardOf).toList();
@@ -158,16 +161,25 @@ final class QuorumReads {
         });
   }
 
-  /** {@code plan} runs on the loop, once all of {@code positions} are known to be here. */
   private CompletableFuture<Reply> admit(
       List<Long> positions, Supplier<Function<Records, Reply>> plan) {
+    return admit(positions, false, plan);
+  }
+
+  /**
+   * @param brief whether the work is tried on the loop first, since it takes less time than a trip
+   *     to another thread, and need not queue behind reads that wait for the disk
+   * @param plan runs on the loop, once all of {@code positions} are known to be here
+   */
+  private CompletableFuture<Reply> admit(
+      List<Long> positions, boolean brief, Supplier<Function<Records, Reply>> plan) {
     if (openKeys + positions.size() > MAX_OPEN_KEYS) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
     }
     if (arrived.isEmpty()) {
       term.loop.execute(this::confirm);
     }
-    Open open = new Open(positions, plan, new CompletableFuture<>());
+    Open open = new Open(positions, brief, plan, new CompletableFuture<>());
     arrived.add(open);
     openKeys += positions.size();
     return open.reply().whenComplete((_, _) -> openKeys -= positions.size());
@@ -180,12 +192,22 @@ final class QuorumReads {
         .barrier()
         .thenAccept(leads -> {
           if (leads) {
-            confirmed.addAll(batch);
+            batch.forEach(this::answerOrQueue);
             startChunks();
           } else {
             batch.forEach(open -> open.reply().complete(notLeader.get()));
           }
         });
+  }
+
+  private void answerOrQueue(Open open) {
+    Reply reply =
+        open.brief() && refusal(open) == null ? term.readFromMemory(open.plan().get()) : null;
+    if (reply == null) {
+      confirmed.add(open);
+    } else {
+      open.reply().complete(reply);
+    }
   }
 
   private void startChunks() {

@@ -44,6 +44,11 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     return new Records(engine().view());
   }
 
+  /** Like {@link #records}, on the terms of {@link Engine#memoryView}. */
+  public Records recordsInMemory() {
+    return new Records(engine().memoryView());
+  }
+
   /** Like {@link #records}, for a caller that needs them long. It must {@link #release} them. */
   public KeptRecords keepRecords() {
     kept.add(new KeptRecords(records()));

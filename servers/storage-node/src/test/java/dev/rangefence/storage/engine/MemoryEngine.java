@@ -69,6 +69,28 @@ public final class MemoryEngine implements Engine {
     };
   }
 
+  /** Half of the rows count as being on disk, so that tests take both ways. */
+  @Override
+  public View memoryView() {
+    return new View() {
+      @Override
+      public byte @Nullable [] get(byte[] key) {
+        if (Arrays.hashCode(key) % 2 == 0) {
+          throw new NotInMemoryException();
+        }
+        return rows.get(key);
+      }
+
+      @Override
+      public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+        throw new NotInMemoryException();
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
   @Override
   public void checkpoint(Path folder) throws IOException {
     List<Put> all =
