@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** How far each follower has acknowledged a leader's log. It lives on the peer loop. */
+/**
+ * How far each follower has acknowledged a leader's log. Answers come on the peer loop, and the
+ * machine's loop looks for itself, since a trip to the other and back would delay every write.
+ */
 final class FollowerProgress {
   private final String self;
   private final Supplier<Membership> membership;
@@ -28,13 +31,13 @@ final class FollowerProgress {
     this.membership = membership;
   }
 
-  void watch(LogPosition position, CompletableFuture<Void> onEveryVoter) {
+  synchronized void watch(LogPosition position, CompletableFuture<Void> onEveryVoter) {
     watched = position;
     reached = onEveryVoter;
     check();
   }
 
-  void answered(String follower, Message request, Message response) {
+  synchronized void answered(String follower, Message request, Message response) {
     if (request instanceof AppendEntriesRequest append
         && response instanceof AppendEntriesResponse answer
         && answer.getSuccess()) {
@@ -45,8 +48,16 @@ final class FollowerProgress {
   }
 
   private void check() {
+    if (reached.isDone()) {
+      return;
+    }
     List<Member> voters = membership.get().voters();
-    if (!reached.isDone() && !voters.isEmpty() && voters.stream().allMatch(this::hasWatched)) {
+    for (Member voter : voters) {
+      if (!hasWatched(voter)) {
+        return;
+      }
+    }
+    if (!voters.isEmpty()) {
       reached.complete(null);
     }
   }

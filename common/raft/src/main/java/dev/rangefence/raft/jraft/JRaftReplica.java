@@ -62,10 +62,9 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public CompletableFuture<Void> onEveryVoter(LogPosition position) {
     CompletableFuture<Void> reached = new CompletableFuture<>();
-    run()
-        .ifPresent(
-            run -> group.context().loop().execute(() -> run.progress.watch(position, reached)));
-    return reached.thenRunAsync(() -> {}, group.loop());
+    CompletableFuture<Void> onLoop = reached.thenRunAsync(() -> {}, group.loop());
+    run().ifPresent(run -> run.progress.watch(position, reached));
+    return onLoop;
   }
 
   @Override
