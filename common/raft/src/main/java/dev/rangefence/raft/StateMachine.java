@@ -33,6 +33,14 @@ public interface StateMachine<C, R> {
   /** The form of commands in the log. It is used from other threads too. */
   Codec<C> codec();
 
+  /**
+   * Whether {@code command} makes the state larger, so that a full disk must refuse it. The others
+   * are taken from the disk's reserve, since only they can make room.
+   */
+  default boolean needsRoom(C command) {
+    return true;
+  }
+
   /** Forgets all state in memory, and starts from what {@code folder}, its own, holds. */
   void open(Path folder) throws IOException;
 

@@ -33,6 +33,15 @@ public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change>
     return new Write(version, List.of(new Change(key, value)));
   }
 
+  public boolean onlyDeletes() {
+    for (Change change : changes) {
+      if (change.value() != null) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public long position() {
     return changes.getFirst().key().position();
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.storage;
 
+import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.engine.RocksEngines;
 import dev.rangefence.storage.tablet.Tablets;
@@ -20,7 +21,7 @@ public final class StorageFaults {
    */
   public static int eraseGuards(Path dataFolder) throws IOException {
     int tablets = 0;
-    try (RocksEngines engines = new RocksEngines(CACHE_BYTES)) {
+    try (RocksEngines engines = new RocksEngines(CACHE_BYTES, DiskSpace.of(dataFolder, 0))) {
       for (Path folder : RocksEngines.findBelow(dataFolder)) {
         try (Engine engine = engines.open(folder)) {
           tablets += Tablets.eraseGuards(engine);

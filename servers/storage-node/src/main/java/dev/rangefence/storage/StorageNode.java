@@ -9,7 +9,9 @@ import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.raft.Consensus;
+import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.storage.engine.RocksEngines;
@@ -41,6 +43,8 @@ public final class StorageNode implements RunningNode {
 
   private StorageNode(Host host, StorageSettings settings) throws IOException {
     RocksLibrary.load(settings.folder());
+    RaftSettings raft = RaftSettings.defaults();
+    DiskSpace disk = DiskSpace.of(Folders.create(settings.folder()), raft.reserveBytes());
     consensus =
         JRaftConsensus.start(
             new Member(host.name(), host.address()),
@@ -48,8 +52,10 @@ public final class StorageNode implements RunningNode {
             host.network(),
             host.server(),
             host.newLoop("raft"),
-            RaftSettings.defaults());
-    engines = new RocksEngines(settings.cacheBytes());
+            raft,
+            disk);
+    engines = new RocksEngines(settings.cacheBytes(), disk);
+    engines.keepSpareRoomIn(settings.folder());
     readers =
         Executors.newFixedThreadPool(
             READER_THREADS, Thread.ofPlatform().name("reader-", 0).daemon().factory());

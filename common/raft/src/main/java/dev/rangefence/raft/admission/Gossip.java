@@ -40,6 +40,11 @@ public final class Gossip {
     return Optional.ofNullable(states.get(peer));
   }
 
+  /** Counts {@code peer} as silent until it next answers. */
+  public void forget(String peer) {
+    states.remove(peer);
+  }
+
   private void round() {
     ReplicaState own = replica.state();
     roster.setVoters(own.voters());

@@ -6,10 +6,11 @@ import java.util.function.LongSupplier;
 
 /**
  * The room left on a node's disk. Writes are refused while a reserve is still free, so that
- * elections, flushes and the snapshots that shorten the log can go on.
+ * deletes, elections, flushes and the snapshots that shorten the log can go on.
  */
 public final class DiskSpace {
   private static final int LARGEST_SHARE_RESERVED = 10;
+  private static final long LAST_BYTES = 1 << 20;
 
   private final LongSupplier gauge;
   private final long reserveBytes;
@@ -52,7 +53,15 @@ public final class DiskSpace {
     return claimedBytes == 0 && freeBytes - bytes >= reserveBytes - freed;
   }
 
-  /** A leader takes no new command. */
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  public long reserveBytes() {
+    return reserveBytes;
+  }
+
+  /** A leader takes no command that needs room. */
   public boolean low() {
     return freeBytes < reserveBytes;
   }
@@ -60,5 +69,10 @@ public final class DiskSpace {
   /** A follower takes no data. This comes later, so that what leaders have taken can commit. */
   public boolean exhausted() {
     return freeBytes < reserveBytes / 2;
+  }
+
+  /** A leader takes no command at all. */
+  public boolean brimful() {
+    return freeBytes < Math.min(LAST_BYTES, reserveBytes / 2);
   }
 }

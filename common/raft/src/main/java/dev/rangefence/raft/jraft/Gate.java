@@ -162,7 +162,9 @@ final class Gate {
   private boolean mayReceive(Message request) {
     return switch (request) {
       case AppendEntriesRequest append ->
-          append.getData().size() <= SMALL_APPEND_BYTES || !context.disk().exhausted();
+          !context.disk().exhausted()
+              || append.getData().size() <= SMALL_APPEND_BYTES
+              || !Commands.needRoom(append);
       case InstallSnapshotRequest _ -> true;
       case RequestVoteRequest vote -> maySupport(vote);
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();

@@ -77,7 +77,8 @@ public final class JRaftConsensus implements Consensus {
     return Optional.empty();
   }
 
-  static Consensus start(
+  /** Starts on a {@code disk} that the caller watches too. This keeps measuring it. */
+  public static Consensus start(
       Member self,
       Path folder,
       Network network,

@@ -40,7 +40,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
     if (run == null) {
       return LeaderTerm.later(group.loop(), new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
     }
-    Optional<Outcome.Reason> refusal = run.refusal();
+    Optional<Outcome.Reason> refusal = run.refusal(group.machine().needsRoom(command));
     return refusal.isPresent()
         ? LeaderTerm.later(group.loop(), new Outcome.Refused<>(refusal.get()))
         : run.leaderTerm.submit(command);

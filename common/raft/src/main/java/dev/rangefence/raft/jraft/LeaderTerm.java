@@ -51,8 +51,9 @@ final class LeaderTerm<C, R> {
     public void run(Status failure) {
       // EPERM, "not leader", is also what an entry gets that is in the log when the leader falls.
       boolean neverTaken = failure.getRaftError() == RaftError.EBUSY;
-      loop.execute(
-          () -> settle(neverTaken ? new Outcome.Refused<>(Reason.BUSY) : new Outcome.InDoubt<>()));
+      // EBUSY is also the answer of a leader that is handing over.
+      Reason why = node.isLeader(false) ? Reason.BUSY : Reason.NOT_LEADER;
+      loop.execute(() -> settle(neverTaken ? new Outcome.Refused<>(why) : new Outcome.InDoubt<>()));
     }
 
     void settle(Outcome<R> known) {
@@ -108,7 +109,7 @@ final class LeaderTerm<C, R> {
     if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES) {
       return later(loop, new Outcome.Refused<>(Reason.BUSY));
     }
-    ByteBuffer data = Commands.encode(machine.codec(), command);
+    ByteBuffer data = Commands.encode(machine, command);
     Invariant.check(data.remaining() <= Limits.MAX_FRAME_BYTES, "a command fits in one append");
     Submission submission = new Submission(command, data.remaining());
     pending.add(submission);

@@ -7,7 +7,6 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Gossip;
-import dev.rangefence.raft.admission.ReplicaState;
 import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
@@ -18,7 +17,6 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,11 +53,11 @@ final class Run<C, R> {
   private final Gossip gossip;
   private final SnapshotPolicy snapshots;
   private final Scrubber scrubber;
+  private final FullDisks fullDisks;
   private Timer ticker = Timer.NONE;
   private boolean machineOpen;
   private String reported = "";
   private volatile @Nullable String obstacle = "starting";
-  private volatile boolean majorityHasRoom = true;
 
   /**
    * Opens and checks the files. After this returns, {@link #stop} must be called.
@@ -114,6 +112,8 @@ final class Run<C, R> {
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);
+    fullDisks =
+        new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
     options = Library.options(gate, roster.founders(), context.settings());
     options.setFsm(driver);
   }
@@ -154,13 +154,18 @@ final class Run<C, R> {
   }
 
   /** Why a command would be refused now. */
-  Optional<Reason> refusal() {
+  Optional<Reason> refusal(boolean needsRoom) {
     if (!leaderTerm.leading()) {
       return Optional.of(Reason.NOT_LEADER);
-    } else if (context.disk().low() || !majorityHasRoom) {
-      return Optional.of(Reason.DISK_FULL);
     }
-    return vitals.responsive() ? Optional.empty() : Optional.of(Reason.BUSY);
+    return vitals.responsive() ? fullDisks.refusal(needsRoom) : Optional.of(Reason.BUSY);
+  }
+
+  /** Call it on the peer loop. */
+  void lostConnectionFrom(String peer) {
+    pacer.lostConnectionFrom(peer);
+    gossip.forget(peer);
+    fullDisks.tick(leaderTerm.leading());
   }
 
   @Nullable String trouble() {
@@ -181,9 +186,7 @@ final class Run<C, R> {
     if (admission.mayFollow()) {
       pacer.tick();
     }
-    if (leaderTerm.leading()) {
-      watchDisks();
-    }
+    fullDisks.tick(leaderTerm.leading());
   }
 
   private void onFork(long term, boolean rebuilt) {
@@ -210,21 +213,6 @@ final class Run<C, R> {
     if (!state.equals(reported)) {
       reported = state;
       LOG.log(Level.INFO, "group " + group.name() + ", term " + vitals.term() + ": " + state);
-    }
-  }
-
-  /** A leader refuses what a majority could not store, and makes way if only its disk is full. */
-  private void watchDisks() {
-    List<String> voters = Changes.votersOf(node);
-    long full =
-        voters.stream()
-            .flatMap(name -> gossip.stateOf(name).stream())
-            .filter(ReplicaState::full)
-            .count();
-    majorityHasRoom = 2 * (voters.size() - full) > voters.size();
-    if (context.disk().low()
-        && 2 * voters.stream().filter(changes::canLead).count() > voters.size()) {
-      voters.stream().filter(changes::canLead).findFirst().ifPresent(changes::transfer);
     }
   }
 

@@ -23,7 +23,8 @@ final class SnapshotPolicy {
 
   private static final Logger LOG = System.getLogger(SnapshotPolicy.class.getName());
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
-  private static final long WEIGHING_PAUSE_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final Duration WEIGHING_PAUSE = Duration.ofSeconds(5);
+  private static final Duration HURRIED_WEIGHING_PAUSE = Duration.ofMillis(300);
 
   private static final long SHORTEST_LOG_BYTES = 2 << 20;
   private static final int LOG_BYTES_PER_SMALL_STATE_BYTE = 4;
@@ -59,7 +60,7 @@ final class SnapshotPolicy {
 
   void tick() {
     long total = driver.logBytes();
-    if (busy || total == logBytesAtSnapshot) {
+    if (busy || total == logBytesAtSnapshot || context.disk().brimful()) {
       return;
     }
     long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
@@ -69,9 +70,15 @@ final class SnapshotPolicy {
       take(true);
     } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
       take(false);
-    } else if (context.loop().clock().nanos() - weighedNanos > WEIGHING_PAUSE_NANOS) {
+    } else if (context.disk().low() && isWeighingDue(HURRIED_WEIGHING_PAUSE)) {
+      takeIfItFrees(SHORTEST_LOG_BYTES);
+    } else if (isWeighingDue(WEIGHING_PAUSE)) {
       takeIfItFrees(replayBytes);
     }
+  }
+
+  private boolean isWeighingDue(Duration pause) {
+    return context.loop().clock().nanos() - weighedNanos > pause.toNanos();
   }
 
   private double cutAfterBytes(long stateBytes) {

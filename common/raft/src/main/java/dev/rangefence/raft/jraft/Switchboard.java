@@ -46,7 +46,7 @@ final class Switchboard {
       @Override
       public void onClosed(Closure why) {
         for (String group : groups.keySet()) {
-          runOf(group).ifPresent(run -> run.pacer.lostConnectionFrom(link.peer().name()));
+          runOf(group).ifPresent(run -> run.lostConnectionFrom(link.peer().name()));
         }
       }
     };

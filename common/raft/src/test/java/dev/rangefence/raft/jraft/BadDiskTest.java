@@ -219,6 +219,35 @@ class BadDiskTest {
     }
   }
 
+  @Test
+  void fullDisksTakeWhatNeedsNoRoom() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.nodes.forEach(node -> node.freeBytes = group.settings.reserveBytes() / 4);
+      group.await("notice", () -> group.nodes.stream().allMatch(it -> it.trouble() != null));
+      Outcome<Integer> refused = new Outcome.Refused<>(Outcome.Reason.DISK_FULL);
+      group.await("a refusal", () -> refused.equals(group.leader().submit("put", 0).join()));
+      group.await(
+          "a delete",
+          () -> group.leader().submit("delete", 10_000).join() instanceof Outcome.Applied);
+      group.await(
+          "every copy",
+          () -> group.nodes.stream().allMatch(it -> it.diary.lines.contains("delete")));
+    }
+  }
+
+  @Test
+  void oneFullDiskRefusesNothingEvenWhileItLeads() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode full = group.leader();
+      full.freeBytes = 0;
+      while (full.replica.leading()) {
+        assertThat(full.submit("put", 0).join())
+            .isNotEqualTo(new Outcome.Refused<>(Outcome.Reason.DISK_FULL));
+      }
+      group.write(5, 10_000);
+    }
+  }
+
   /** RocksDB remembers a write that found no room, and fails once more after there is some. */
   @Test
   void faultsOnAFullDiskDoNotCountAgainstTheFiles() throws IOException {

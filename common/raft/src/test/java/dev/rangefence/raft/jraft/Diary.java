@@ -36,6 +36,11 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   }
 
   @Override
+  public boolean needsRoom(Line line) {
+    return !line.text().startsWith("delete");
+  }
+
+  @Override
   public void open(Path folder) throws IOException {
     lines.clear();
   }

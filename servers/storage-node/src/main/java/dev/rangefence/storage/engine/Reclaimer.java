@@ -1,9 +1,11 @@
 package dev.rangefence.storage.engine;
 
+import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.engine.Engine.DeleteRange;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -16,6 +18,9 @@ import org.rocksdb.RocksDBException;
  * not. So it is on only while there is enough garbage to be worth that. The share is kept small:
  * flushes pile up behind a long compaction until RocksDB stops writes, and the files that it
  * replaces stay on the disk until it ends.
+ *
+ * <p>On a full disk no writes come to drive compactions, and the collector would outrun the room
+ * that is left. So there each compaction is asked for, and only if it fits.
  */
 final class Reclaimer {
   /** Blob files stay within about 1.7 times their live values. */
@@ -28,12 +33,27 @@ final class Reclaimer {
 
   private static final double LARGEST_STEP_SHARE = 0.25;
 
+  private static final double MAX_GARBAGE_SHARE_WHEN_FULL = 0.05;
+
+  /** A compaction goes through several levels, and a snapshot keeps its input for a while. */
+  private static final int FREE_BYTES_PER_STEP_BYTE = 8;
+
   private final RocksDB db;
+  private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
   private boolean collecting;
 
-  Reclaimer(RocksDB db) {
+  /** Whether there may be dead values that no compaction has met yet. */
+  private volatile boolean garbageHidden = true;
+
+  Reclaimer(RocksDB db, DiskSpace disk) {
     this.db = db;
+    this.disk = disk;
+  }
+
+  /** Any thread may call it. */
+  void noteDelete() {
+    garbageHidden = true;
   }
 
   /** Any thread may call it. */
@@ -49,17 +69,73 @@ final class Reclaimer {
         db.compactRange(db.getDefaultColumnFamily(), range.from(), range.to(), beside);
       }
     }
-    long blobBytes = db.getLongProperty("rocksdb.live-blob-file-size");
-    boolean worthIt =
-        db.getLongProperty("rocksdb.live-blob-file-garbage-size") > MAX_GARBAGE_SHARE * blobBytes;
-    if (worthIt != collecting) {
-      db.setOptions(
-          MutableColumnFamilyOptions.builder()
-              .setEnableBlobGarbageCollection(worthIt)
-              .setBlobGarbageCollectionAgeCutoff(
-                  Math.clamp(STEP_BYTES / blobBytes, SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE))
-              .build());
-      collecting = worthIt;
+    if (disk.low()) {
+      makeRoom();
+    } else if (hasGarbage(MAX_GARBAGE_SHARE) != collecting) {
+      collecting = !collecting;
+      double share = Math.clamp(STEP_BYTES / blobBytes(), SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE);
+      setCollector(collecting ? share : 0, true);
     }
+  }
+
+  private void makeRoom() throws RocksDBException {
+    if (collecting) {
+      collecting = false;
+      setCollector(0, false);
+    }
+    long roomBytes =
+        disk.freeBytes()
+            - db.getLongProperty("rocksdb.cur-size-all-mem-tables")
+            - 2 * db.getLongProperty("rocksdb.live-sst-files-size");
+    if (roomBytes > 0 && garbageHidden) {
+      garbageHidden = false;
+      compactAll();
+    } else if (roomBytes > 0 && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL)) {
+      collectOnce(roomBytes);
+    }
+  }
+
+  /** The collector counts in files, so a step is at least one, if that fits. */
+  private void collectOnce(long roomBytes) throws RocksDBException {
+    long files = db.getLongProperty("rocksdb.num-blob-files");
+    double roomInFiles = (double) roomBytes * files / blobBytes();
+    if (roomInFiles > 2) {
+      setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), false);
+      try {
+        compactAll();
+      } finally {
+        setCollector(0, false);
+      }
+    }
+  }
+
+  private void compactAll() throws RocksDBException {
+    try (CompactRangeOptions everyLevel =
+        new CompactRangeOptions()
+            .setExclusiveManualCompaction(false)
+            .setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized)) {
+      db.compactRange(db.getDefaultColumnFamily(), null, null, everyLevel);
+    }
+  }
+
+  /**
+   * @param share of the blob files that each compaction rewrites
+   * @param unasked whether RocksDB starts compactions for this, past files with no garbage too
+   */
+  private void setCollector(double share, boolean unasked) throws RocksDBException {
+    db.setOptions(
+        MutableColumnFamilyOptions.builder()
+            .setEnableBlobGarbageCollection(share > 0)
+            .setBlobGarbageCollectionAgeCutoff(share)
+            .setBlobGarbageCollectionForceThreshold(unasked ? 0 : 1)
+            .build());
+  }
+
+  private boolean hasGarbage(double share) throws RocksDBException {
+    return db.getLongProperty("rocksdb.live-blob-file-garbage-size") > share * blobBytes();
+  }
+
+  private long blobBytes() throws RocksDBException {
+    return db.getLongProperty("rocksdb.live-blob-file-size");
   }
 }

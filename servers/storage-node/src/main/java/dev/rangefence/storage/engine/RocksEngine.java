@@ -1,6 +1,7 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -13,6 +14,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.Options;
@@ -36,6 +38,8 @@ final class RocksEngine implements Engine {
   private final Path scratch;
   private final Options options;
   private final WriteOptions writes;
+  private final DiskSpace disk;
+  private final Consumer<RocksEngine> onClose;
 
   /** Read-locked by each open view, because RocksDB crashes if it is closed under a reader. */
   private final StampedLock inUse = new StampedLock();
@@ -44,15 +48,23 @@ final class RocksEngine implements Engine {
   private RocksDB db;
   private Reclaimer reclaimer;
 
-  RocksEngine(Path folder, Options options, WriteOptions writes, ScheduledExecutorService janitor)
+  RocksEngine(
+      Path folder,
+      Options options,
+      WriteOptions writes,
+      ScheduledExecutorService janitor,
+      DiskSpace disk,
+      Consumer<RocksEngine> onClose)
       throws IOException {
+    this.disk = disk;
+    this.onClose = onClose;
     this.live = folder.resolve(FOLDER);
     this.scratch = folder.resolve(FOLDER + ".scratch");
     this.options = options;
     this.writes = writes;
     Folders.delete(scratch);
     db = openDatabase();
-    reclaimer = new Reclaimer(db);
+    reclaimer = new Reclaimer(db, disk);
     reclaiming = janitor.scheduleWithFixedDelay(this::reclaim, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -79,6 +91,8 @@ final class RocksEngine implements Engine {
       for (Edit edit : edits) {
         if (edit instanceof DeleteRange range) {
           reclaimer.noteDeleted(range);
+        } else if (edit instanceof Delete) {
+          reclaimer.noteDelete();
         }
       }
     } catch (RocksDBException e) {
@@ -118,7 +132,7 @@ final class RocksEngine implements Engine {
     try {
       replaceFiles(checkpoint);
       db = openDatabase();
-      reclaimer = new Reclaimer(db);
+      reclaimer = new Reclaimer(db, disk);
     } finally {
       inUse.unlockWrite(stamp);
     }
@@ -127,7 +141,20 @@ final class RocksEngine implements Engine {
   @Override
   public void close() {
     reclaiming.cancel(false);
+    onClose.accept(this);
     inUse.unlockWrite(closeDatabase());
+  }
+
+  /** What a flush would write now. Any thread. */
+  long unflushedBytes() {
+    long stamp = inUse.readLock();
+    try {
+      return db.isOwningHandle() ? db.getLongProperty("rocksdb.cur-size-all-mem-tables") : 0;
+    } catch (RocksDBException closing) {
+      return 0;
+    } finally {
+      inUse.unlockRead(stamp);
+    }
   }
 
   /** Returns with the write lock held. */

@@ -1,11 +1,15 @@
 package dev.rangefence.storage.engine;
 
+import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -41,7 +45,15 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("reclaimer").daemon().factory());
 
-  public RocksEngines(long cacheBytes) {
+  private final ScheduledExecutorService spareKeeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("spare-room").daemon().factory());
+  private final Set<RocksEngine> open = ConcurrentHashMap.newKeySet();
+  private final DiskSpace disk;
+
+  /** The engines' folders must be on {@code disk}. */
+  public RocksEngines(long cacheBytes, DiskSpace disk) {
+    this.disk = disk;
     blocks = new LRUCache(cacheBytes);
     options =
         new Options()
@@ -50,9 +62,6 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setEnableBlobFiles(true)
             .setMinBlobSize(SMALLEST_BLOB_BYTES)
             .setBlobFileSize(MEMTABLE_BYTES)
-            // While the Reclaimer has it on, the collector goes on, past old files with no garbage
-            // too.
-            .setBlobGarbageCollectionForceThreshold(0)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setWriteBufferSize(MEMTABLE_BYTES)
@@ -85,12 +94,26 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
 
   @Override
   public Engine open(Path folder) throws IOException {
-    return new RocksEngine(folder, options, writes, janitor);
+    RocksEngine engine = new RocksEngine(folder, options, writes, janitor, disk, open::remove);
+    open.add(engine);
+    return engine;
+  }
+
+  /** Keeps {@link SpareRoom} in {@code folder} from now on. */
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs until the executor is closed.
+  public void keepSpareRoomIn(Path folder) {
+    SpareRoom spare = new SpareRoom(folder, disk);
+    spareKeeper.scheduleWithFixedDelay(
+        () -> spare.tend(open.stream().mapToLong(RocksEngine::unflushedBytes).sum()),
+        0,
+        100,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Every engine must be closed first. */
   @Override
   public void close() {
+    spareKeeper.close();
     janitor.close();
     writes.close();
     options.close();

@@ -133,31 +133,65 @@ final class Committer {
   }
 
   private void submitEntry() {
+    List<Waiting<Write>> someWrites = new ArrayList<>();
+    for (long bytes = 0;
+        mayTakeWrite() && bytes < Math.min(ENTRY_BYTES, PIPELINE_BYTES - pipelineBytes);
+        bytes += someWrites.getLast().request().cost()) {
+      someWrites.add(takeWrite());
+    }
+    List<Waiting<Install>> someInstalls = new ArrayList<>();
+    while (!installs.isEmpty() && someInstalls.size() < INSTALLS_PER_ENTRY) {
+      someInstalls.add(installs.remove());
+    }
+    submit(someWrites, someInstalls);
+  }
+
+  private void submit(List<Waiting<Write>> someWrites, List<Waiting<Install>> someInstalls) {
     Changes changes = new Changes(new ArrayList<>(), new ArrayList<>());
-    List<CompletableFuture<Reply>> replies = new ArrayList<>();
     long before = pipelineBytes;
-    while (mayTakeWrite() && pipelineBytes - before < ENTRY_BYTES) {
-      Waiting<Write> next = takeWrite();
-      pipelineBytes += next.request().cost();
-      changes.writes().add(next.request());
-      replies.add(next.reply());
+    for (Waiting<Write> write : someWrites) {
+      changes.writes().add(write.request());
+      pipelineBytes += write.request().cost();
     }
-    while (!installs.isEmpty() && changes.installs().size() < INSTALLS_PER_ENTRY) {
-      Waiting<Install> next = installs.remove();
-      changes.installs().add(next.request());
-      replies.add(next.reply());
-    }
+    someInstalls.forEach(install -> changes.installs().add(install.request()));
     long bytes = pipelineBytes - before;
     entriesInFlight++;
     term.submit(changes)
         .thenAccept(outcome -> {
           entriesInFlight--;
           pipelineBytes -= bytes;
-          for (int i = 0; i < replies.size(); i++) {
-            replies.get(i).complete(reply(outcome, i));
+          if (outcome instanceof Outcome.Refused<Result>(Outcome.Reason reason)
+              && reason == Outcome.Reason.DISK_FULL
+              && changes.needsRoom()
+              && !term.isOver()) {
+            submitWhatNeedsNoRoom(someWrites, someInstalls);
+          } else {
+            answer(someWrites, 0, outcome);
+            answer(someInstalls, someWrites.size(), outcome);
           }
           flush();
         });
+  }
+
+  private void submitWhatNeedsNoRoom(
+      List<Waiting<Write>> someWrites, List<Waiting<Install>> someInstalls) {
+    List<Waiting<Write>> deletes = new ArrayList<>();
+    for (Waiting<Write> write : someWrites) {
+      if (write.request().onlyDeletes()) {
+        deletes.add(write);
+      } else {
+        write.reply().complete(new Shed(WriteResult.Reason.DISK_FULL));
+      }
+    }
+    if (!deletes.isEmpty() || !someInstalls.isEmpty()) {
+      submit(deletes, someInstalls);
+    }
+  }
+
+  private void answer(List<? extends Waiting<?>> requests, int first, Outcome<Result> outcome) {
+    for (int i = 0; i < requests.size(); i++) {
+      requests.get(i).reply().complete(reply(outcome, first + i));
+    }
   }
 
   private Reply reply(Outcome<Result> outcome, int index) {

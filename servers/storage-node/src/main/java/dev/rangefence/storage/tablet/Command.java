@@ -16,6 +16,15 @@ import java.util.List;
  * generation, so a late or repeated one changes nothing. Tags 0 and 22 belong to {@link Format1}.
  */
 public sealed interface Command {
+  /** Deletes, installs and the steps that send a tablet away get past a full disk. */
+  default boolean needsRoom() {
+    return switch (this) {
+      case Changes changes -> !changes.writes().stream().allMatch(Write::onlyDeletes);
+      case Open _, Import _ -> true;
+      default -> false;
+    };
+  }
+
   /** What applying a command yields: whether it took effect, and for {@link Changes}, replies. */
   record Result(boolean accepted, List<Reply> replies) {}
 

@@ -66,6 +66,11 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   }
 
   @Override
+  public boolean needsRoom(Command command) {
+    return command.needsRoom();
+  }
+
+  @Override
   public void open(Path folder) throws IOException {
     engine = engines.open(folder);
     load();

@@ -3,6 +3,7 @@ package dev.rangefence.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.raft.disk.DiskSpace;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -26,7 +27,11 @@ final class RocksEngineTest {
   private static final int KEYS = 200;
   private static final byte[] COUNT = {(byte) 0xff};
 
-  private final RocksEngines engines = new RocksEngines(8 << 20);
+  private static final long RESERVE_BYTES = 64 << 20;
+
+  private volatile long freeBytes = Long.MAX_VALUE;
+  private final DiskSpace disk = new DiskSpace(() -> freeBytes, RESERVE_BYTES);
+  private final RocksEngines engines = new RocksEngines(8 << 20, disk);
   private Engine engine;
   @TempDir Path folder;
 
@@ -105,6 +110,38 @@ final class RocksEngineTest {
     }
     assertThat(engine.get(key(5))).isEqualTo(value(5));
     assertThat(engine.get(key(6))).isNull();
+  }
+
+  @Test
+  @Timeout(60)
+  void onAFullDiskTheSpaceOfAFewDeletesComesBackWithNoFurtherWrites() throws Exception {
+    for (int i = 0; i < KEYS; i++) {
+      write(i);
+      if (i % 20 == 19) {
+        checkpoint();
+      }
+    }
+    freeBytes = RESERVE_BYTES - 1;
+    disk.measure();
+    for (int i = 0; i < KEYS; i += 5) {
+      engine.write(List.of(new Engine.Delete(key(i))));
+    }
+    while (blobBytes() > 0.9 * KEYS * VALUE_BYTES) {
+      Thread.sleep(50);
+    }
+    assertThat(engine.get(key(5))).isNull();
+    assertThat(engine.get(key(6))).isEqualTo(value(6));
+  }
+
+  @Test
+  void spareRoomIsGivenBackWhenAnotherProgramFillsTheDisk() {
+    SpareRoom spare = new SpareRoom(folder, disk);
+    spare.tend(0);
+    assertThat(folder.resolve("spare-room")).isNotEmptyFile();
+    freeBytes = 0;
+    disk.measure();
+    spare.tend(0);
+    assertThat(folder.resolve("spare-room")).doesNotExist();
   }
 
   private void write(int i) {

@@ -9,6 +9,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.raft.Entry;
+import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.StorageFaults;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.engine.RocksEngines;
@@ -59,7 +60,8 @@ final class TabletMachineTest {
   private static final Bytes LARGE = Bytes.wrap(new byte[20_000]);
   private static final Reply APPLIED = new Written(new WriteResult.Applied());
 
-  private final RocksEngines engines = new RocksEngines(8 << 20);
+  private final RocksEngines engines =
+      new RocksEngines(8 << 20, new DiskSpace(() -> Long.MAX_VALUE, 0));
   private final TabletMachine one = new TabletMachine(1, engines, _ -> {});
   private final TabletMachine two = new TabletMachine(2, engines, _ -> {});
   @TempDir Path folder;

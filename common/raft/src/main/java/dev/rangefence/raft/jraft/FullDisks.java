@@ -1,0 +1,71 @@
+package dev.rangefence.raft.jraft;
+
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Outcome.Reason;
+import dev.rangefence.raft.admission.Gossip;
+import dev.rangefence.raft.admission.ReplicaState;
+import dev.rangefence.raft.disk.DiskSpace;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a leader does about full disks in its group. While a majority has room, nothing is refused:
+ * a leader whose own disk is full makes way, and sends its callers on. Otherwise it takes only the
+ * commands that need no room.
+ */
+final class FullDisks {
+  private static final long NUDGE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final DiskSpace disk;
+  private final Gossip gossip;
+  private final Changes changes;
+  private final Clock clock;
+  private final Runnable nudge;
+  private long nudgedNanos;
+  private volatile boolean majorityHasRoom = true;
+  private volatile boolean peersHaveRoom;
+
+  /** {@code nudge} puts an empty entry through the log. */
+  FullDisks(DiskSpace disk, Gossip gossip, Changes changes, Clock clock, Runnable nudge) {
+    this.disk = disk;
+    this.gossip = gossip;
+    this.changes = changes;
+    this.clock = clock;
+    this.nudge = nudge;
+    this.nudgedNanos = clock.nanos();
+  }
+
+  /** Any thread may ask. */
+  Optional<Reason> refusal(boolean needsRoom) {
+    if (needsRoom ? disk.low() : disk.brimful()) {
+      return Optional.of(peersHaveRoom ? Reason.NOT_LEADER : Reason.DISK_FULL);
+    }
+    return needsRoom && !majorityHasRoom ? Optional.of(Reason.DISK_FULL) : Optional.empty();
+  }
+
+  /** Call it on the peer loop, on followers too, so that a new leader knows at once. */
+  void tick(boolean leading) {
+    List<String> voters = changes.membership().voters().stream().map(Member::name).toList();
+    List<ReplicaState> peers =
+        voters.stream().flatMap(name -> gossip.stateOf(name).stream()).toList();
+    List<String> successors = voters.stream().filter(changes::canLead).toList();
+    long full = peers.stream().filter(ReplicaState::full).count();
+    majorityHasRoom = full == 0 || 2 * (1 + peers.size() - full) > voters.size();
+    peersHaveRoom = 2 * (peers.size() - full) > voters.size();
+    if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
+      changes.transfer(successors.getFirst());
+    } else if (leading && (disk.low() || full > 0)) {
+      allowSnapshots();
+    }
+  }
+
+  /** A snapshot keeps dead files on the disk, and only a new entry allows the next snapshot. */
+  private void allowSnapshots() {
+    if (clock.nanos() - nudgedNanos >= NUDGE_PAUSE_NANOS && !disk.brimful()) {
+      nudgedNanos = clock.nanos();
+      nudge.run();
+    }
+  }
+}
