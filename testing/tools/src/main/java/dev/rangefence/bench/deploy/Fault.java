@@ -16,7 +16,11 @@ public enum Fault {
   /** The server is frozen for a tenth of each half second: too briefly to be taken for dead. */
   SLOW_CACHE(Duration.ofSeconds(12)),
 
-  KILL_CONTROLLERS(Duration.ofSeconds(61));
+  KILL_CONTROLLERS(Duration.ofSeconds(61)),
+  KILL_STORAGE(Duration.ofSeconds(12)),
+  PAUSE_STORAGE(Duration.ofSeconds(12)),
+  /** The node is started again at once. It replays its log, catches up, and is given a lead. */
+  RESTART_STORAGE(Duration.ofSeconds(40));
 
   private static final Duration FREEZE = Duration.ofMillis(100);
   private static final Duration THAW = Duration.ofMillis(400);
@@ -30,14 +34,26 @@ public enum Fault {
 
   /** Whether it strikes one cache server, whose ranges are then timed apart from the others. */
   public boolean hasVictim() {
-    return this != KILL_CONTROLLERS;
+    return role() == Role.CACHE;
+  }
+
+  Role role() {
+    return switch (this) {
+      case KILL_CACHE, PAUSE_CACHE, SLOW_CACHE -> Role.CACHE;
+      case KILL_CONTROLLERS -> Role.CONTROLLER;
+      case KILL_STORAGE, PAUSE_STORAGE, RESTART_STORAGE -> Role.STORAGE;
+    };
   }
 
   /** Returns once the fault is in place, or when {@code time} is up if it needs keeping up. */
   void strike(LocalCluster cluster, LocalNode victim, Duration time) {
     switch (this) {
-      case KILL_CACHE -> victim.kill();
-      case PAUSE_CACHE -> victim.pause();
+      case KILL_CACHE, KILL_STORAGE -> victim.kill();
+      case PAUSE_CACHE, PAUSE_STORAGE -> victim.pause();
+      case RESTART_STORAGE -> {
+        victim.kill();
+        victim.start();
+      }
       case SLOW_CACHE -> stutter(victim, time);
       case KILL_CONTROLLERS ->
           cluster.nodes(Role.CONTROLLER).parallelStream().forEach(LocalNode::kill);
@@ -45,8 +61,9 @@ public enum Fault {
   }
 
   void repair(LocalCluster cluster, LocalNode victim) {
-    List<LocalNode> struck = hasVictim() ? List.of(victim) : cluster.nodes(Role.CONTROLLER);
-    if (this == PAUSE_CACHE) {
+    List<LocalNode> struck =
+        this == KILL_CONTROLLERS ? cluster.nodes(Role.CONTROLLER) : List.of(victim);
+    if (this == PAUSE_CACHE || this == PAUSE_STORAGE) {
       victim.resume();
     }
     struck.forEach(LocalNode::start);

@@ -1,5 +1,8 @@
 package dev.rangefence.bench.deploy;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.bench.driver.Endpoint;
 import dev.rangefence.bench.driver.Library;
 import dev.rangefence.bench.load.Count;
@@ -13,10 +16,12 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.postgres.PostgresAdmin;
+import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +39,7 @@ public final class OwnCluster implements Deployment {
   private final LocalCluster cluster;
   private final RunningCluster running;
   private final @Nullable Path logFolder;
+  private @Nullable LocalNode struck;
 
   /**
    * If {@code spec} has gateways, the clients go through them. If it has no cache server, they
@@ -98,11 +104,17 @@ public final class OwnCluster implements Deployment {
 
   /** Blocks for up to {@code time}. */
   public void strike(Fault fault, Duration time) {
-    fault.strike(cluster, victim(), time);
+    struck = fault.role() == Role.STORAGE ? busiestStorageLeader() : victim();
+    fault.strike(cluster, struck, time);
   }
 
   public void repair(Fault fault) {
-    fault.repair(cluster, victim());
+    fault.repair(cluster, requireNonNull(struck));
+  }
+
+  private LocalNode busiestStorageLeader() {
+    List<StorageOverview.Node> nodes = cluster.access().storage().overview().join().nodes();
+    return cluster.node(Collections.max(nodes, comparingInt(StorageOverview.Node::leads)).name());
   }
 
   private LocalNode victim() {
