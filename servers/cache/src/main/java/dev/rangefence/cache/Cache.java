@@ -65,7 +65,7 @@ public final class Cache {
     this.shared =
         new Shared(
             ownership,
-            new Entries(settings.memoryBytes(), loops),
+            new Entries(settings.memoryBytes(), settings.indexBytes(), loops),
             new KeySets(),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes()),

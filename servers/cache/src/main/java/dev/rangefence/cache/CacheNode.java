@@ -11,14 +11,17 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Cache} on real threads and sockets. */
 public final class CacheNode implements RunningNode {
   private static final int CLOSE_SECONDS = 5;
+  private static final Duration HEAP_REVIEW = Duration.ofSeconds(1);
 
   private final Host host;
   private final CacheSettings settings;
@@ -92,6 +95,21 @@ public final class CacheNode implements RunningNode {
     if (stores instanceof ExternalStorage database) {
       database.belongTo(cluster);
     }
+  }
+
+  /** Tells {@code listener} how large the heap should be, whenever the tables have changed that. */
+  public void watchHeapNeed(LongConsumer listener) {
+    long[] told = {settings.heapBytes(0)};
+    leaseLoop.execute(() ->
+        leaseLoop.every(
+            HEAP_REVIEW,
+            () -> {
+              long needed = settings.heapBytes(cache().shared().entries().heapBytes());
+              if (Math.abs(needed - told[0]) > told[0] / 16) {
+                told[0] = needed;
+                listener.accept(needed);
+              }
+            }));
   }
 
   /** The cache of the moment: there is a new one for each cluster that the server follows. */

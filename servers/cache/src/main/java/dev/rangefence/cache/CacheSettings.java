@@ -9,8 +9,10 @@ import dev.rangefence.cache.memory.Entries;
  * @param loops the number of threads that serve links and keys. A value is cached only if four for
  *     each thread would fit in the memory.
  * @param handoverBytes the most that is copied from a range's last owner; 0 lets ranges arrive cold
+ * @param maxHeapBytes the size that the heap can reach, if the server has it to itself, or else 0
  */
-public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
+public record CacheSettings(long memoryBytes, int loops, long handoverBytes, long maxHeapBytes) {
+  private static final long HEAP_FOR_REQUESTS = 96 << 20;
   private static final int MAX_LOOPS = 256;
 
   public CacheSettings {
@@ -31,6 +33,10 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
     }
   }
 
+  public CacheSettings(long memoryBytes, int loops, long handoverBytes) {
+    this(memoryBytes, loops, handoverBytes, 0);
+  }
+
   /** 1 GiB, a thread for each core up to eight, and no limit on a hand-over but the memory. */
   public static CacheSettings defaults() {
     return new CacheSettings(
@@ -38,23 +44,34 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
   }
 
   public CacheSettings withMemoryBytes(long bytes) {
-    return new CacheSettings(bytes, loops, handoverBytes);
+    return new CacheSettings(bytes, loops, handoverBytes, maxHeapBytes);
   }
 
   public CacheSettings withLoops(int count) {
-    return new CacheSettings(memoryBytes, count, handoverBytes);
+    return new CacheSettings(memoryBytes, count, handoverBytes, maxHeapBytes);
   }
 
   public CacheSettings withHandoverBytes(long bytes) {
-    return new CacheSettings(memoryBytes, loops, bytes);
+    return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes);
+  }
+
+  /** A heap with room for garbage, read leases and requests, beside tables of that size. */
+  public long heapBytes(long tableBytes) {
+    return HEAP_FOR_REQUESTS + leaseTableBytes() + memoryBytes / 8 + tableBytes + tableBytes / 4;
   }
 
   /**
-   * A heap with room for the largest index, lease table, key sets and listings, and for requests
-   * passing through.
+   * The index and the key sets count against the memory, but lie on the heap. The smallest entries
+   * need half of the memory for them, and get it if the heap has that much to spare.
    */
-  public long heapBytes() {
-    return (96 << 20) + memoryBytes / 8 + leaseTableBytes() + keySetBytes() + listingBytes();
+  private long tableBytes() {
+    long spareBytes = maxHeapBytes / 2 - HEAP_FOR_REQUESTS - leaseTableBytes() - listingBytes();
+    return Math.clamp(spareBytes, memoryBytes / 6, memoryBytes / 2);
+  }
+
+  /** The heap that the index may take. */
+  long indexBytes() {
+    return tableBytes() - keySetBytes();
   }
 
   /** The heap that the table of read leases may take. */
@@ -64,7 +81,7 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes) {
 
   /** The heap that the sets of existing keys may take (C9). */
   long keySetBytes() {
-    return memoryBytes / 32;
+    return tableBytes() / 3;
   }
 
   /** The heap that cached listings may take (B4). */

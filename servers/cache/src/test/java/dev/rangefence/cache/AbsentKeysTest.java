@@ -109,6 +109,19 @@ final class AbsentKeysTest extends Story {
     assertThat(keys.stream().filter(reader::rulesOut).count()).isZero();
   }
 
+  @Test
+  void aServerWithHeapToSpareKnowsAKeyForEveryHundredBytesOfItsMemory() {
+    IntStream.range(0, 40_000).forEach(i -> seed("{one slice}" + i, "v"));
+    Node small = node("small", new CacheSettings(4 << 20, 2, 0, 1L << 30));
+    move(a, small);
+    RawClient reader = clientOf(small);
+    list(reader);
+
+    IntStream.range(0, 100).forEach(i -> await(reader.get("{one slice}never written" + i)));
+
+    assertThat(storage.reads()).isEqualTo(readsBefore);
+  }
+
   private void list(RawClient reader) {
     IntStream.range(0, 10).forEach(i -> await(reader.get("not found, on each of the loops " + i)));
     world.runFor(Duration.ofSeconds(2));

@@ -68,7 +68,11 @@ final class HitPathRaceTest {
    */
   @Test
   void readersNeverSeeRemovedOrRecycledEntries() throws Exception {
-    Entries entries = new Entries(Entries.MIN_PARTITION_BYTES, List.<Executor>of(Runnable::run));
+    Entries entries =
+        new Entries(
+            Entries.MIN_PARTITION_BYTES,
+            Entries.MIN_PARTITION_BYTES / 8,
+            List.<Executor>of(Runnable::run));
     List<Key> keys = IntStream.range(0, 2000).mapToObj(i -> Key.of("{" + i % 3 + "}" + i)).toList();
     AtomicLongArray floors = new AtomicLongArray(keys.size());
     try (ExecutorService threads = Executors.newCachedThreadPool()) {

@@ -40,8 +40,12 @@ public final class Entries {
   private final List<Partition> partitions = new ArrayList<>();
   private final Cleaner.Cleanable memory;
 
-  /** Takes memory only as entries arrive. There is one partition for each of {@code threads}. */
-  public Entries(long limitBytes, List<? extends Executor> threads) {
+  /**
+   * Takes memory only as entries arrive. There is one partition for each of {@code threads}.
+   *
+   * @param indexBytes how much of the limit the index may take, which is on the heap
+   */
+  public Entries(long limitBytes, long indexBytes, List<? extends Executor> threads) {
     long shareBytes = limitBytes / threads.size();
     int segmentBytes =
         (int) Math.min(Index.MAX_SEGMENT_BYTES, Long.highestOneBit(shareBytes / MIN_SEGMENTS));
@@ -49,7 +53,8 @@ public final class Entries {
     index = new Index(addressById);
     pool = new SegmentPool(limitBytes, segmentBytes, pins, addressById);
     for (Executor thread : threads) {
-      partitions.add(new Partition(index, pool, partitions, thread));
+      partitions.add(
+          new Partition(index, pool, indexBytes / Index.MAX_BYTES_PER_ENTRY, partitions, thread));
     }
     memory = CLEANER.register(this, pool::close);
   }
@@ -120,6 +125,11 @@ public final class Entries {
 
   public long evictions() {
     return partitions.stream().mapToLong(Partition::evictions).sum();
+  }
+
+  /** The part of {@link #bytes} that is on the heap. */
+  public long heapBytes() {
+    return pool.heapBytes();
   }
 
   /** All the memory that is held, the index included. */

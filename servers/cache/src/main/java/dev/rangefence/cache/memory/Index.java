@@ -30,6 +30,10 @@ final class Index {
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
 
   static final int MAX_SEGMENT_BYTES = Entry.ALIGNMENT << OFFSET_BITS;
+
+  /** An entry's share of a table that has just doubled, and its ghost. */
+  static final int MAX_BYTES_PER_ENTRY = 26;
+
   static final int MAX_SEGMENTS = 1 << SEGMENT_BITS;
 
   /** The start of segment 0, under a hash that only keeps it from being an empty slot. */

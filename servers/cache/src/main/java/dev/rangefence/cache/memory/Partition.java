@@ -35,11 +35,9 @@ public final class Partition {
 
   private static final int COMPACTION_CHOICES = 64;
 
-  /** Allowing one entry for this much of the limit keeps the index within an eighth of it. */
-  private static final int LIMIT_BYTES_PER_ENTRY = 256;
-
   private final Index index;
   private final SegmentPool pool;
+  private final long maxEntries;
   private final List<Partition> all;
   private final Executor thread;
   private final SegmentQueue probation = new SegmentQueue();
@@ -53,10 +51,13 @@ public final class Partition {
   private long entries;
   private long evictions;
 
-  /** {@code all} are the partitions that share the pool, this one included. */
-  Partition(Index index, SegmentPool pool, List<Partition> all, Executor thread) {
+  /**
+   * {@code all} are the partitions that share the pool and {@code maxEntries}, this one included.
+   */
+  Partition(Index index, SegmentPool pool, long maxEntries, List<Partition> all, Executor thread) {
     this.index = index;
     this.pool = pool;
+    this.maxEntries = maxEntries;
     this.all = all;
     this.thread = thread;
   }
@@ -124,7 +125,7 @@ public final class Partition {
     for (Partition partition : all) {
       total += partition.entries;
     }
-    return total >= pool.limitBytes() / LIMIT_BYTES_PER_ENTRY;
+    return total >= maxEntries;
   }
 
   /**

@@ -63,6 +63,10 @@ final class SegmentPool {
     }
   }
 
+  long heapBytes() {
+    return heapBytes.get();
+  }
+
   long heldBytes() {
     return allocatedBytes + heapBytes.get();
   }

@@ -34,7 +34,7 @@ final class EntriesTest {
   @BeforeEach
   @BeforeTry
   void startEmpty() {
-    entries = new Entries(LIMIT, List.<Executor>of(Runnable::run));
+    entries = new Entries(LIMIT, LIMIT / 3, List.<Executor>of(Runnable::run));
     partition = entries.partition(0);
   }
 
@@ -85,6 +85,14 @@ final class EntriesTest {
     assertThat(hotMisses).as("each is missed about once").isLessThan(hot * 3 / 2);
     assertThat(entries.bytes()).isLessThan(LIMIT + LIMIT / 100);
     assertThat(entries.count()).isGreaterThan(fit * 2L / 3);
+  }
+
+  @Test
+  void theSmallestEntriesFillTheMemoryToo() {
+    for (int i = 0; i < LIMIT / 32; i++) {
+      put("key " + i, 20);
+    }
+    assertThat(entries.bytes()).isBetween(LIMIT * 85L / 100, (long) LIMIT);
   }
 
   @Test
@@ -150,7 +158,7 @@ final class EntriesTest {
   @Test
   void oneTagCanTakeAllTheMemoryAndGivesItBack() {
     Queue<Runnable> tasks = new ArrayDeque<>();
-    entries = new Entries(8L * LIMIT, Collections.<Executor>nCopies(8, tasks::add));
+    entries = new Entries(8L * LIMIT, LIMIT, Collections.<Executor>nCopies(8, tasks::add));
     int fit = 8 * LIMIT / 1100;
 
     for (String prefix : List.of("spread-", "{one}", "spread again-", "{two}")) {

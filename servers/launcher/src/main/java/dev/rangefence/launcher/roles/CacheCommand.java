@@ -41,13 +41,18 @@ public final class CacheCommand extends MemberCommand {
   @Override
   Starter prepare() {
     store.check();
-    CacheSettings settings = new CacheSettings(memoryBytes, threads, handoverBytes);
+    CacheSettings settings =
+        new CacheSettings(memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory());
     MachineMemory.require(
         "a cache server",
         "--memory",
         memoryBytes,
-        bytes -> bytes + new CacheSettings(bytes, 1, handoverBytes).heapBytes());
-    HeapLimit.aimFor(settings.heapBytes());
-    return process -> CacheNode.start(process.host(), settings, () -> store.open(process.host()));
+        bytes -> bytes + new CacheSettings(bytes, 1, handoverBytes).heapBytes(0));
+    HeapLimit.aimFor(settings.heapBytes(0));
+    return process -> {
+      CacheNode node = CacheNode.start(process.host(), settings, () -> store.open(process.host()));
+      node.watchHeapNeed(HeapLimit::aimFor);
+      return node;
+    };
   }
 }

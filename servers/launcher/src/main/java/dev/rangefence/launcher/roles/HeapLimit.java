@@ -25,6 +25,6 @@ final class HeapLimit {
   }
 
   static boolean isChosenByUser(VMOption option) {
-    return option.getOrigin() != Origin.DEFAULT && option.getOrigin() != Origin.ERGONOMIC;
+    return option.getOrigin() != Origin.DEFAULT && option.getOrigin() != Origin.ERGONOMIC && option.getOrigin() != Origin.MANAGEMENT;
   }
 }
