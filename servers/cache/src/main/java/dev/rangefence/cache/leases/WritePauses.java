@@ -4,12 +4,9 @@ import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.LongStream;
 
 /**
  * Holds new writes back for readers whose snapshots they keep spoiling (S5). Any thread.
@@ -29,9 +26,11 @@ public final class WritePauses {
   /** One request for a pause. */
   public static final class Pause {
     private final long[] positions;
+    private long number;
 
+    /** A position may be named twice, and is then paused twice. */
     public Pause(long[] positions) {
-      this.positions = LongStream.of(positions).distinct().toArray();
+      this.positions = positions;
     }
 
     public int size() {
@@ -41,10 +40,12 @@ public final class WritePauses {
 
   /** A position with at least one pause. */
   private static final class Gate {
-    final Set<Pause> pauses = new HashSet<>();
+    int pauses;
 
-    /** Those of the pauses that the held writes wait for. */
-    final Set<Pause> awaited = new HashSet<>();
+    /** How many of them the held writes wait for: those numbered up to {@link #lastAwaited}. */
+    int awaited;
+
+    long lastAwaited;
 
     /** Bounded by the server's limit on waiting writes. */
     final List<Runnable> held = new ArrayList<>();
@@ -52,6 +53,7 @@ public final class WritePauses {
 
   private final Map<Long, Gate> gates = new HashMap<>();
   private volatile boolean any;
+  private long lastNumber;
 
   /** Runs {@code write} on {@code loop}, once it is the writers' turn at {@code position}. */
   public void pass(long position, Loop loop, Runnable write) {
@@ -66,7 +68,8 @@ public final class WritePauses {
       return false;
     }
     if (gate.held.isEmpty()) {
-      gate.awaited.addAll(gate.pauses);
+      gate.awaited = gate.pauses;
+      gate.lastAwaited = lastNumber;
     }
     gate.held.add(release);
     return true;
@@ -74,8 +77,9 @@ public final class WritePauses {
 
   /** The caller must {@link #end} it, once, within {@link #TERM}. */
   public synchronized void begin(Pause pause) {
+    pause.number = ++lastNumber;
     for (long position : pause.positions) {
-      gates.computeIfAbsent(position, _ -> new Gate()).pauses.add(pause);
+      gates.computeIfAbsent(position, _ -> new Gate()).pauses++;
     }
     any = !gates.isEmpty();
   }
@@ -83,13 +87,11 @@ public final class WritePauses {
   public synchronized void end(Pause pause) {
     for (long position : pause.positions) {
       Gate gate = Objects.requireNonNull(gates.get(position));
-      gate.pauses.remove(pause);
-      gate.awaited.remove(pause);
-      if (gate.awaited.isEmpty()) {
+      if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
         gate.held.forEach(Runnable::run);
         gate.held.clear();
       }
-      if (gate.pauses.isEmpty()) {
+      if (--gate.pauses == 0) {
         gates.remove(position);
       }
     }

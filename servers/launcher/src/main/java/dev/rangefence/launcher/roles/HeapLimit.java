@@ -25,6 +25,8 @@ final class HeapLimit {
   }
 
   static boolean isChosenByUser(VMOption option) {
-    return option.getOrigin() != Origin.DEFAULT && option.getOrigin() != Origin.ERGONOMIC && option.getOrigin() != Origin.MANAGEMENT;
+    return option.getOrigin() != Origin.DEFAULT
+        && option.getOrigin() != Origin.ERGONOMIC
+        && option.getOrigin() != Origin.MANAGEMENT;
   }
 }
