@@ -15,4 +15,9 @@ public record Page(List<Entry> entries, @Nullable Cursor next) {
 
   /** A key that has a value. */
   public record Entry(Key key, Version version, Bytes value) {}
+
+  /** The size of its keys and values. */
+  public long bytes() {
+    return entries.stream().mapToLong(row -> row.key.length() + row.value.length()).sum();
+  }
 }

@@ -13,4 +13,8 @@ public record Stored(Version version, @Nullable Bytes value) {
       throw new IllegalArgumentException("a value and a version go together");
     }
   }
+
+  public int valueBytes() {
+    return value == null ? 0 : value.length();
+  }
 }

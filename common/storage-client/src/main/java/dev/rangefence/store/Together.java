@@ -23,7 +23,7 @@ public record Together(List<Stored> found, List<Version> rest) {
     while (found.size() < keys.size() && bytes < TARGET_BYTES) {
       Stored stored = read.apply(keys.get(found.size()));
       found.add(stored);
-      bytes += stored.value() == null ? 0 : stored.value().length();
+      bytes += stored.valueBytes();
     }
     return new Together(found, keys.stream().skip(found.size()).map(version).toList());
   }

@@ -80,10 +80,11 @@ public final class StorageServer {
       List<Address> controllers,
       MeterRegistry meters) {
     StorageServer node = new StorageServer(context, threads, controllers, meters);
+    DataLink.Budgets budgets = new DataLink.Budgets();
     server.serve(
         StorageMessage.PROTOCOL,
         threads.links(),
-        link -> new DataLink(link, context.network(), node.groups, node.counts));
+        link -> new DataLink(link, context.network(), node.groups, node.counts, budgets));
     server.answer(NodeMessage.PROTOCOL, node.loop, (_, request) -> node.answer(request));
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));

@@ -184,6 +184,8 @@ final class GroupChannel implements LeaderSearch.Listener {
       if (!pending.reply.isDone()) {
         listener.answered(pending, answer);
       }
+    } else if (reply instanceof Shed shed) {
+      pending.reply.complete(shed); // The node had no memory for it, and so asked no group.
     } else {
       search.doubt(from);
       abandon(

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * The open calls on one link. A call is first waiting, until the link is open and has room, and
  * then sent. That is how a failure can say for certain that a request never left.
  */
-final class CallLink<M> implements Receiver<M> {
+final class CallLink<M> implements Receiver.Shedding<M> {
   private static final int MAX_WAITING = 16_384;
 
   /** A link that leaves calls unanswered for this long is replaced, as it may be half dead. */
@@ -98,6 +98,16 @@ final class CallLink<M> implements Receiver<M> {
     if (call != null) {
       call.timeout().cancel();
       call.reply().complete(reply);
+    }
+  }
+
+  @Override
+  public void onDropped(long id) {
+    silent = false;
+    Sent<M> call = sent.remove(id);
+    if (call != null) {
+      call.timeout().cancel();
+      fail(call.reply(), Kind.UNANSWERED, "no memory was left for the reply");
     }
   }
 

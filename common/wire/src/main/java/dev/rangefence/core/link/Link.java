@@ -33,6 +33,14 @@ public interface Link<M> {
    */
   boolean writable();
 
+  /**
+   * False while the replies that wait on all of this process's links leave no room for one of this
+   * size. Refuse the request then. There is always room for a small reply.
+   */
+  default boolean hasRoomFor(long bytes) {
+    return true;
+  }
+
   /** Stops or resumes reading. Messages that were already read may still be delivered. */
   void pauseReads(boolean paused);
 

@@ -12,4 +12,10 @@ public interface Receiver<M> {
 
   /** The last call on every link, whichever end closed it. */
   default void onClosed(Closure why) {}
+
+  /** One that can do without a call's message. The link of any other closes if one does not fit. */
+  interface Shedding<M> extends Receiver<M> {
+    /** Stands for a large message that was dropped unread, since the process had no room for it. */
+    void onDropped(long call);
+  }
 }

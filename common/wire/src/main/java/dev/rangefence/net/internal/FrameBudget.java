@@ -1,31 +1,39 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.internal.FairShare;
+import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.MemoryBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Bounds the memory that many links together hold in frames that have not all arrived. */
 interface FrameBudget {
-  /** For nodes, which are few, and for replies, which were asked for. */
+  /** For the messages of nodes that cannot be done without. */
   FrameBudget UNLIMITED = new Pool(Long.MAX_VALUE);
 
   /** The JVM's limit on direct memory is that on its heap, unless it is set apart. */
   Pool OF_CLIENTS = new Pool(Runtime.getRuntime().maxMemory() / 4);
 
+  /** For their other messages. It is apart, so that no client can starve them. */
+  Pool OF_NODES =
+      new Pool(Math.max(2L * Limits.MAX_FRAME_BYTES, Runtime.getRuntime().maxMemory() / 4));
+
   boolean tryTake(long bytes);
+
+  /** Whether a frame that has stopped arriving should give up what it holds. */
+  boolean isScarce();
 
   void release(long bytes);
 
   /** A limit, all of which anybody may take. */
   final class Pool implements FrameBudget {
-    private final AtomicLong freeBytes;
+    private final MemoryBudget memory;
 
     /** Only users who have logged in get an entry, so the cluster's list of users bounds it. */
     private final Map<String, FrameBudget> shares = new ConcurrentHashMap<>();
 
     Pool(long limitBytes) {
-      freeBytes = new AtomicLong(limitBytes);
+      memory = new MemoryBudget(limitBytes);
     }
 
     /** The {@link FairShare} of this pool for all the links of one user. */
@@ -35,16 +43,17 @@ interface FrameBudget {
 
     @Override
     public boolean tryTake(long bytes) {
-      if (freeBytes.addAndGet(-bytes) < 0) {
-        release(bytes);
-        return false;
-      }
-      return true;
+      return memory.tryTake(bytes);
+    }
+
+    @Override
+    public boolean isScarce() {
+      return memory.isScarce();
     }
 
     @Override
     public void release(long bytes) {
-      freeBytes.addAndGet(bytes);
+      memory.release(bytes);
     }
   }
 
@@ -60,9 +69,15 @@ interface FrameBudget {
     @Override
     public synchronized boolean tryTake(long bytes) {
       boolean granted =
-          FairShare.allows(heldBytes + bytes, pool.freeBytes.get() - bytes) && pool.tryTake(bytes);
+          FairShare.allows(heldBytes + bytes, pool.memory.freeBytes() - bytes)
+              && pool.tryTake(bytes);
       heldBytes += granted ? bytes : 0;
       return granted;
+    }
+
+    @Override
+    public boolean isScarce() {
+      return pool.isScarce();
     }
 
     @Override
@@ -72,7 +87,7 @@ interface FrameBudget {
     }
   }
 
-  /** Ends the link whose frame did not fit. */
+  /** Ends a link whose frame did not fit, and cannot be done without. */
   final class Exhausted extends RuntimeException {
     private static final long serialVersionUID = 1;
 

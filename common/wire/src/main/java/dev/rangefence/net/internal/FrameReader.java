@@ -1,5 +1,7 @@
 package dev.rangefence.net.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.codec.MalformedException;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -10,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Whole frames are decoded where the kernel put them. Only a frame that straddles two reads is
  * copied, into a buffer that grows with what has arrived rather than with what its header claims.
  * Beyond a small allowance, which keeps everyday requests working whatever other links hold, that
- * buffer counts against a {@link FrameBudget}.
+ * buffer counts against a {@link FrameBudget}. A frame that does not fit is dropped as it arrives.
  */
 final class FrameReader {
   static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
 
   private static final int ALLOWANCE_BYTES = 16 << 10;
   private static final int GROWTH_FACTOR = 4;
+  private static final int NO_ROOM = -1;
 
   /** Takes the frames. */
   interface Sink {
@@ -28,11 +31,19 @@ final class FrameReader {
 
     /** The body is valid during this call only. */
     void onFrame(long call, ByteBuf body);
+
+    /** Stands for a frame that did not fit the budget. */
+    default void onDropped(long call) {
+      throw new FrameBudget.Exhausted();
+    }
   }
 
   private final Sink sink;
   private @Nullable ByteBuf partial;
   private int chargedBytes;
+
+  /** What is still to come of a frame that was dropped. */
+  private int unwantedBytes;
 
   FrameReader(Sink sink) {
     this.sink = sink;
@@ -40,12 +51,23 @@ final class FrameReader {
 
   /** Consumes all of {@code in}. */
   void read(ByteBuf in) {
+    if (unwantedBytes > 0) {
+      int skipped = Math.min(unwantedBytes, in.readableBytes());
+      unwantedBytes -= skipped;
+      in.skipBytes(skipped);
+    }
     ByteBuf started = partial;
     if (started != null) {
       while (missing(started) > 0 && in.isReadable()) {
         int arrived = Math.min(missing(started), in.readableBytes());
         if (arrived > started.writableBytes()) {
-          started.capacity(reserve(started, started.readableBytes() + arrived));
+          int capacity = reserve(started, started.readableBytes() + arrived);
+          if (capacity == NO_ROOM) {
+            dropUnfinished();
+            read(in);
+            return;
+          }
+          started.capacity(capacity);
         }
         started.writeBytes(in, arrived);
       }
@@ -65,8 +87,32 @@ final class FrameReader {
     }
     if (in.isReadable()) {
       int capacity = reserve(in, in.readableBytes());
-      partial = in.alloc().directBuffer(capacity).writeBytes(in);
+      if (capacity == NO_ROOM) {
+        drop(in);
+      } else {
+        partial = in.alloc().directBuffer(capacity).writeBytes(in);
+      }
     }
+  }
+
+  boolean holdsBudget() {
+    return chargedBytes > 0;
+  }
+
+  /** Only for a frame that is large enough to count against the budget. */
+  void dropUnfinished() {
+    try {
+      drop(requireNonNull(partial));
+    } finally {
+      release();
+    }
+  }
+
+  private void drop(ByteBuf start) {
+    long call = start.getLong(start.readerIndex() + Integer.BYTES);
+    unwantedBytes = missing(start);
+    start.skipBytes(start.readableBytes());
+    sink.onDropped(call);
   }
 
   /** Chooses a capacity for the unfinished {@code frame}, and charges it to the budget. */
@@ -75,7 +121,7 @@ final class FrameReader {
     int capacity = Math.min(whole, Math.max(ALLOWANCE_BYTES, GROWTH_FACTOR * arrivedBytes));
     if (capacity > ALLOWANCE_BYTES) {
       if (!sink.budget().tryTake(capacity - chargedBytes)) {
-        throw new FrameBudget.Exhausted();
+        return NO_ROOM;
       }
       chargedBytes = capacity;
     }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.channels.NotYetConnectedException;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,14 @@ import org.jspecify.annotations.Nullable;
 abstract class FramedHandler extends ChannelInboundHandlerAdapter implements FrameReader.Sink {
   private static final Logger LOG = System.getLogger(FramedHandler.class.getName());
   private static final int MAX_REASON_CHARS = 500;
+  private static final int STALLED_MILLIS = 500;
 
   final Channel channel;
 
   private final FrameReader reader = new FrameReader(this);
   private @Nullable Closure closure;
+  private boolean watching;
+  private boolean arrived;
 
   FramedHandler(Channel channel) {
     this.channel = channel;
@@ -70,11 +74,34 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
     ByteBuf bytes = (ByteBuf) message;
     try {
       if (closure == null) {
+        arrived = true;
         reader.read(bytes);
+        watchUnfinished();
       }
     } finally {
       bytes.release();
     }
+  }
+
+  /** A sender that stops in the middle of a large frame must not keep others' frames out. */
+  private void watchUnfinished() {
+    if (!watching && reader.holdsBudget()) {
+      watching = true;
+      arrived = false;
+      channel.eventLoop().schedule(this::lookAtUnfinished, STALLED_MILLIS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  private void lookAtUnfinished() {
+    watching = false;
+    if (!arrived && reader.holdsBudget() && budget().isScarce()) {
+      try {
+        reader.dropUnfinished();
+      } catch (FrameBudget.Exhausted indispensable) {
+        channel.pipeline().fireExceptionCaught(indispensable);
+      }
+    }
+    watchUnfinished();
   }
 
   @Override

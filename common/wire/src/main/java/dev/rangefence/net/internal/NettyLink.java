@@ -32,6 +32,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
   private final Affiliation affiliation;
   private final boolean accepted;
   private final FrameWriter writer;
+  private final Backlog backlog = new Backlog();
   private final Runnable queuedFlush = this::runQueuedFlush;
   private Receiver<M> receiver = (call, message) -> {};
   private @Nullable Peer peer;
@@ -49,10 +50,16 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     this.affiliation = affiliation;
     this.accepted = accepted;
     this.writer = new FrameWriter(channel);
+    if (accepted) {
+      channel.pipeline().addFirst(backlog);
+    }
   }
 
   public final void deliverTo(Receiver<M> receiver) {
     this.receiver = receiver;
+    if (receiver instanceof Receiver.Shedding && budget.equals(FrameBudget.UNLIMITED)) {
+      budget = FrameBudget.OF_NODES;
+    }
   }
 
   final void chargeTo(FrameBudget budget) {
@@ -156,6 +163,20 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     return peer == null
         ? !ended() && writer.batchedBytes() < Sockets.HIGH_WATER_BYTES
         : channel.isWritable();
+  }
+
+  @Override
+  public final boolean hasRoomFor(long bytes) {
+    return backlog.hasRoomFor(bytes);
+  }
+
+  @Override
+  public final void onDropped(long call) {
+    if (call == 0 || call == Control.CALL || !(receiver instanceof Receiver.Shedding<M> shedding)) {
+      throw new FrameBudget.Exhausted();
+    } else if (!isOver()) {
+      shedding.onDropped(call);
+    }
   }
 
   @Override

@@ -18,6 +18,10 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Size;
 
 class FrameReaderTest implements FrameReader.Sink {
+  private static final int BUDGET_BYTES = 100_000;
+  private static final Bytes DROPPED = Bytes.utf8("dropped");
+
+  private final FrameBudget budget = new FrameBudget.Pool(BUDGET_BYTES);
   private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
   private final FrameReader reader = new FrameReader(this);
   private final List<Bytes> frames = new ArrayList<>();
@@ -31,6 +35,40 @@ class FrameReaderTest implements FrameReader.Sink {
   public void onFrame(long call, ByteBuf body) {
     assertThat(call).isEqualTo(frames.size());
     frames.add(Bytes.wrap(ByteBufUtil.getBytes(body)));
+  }
+
+  @Override
+  public FrameBudget budget() {
+    return budget;
+  }
+
+  @Override
+  public void onDropped(long call) {
+    assertThat(call).isEqualTo(frames.size());
+    frames.add(DROPPED);
+  }
+
+  @Property(tries = 50)
+  void aFrameThatDoesNotFitIsDroppedAndThoseAroundItArrive(@ForAll Random random) {
+    frames.clear();
+    ByteBuf stream = memory.heapBuffer();
+    int[] lengths = {10, 2 * BUDGET_BYTES, 10, BUDGET_BYTES / 2, 3 * BUDGET_BYTES, 10};
+    for (int i = 0; i < lengths.length; i++) {
+      stream.writeInt(lengths[i]).writeLong(i).writeZero(lengths[i]);
+    }
+
+    while (stream.isReadable()) {
+      int most = Math.min(stream.readableBytes(), 1 << random.nextInt(17));
+      reader.read(stream.readSlice(1 + random.nextInt(most)));
+    }
+
+    int dropped = DROPPED.length();
+    assertThat(frames)
+        .extracting(Bytes::length)
+        .containsExactly(10, dropped, 10, BUDGET_BYTES / 2, dropped, 10);
+    assertThat(memory.metric().usedDirectMemory()).isZero();
+    assertThat(budget.tryTake(BUDGET_BYTES)).isTrue();
+    budget.release(BUDGET_BYTES);
   }
 
   @Property

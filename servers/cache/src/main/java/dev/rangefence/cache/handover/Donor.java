@@ -149,7 +149,9 @@ public final class Donor {
               fetch.cursor(),
               entry -> {
                 int uses = entry.uses();
-                if (fetch.minUses() <= uses && uses <= fetch.maxUses()) {
+                if (fetch.minUses() <= uses
+                    && uses <= fetch.maxUses()
+                    && link.hasRoomFor(entry.length())) {
                   hints.add(
                       new Hint(
                           entry.copyKey(),

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Decline(Refusal refusal, String cause) {
   static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
-  static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
+  public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
 
   /** What a reader is told when storage has failed its read. */
   public static Decline after(@Nullable Throwable failure) {

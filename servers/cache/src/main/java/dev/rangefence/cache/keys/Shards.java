@@ -6,6 +6,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.FairShare;
+import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
@@ -35,6 +36,7 @@ public final class Shards {
   /** Room for the largest write beside others. More would only lengthen the wait of each. */
   private static final long MAX_WAITING_WRITE_BYTES = 32 << 20;
 
+  private static final long MAX_LATE_VALUE_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
@@ -48,6 +50,7 @@ public final class Shards {
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
   private final MissGate gate;
+  private final MemoryBudget lateValues = new MemoryBudget(MAX_LATE_VALUE_BYTES);
   private final AtomicLong waitingWriteBytes = new AtomicLong();
 
   public Shards(
@@ -138,6 +141,11 @@ public final class Shards {
       gate.shed();
       shared.counters().add(Count.SHED);
     }
+  }
+
+  /** For the values that are on their way from their keys' loops to their readers'. */
+  public MemoryBudget lateValues() {
+    return lateValues;
   }
 
   public MissGate gate() {

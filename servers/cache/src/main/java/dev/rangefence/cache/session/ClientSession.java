@@ -13,6 +13,7 @@ import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
+import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -25,7 +26,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
-public final class ClientSession implements Receiver<CacheMessage> {
+public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final int MAX_OPEN_SCANS = 4;
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
@@ -72,6 +73,16 @@ public final class ClientSession implements Receiver<CacheMessage> {
     } else {
       refuse(call, Refusal.FORBIDDEN);
     }
+  }
+
+  @Override
+  public void onDropped(long call) {
+    shed(call);
+  }
+
+  private void shed(long call) {
+    shared.counters().add(Count.SHED);
+    refuse(call, Refusal.OVERLOADED);
   }
 
   private boolean isAllowed(Request request) {
@@ -157,6 +168,8 @@ public final class ClientSession implements Receiver<CacheMessage> {
             refuse(call, Decline.after(failure));
           } else if (page.entries().isEmpty() && next != null) {
             scanFrom(call, next);
+          } else if (!link.hasRoomFor(page.bytes())) {
+            shed(call);
           } else {
             List<Reply.Row> rows =
                 page.entries().stream()

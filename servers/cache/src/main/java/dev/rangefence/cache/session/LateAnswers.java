@@ -3,11 +3,13 @@ package dev.rangefence.cache.session;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.cache.keys.Ages;
+import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.session.ReadCall.Miss;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
@@ -26,21 +28,31 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * only answers that name the same version of the same key share their bytes.
  */
 final class LateAnswers {
-  private record Late(Miss miss, Stored stored, long sinceNanos) {}
+  private record Late(Miss miss, Stored stored, long sinceNanos, int chargedBytes) {}
 
   private record Identity(Key key, Version version) {}
 
   private final ClientSession session;
   private final Queue<Late> arrived = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean sendDue = new AtomicBoolean();
+  private volatile Stored newest = Stored.ABSENT;
 
   LateAnswers(ClientSession session) {
     this.session = session;
   }
 
   /** From any thread. */
+  @SuppressWarnings({"ReferenceEquality", "PMD.CompareObjectsWithEquals"})
   void add(Miss miss, Stored stored, long sinceNanos) {
-    arrived.add(new Late(miss, stored, sinceNanos));
+    // Most readers of one answer share its bytes, which then count once for each link.
+    boolean shares = stored == newest;
+    int bytes = shares ? 0 : stored.valueBytes();
+    if (!session.shards().lateValues().tryTake(bytes)) {
+      shed(miss);
+      return;
+    }
+    newest = stored;
+    arrived.add(new Late(miss, stored, sinceNanos, bytes));
     if (sendDue.compareAndSet(false, true)) {
       session.link().loop().execute(this::sendAll);
     }
@@ -48,8 +60,11 @@ final class LateAnswers {
 
   private void sendAll() {
     sendDue.set(false);
+    newest = Stored.ABSENT;
+    long chargedBytes = 0;
     Map<Identity, List<Late>> byValue = new LinkedHashMap<>();
     for (Late late = arrived.poll(); late != null; late = arrived.poll()) {
+      chargedBytes += late.chargedBytes();
       Version version = late.stored().version();
       if (version.isAbsent() || version.equals(late.miss().held())) {
         late.miss().deliver(late.stored(), ageNanos(late));
@@ -65,6 +80,12 @@ final class LateAnswers {
         send(same.subList(from, Math.min(same.size(), from + Limits.MAX_KEYS_PER_READ)));
       }
     }
+    session.shards().lateValues().release(chargedBytes);
+  }
+
+  private void shed(Miss miss) {
+    session.shared().counters().add(Count.SHED);
+    miss.declined(Decline.OVERLOADED);
   }
 
   private long ageNanos(Late late) {
@@ -76,6 +97,9 @@ final class LateAnswers {
     Bytes value = requireNonNull(stored.value());
     if (!session.mayQueue(value.length())) {
       same.forEach(late -> late.miss().lookAgain());
+    } else if (!session.link().hasRoomFor(value.length())) {
+      same.forEach(late -> shed(late.miss()));
+      return;
     } else if (same.size() == 1) {
       same.getFirst().miss().deliver(stored, ageNanos(same.getFirst()));
     } else {

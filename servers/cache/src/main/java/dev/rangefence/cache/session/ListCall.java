@@ -62,7 +62,7 @@ final class ListCall implements PageReader {
   /** No page waits on the heap for a client that is slow to read. That client has to ask again. */
   private void send(KeyPage page, long sinceNanos) {
     int bytes = page.entries().stream().mapToInt(row -> row.key().length() + Long.BYTES).sum();
-    if (!session.mayQueue(bytes)) {
+    if (!session.mayQueue(bytes) || !session.link().hasRoomFor(bytes)) {
       session.refuse(call, Refusal.OVERLOADED);
       return;
     }

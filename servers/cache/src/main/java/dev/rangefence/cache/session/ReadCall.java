@@ -156,6 +156,11 @@ final class ReadCall {
       answers.unchanged(index, leased, ageNanos);
       return 0;
     }
+    if (!link.hasRoomFor(value.length())) {
+      shared.counters().add(Count.SHED);
+      answers.declined(index, Refusal.OVERLOADED);
+      return 0;
+    }
     answers.found(index, leased, ageNanos, version.value(), value);
     return value.length();
   }

@@ -1,0 +1,35 @@
+package dev.rangefence.core.internal;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A number of bytes that any thread may take from, and must give back. */
+public final class MemoryBudget {
+  private final long limitBytes;
+  private final AtomicLong freeBytes;
+
+  public MemoryBudget(long limitBytes) {
+    this.limitBytes = limitBytes;
+    this.freeBytes = new AtomicLong(limitBytes);
+  }
+
+  public boolean tryTake(long bytes) {
+    if (freeBytes.addAndGet(-bytes) < 0) {
+      release(bytes);
+      return false;
+    }
+    return true;
+  }
+
+  public void release(long bytes) {
+    freeBytes.addAndGet(bytes);
+  }
+
+  public long freeBytes() {
+    return freeBytes.get();
+  }
+
+  /** Whether more than half is taken. */
+  public boolean isScarce() {
+    return freeBytes.get() < limitBytes / 2;
+  }
+}
