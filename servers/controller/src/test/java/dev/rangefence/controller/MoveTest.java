@@ -36,7 +36,6 @@ class MoveTest extends Story {
     assertThat(moved.owner()).isEqualTo(b.name());
     assertThat(cluster.storage.guard(POSITION)).isEqualTo(moved.token()).isGreaterThan(before);
     assertThat(a.events).containsExactly("recall", "ended", "drain");
-    cluster.runFor(seconds(0.005)); // The record of the fence is on its way to B.
     assertThat(b.events).containsExactly("prefetch from " + a.name(), "writable");
     assertThat(cluster.status().moves()).isEqualTo(1);
     assertThat(a.agent.map().ownerAt(POSITION)).isEqualTo(b.agent.self());
@@ -115,7 +114,8 @@ class MoveTest extends Story {
   void aPrefetchThatNeverEndsHardlyDelaysTheMove() {
     b.finishesPrefetches = false;
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
-    cluster.runUntil(() -> move.isDone() && b.serves(POSITION), seconds(0.05));
+    cluster.runUntil(move::isDone, seconds(0.05));
+    assertThat(b.serves(POSITION)).isTrue();
   }
 
   @Test
@@ -164,7 +164,6 @@ class MoveTest extends Story {
     assertThatThrownBy(() -> cluster.await(cluster.admin.merge(upper)))
         .hasMessageContaining("different owners");
     cluster.await(cluster.admin.move(upper, a.name()));
-    cluster.runUntil(() -> a.writes(upper), seconds(0.1));
     Tenure second = a.agent.tenureAt(upper);
     Version before = a.agent.nextVersion(second, upper);
 

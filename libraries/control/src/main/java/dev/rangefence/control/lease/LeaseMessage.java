@@ -73,6 +73,10 @@ public sealed interface LeaseMessage {
   @Tag(6)
   record Prefetched(Interval interval) implements LeaseMessage {}
 
+  /** The tenures of these have begun to serve (M2). */
+  @Tag(7)
+  record Serving(List<Claim> claims) implements LeaseMessage {}
+
   /**
    * All that the server has acknowledged on the database, sent as it grows and in answer to each
    * {@link Ruled}. After a ruling that closed the database it is final (H2).

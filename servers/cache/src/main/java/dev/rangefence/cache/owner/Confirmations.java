@@ -5,6 +5,7 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Installed;
 import dev.rangefence.control.lease.LeaseMessage.Released;
+import dev.rangefence.control.lease.LeaseMessage.Serving;
 import dev.rangefence.control.lease.LeaseMessage.WantTokens;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
@@ -14,12 +15,14 @@ import java.util.function.Consumer;
 final class Confirmations {
   private final Batch<Claim> released;
   private final Batch<Claim> installed;
+  private final Batch<Claim> serving;
   private final Batch<Claim> wantTokens;
   private Token highestInStorage = Token.NONE;
 
   Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
     released = new Batch<>(loop, claims -> controller.accept(new Released(claims)));
     installed = new Batch<>(loop, claims -> controller.accept(new Installed(claims)));
+    serving = new Batch<>(loop, claims -> controller.accept(new Serving(claims)));
     wantTokens =
         new Batch<>(loop, claims -> controller.accept(new WantTokens(claims, highestInStorage)));
   }
@@ -30,6 +33,10 @@ final class Confirmations {
 
   void installed(Claim claim) {
     installed.add(claim);
+  }
+
+  void serving(Claim claim) {
+    serving.add(claim);
   }
 
   void wantToken(Claim claim, Token above) {

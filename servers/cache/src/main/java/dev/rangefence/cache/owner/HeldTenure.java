@@ -84,12 +84,16 @@ final class HeldTenure implements Tenure {
         .toList();
   }
 
-  /** Serves the positions of {@code window} that were waiting for their guard. */
-  void guarded(Interval window, long nowNanos) {
-    if (phases.spans().stream().anyMatch(span -> span.value() == Phase.FENCING)) {
-      guardedSinceNanos = nowNanos;
-      advance(window, Phase.FENCING, Phase.SERVING);
+  /** Serves the positions of {@code window} that were waiting for their guard, if there are any. */
+  boolean guarded(Interval window, long nowNanos) {
+    for (Span<Phase> span : phases.spans(window)) {
+      if (span.value() == Phase.FENCING) {
+        guardedSinceNanos = nowNanos;
+        advance(window, Phase.FENCING, Phase.SERVING);
+        return true;
+      }
     }
+    return false;
   }
 
   /** Moves the positions of {@code window} that are in phase {@code from} on to the next phase. */

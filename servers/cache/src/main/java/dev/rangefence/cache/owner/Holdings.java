@@ -245,7 +245,9 @@ final class Holdings implements GuardInstaller.Listener {
       return;
     }
     if (mayBeginToServe()) {
-      tenures.guarded(range.claim.interval(), loop.clock().nanos());
+      if (tenures.guarded(range.claim.interval(), loop.clock().nanos())) {
+        confirmations.serving(range.claim);
+      }
       dataPath.get().writable(range.claim.interval());
     } else {
       awaitingTerm.add(range);

@@ -31,8 +31,11 @@ final class Tenures {
     }
   }
 
-  void guarded(Interval interval, long nowNanos) {
-    table.forEach(interval, (part, tenure) -> tenure.guarded(part, nowNanos));
+  /** Returns whether any tenure began to serve. */
+  boolean guarded(Interval interval, long nowNanos) {
+    boolean[] began = {false};
+    table.forEach(interval, (part, tenure) -> began[0] |= tenure.guarded(part, nowNanos));
+    return began[0];
   }
 
   void advance(Interval interval, Phase from, Phase to) {

@@ -56,7 +56,14 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
       case Released released -> released.claims().forEach(leader.mover::onReleased);
-      case Installed installed -> installed.claims().forEach(leader.fencer::installed);
+      case Installed installed ->
+          installed
+              .claims()
+              .forEach(claim -> {
+                leader.mover.onInstalled(claim);
+                leader.fencer.installed(claim);
+              });
+      case LeaseMessage.Serving serving -> serving.claims().forEach(leader.mover::onServing);
       case WantTokens want -> leader.refresh(want.claims(), want.above());
       case LeaseMessage.Acknowledged report -> {
         // Servers repeat it after each ruling, so a leader that cannot rule yet may drop it.

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Takes ranges from one server to another (L6).
  *
  * <pre>
- * prefetching --B answers--> releasing --A confirms, or expires--> granting --fence--> done
+ * prefetching --B answers--> releasing --A confirms, or expires--> granting --fence--> starting
+ * starting --B serves--> done
  * </pre>
  *
  * <p>A move is only the leader's intention, and is not replicated. Its steps are safe without it: a
@@ -38,13 +39,17 @@ final class Mover {
   /** Beyond its patience, a target that has not answered is taken for stuck. */
   private static final Duration PREFETCH_GRACE = Duration.ofSeconds(1);
 
+  /** How long a move waits to hear that its target serves. The range has moved either way. */
+  private static final Duration START_PATIENCE = Duration.ofSeconds(1);
+
   /** Five seconds, in which a recall fits many times. */
   private static final int MAX_CHECKS_UNRELEASED = 50;
 
   private enum Stage {
     PREFETCHING,
     RELEASING,
-    GRANTING
+    GRANTING,
+    STARTING
   }
 
   /** One range on its way. Either end may be {@code NOBODY}. */
@@ -53,20 +58,21 @@ final class Mover {
     final long from;
     final long to;
 
-    /** True once the fence is in, false if the move was called off. */
+    /** True once the fence is in and a working target serves (M2), false if it was called off. */
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
 
-    private final long prefetchDeadlineNanos;
+    private long deadlineNanos;
     private Stage stage = Stage.RELEASING;
     private Token token;
     private int checksUnreleased;
+    private boolean installedByTarget;
 
-    private Move(Range range, long to, long prefetchDeadlineNanos) {
+    private Move(Range range, long to, long deadlineNanos) {
       this.interval = range.interval();
       this.from = range.owner();
       this.to = to;
       this.token = range.token();
-      this.prefetchDeadlineNanos = prefetchDeadlineNanos;
+      this.deadlineNanos = deadlineNanos;
     }
   }
 
@@ -127,12 +133,31 @@ final class Mover {
   }
 
   void onReleased(Claim claim) {
-    Move move = moves.get(claim.interval().first());
-    if (move != null && claim.equals(new Claim(move.interval, move.token))) {
+    Move move = under(claim);
+    if (move != null) {
       grant(move, claim);
     } else {
       handovers.add(new Handover(claim, NOBODY));
     }
+  }
+
+  void onInstalled(Claim claim) {
+    Move move = under(claim);
+    if (move != null) {
+      move.installedByTarget = true;
+    }
+  }
+
+  void onServing(Claim claim) {
+    Move move = under(claim);
+    if (move != null && move.stage == Stage.STARTING) {
+      finish(move, true);
+    }
+  }
+
+  private @Nullable Move under(Claim claim) {
+    Move move = moves.get(claim.interval().first());
+    return move != null && claim.equals(new Claim(move.interval, move.token)) ? move : null;
   }
 
   void onApplied(Effects effects) {
@@ -147,11 +172,16 @@ final class Mover {
   /** Takes the next step of a move whose range has just changed. */
   private void follow(Move move, Range range) {
     move.token = range.token();
-    if (!range.interval().equals(move.interval)) {
+    if (move.stage == Stage.STARTING) {
+      finish(move, range.owner() == move.to);
+    } else if (!range.interval().equals(move.interval)) {
       finish(move, false);
     } else if (range.owner() == move.to) {
       move.stage = Stage.GRANTING;
-      if (range.isFenced()) {
+      if (range.isFenced() && move.installedByTarget) {
+        move.stage = Stage.STARTING;
+        move.deadlineNanos = leaderTerm.nanos() + START_PATIENCE.toNanos();
+      } else if (range.isFenced()) {
         finish(move, true);
       }
     } else if (range.owner() == NOBODY && move.stage != Stage.GRANTING) {
@@ -181,8 +211,9 @@ final class Mover {
   }
 
   private void check(Move move) {
-    if (move.stage == Stage.PREFETCHING && leaderTerm.nanos() - move.prefetchDeadlineNanos >= 0) {
-      finish(move, false);
+    boolean timed = move.stage == Stage.PREFETCHING || move.stage == Stage.STARTING;
+    if (timed && leaderTerm.nanos() - move.deadlineNanos >= 0) {
+      finish(move, move.stage == Stage.STARTING);
     }
     ServerRecord owner = leases.get(move.from);
     if (move.stage == Stage.RELEASING && owner != null && leases.isPresent(owner)) {
