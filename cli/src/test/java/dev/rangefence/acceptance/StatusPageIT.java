@@ -44,6 +44,7 @@ class StatusPageIT {
       awaitText("liveness", "Live"::equals);
       assertThat(text("servers")).contains("cache-1", "cache-2", "cache-3");
       assertThat(text("storage")).contains("storage-3");
+      assertThat(text("controllers")).contains(cluster.node("controller-2").address() + " up");
       assertThat(text("totals")).contains("1,024 ranges");
 
       try (CheckedLoad _ = new CheckedLoad(cluster);
@@ -63,6 +64,8 @@ class StatusPageIT {
 
       cluster.node("cache-2").kill();
       awaitText("servers", text -> !text.contains("cache-2"));
+      cluster.node("storage-1").kill();
+      awaitText("problems", text -> text.contains("cannot lose another node"));
       cluster.node("controller-3").kill();
       awaitText("liveness", text -> text.startsWith("Not live"));
     }

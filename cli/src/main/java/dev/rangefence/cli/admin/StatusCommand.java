@@ -53,7 +53,8 @@ public final class StatusCommand extends TargetedCommand {
       @Nullable Long moves,
       @Nullable Integer unsettled,
       @Nullable Boolean sharder,
-      @Nullable String clusterId) {}
+      @Nullable String clusterId,
+      List<String> problems) {}
 
   @Override
   protected void run() throws IOException {
@@ -70,7 +71,7 @@ public final class StatusCommand extends TargetedCommand {
     String clusterId = target.access().clusterId().orElse(null);
     Report report =
         status == null
-            ? new Report(nodes, null, tablets, null, null, null, clusterId)
+            ? new Report(nodes, null, tablets, null, null, null, clusterId, List.of(problem))
             : new Report(
                 nodes,
                 status.ranges(),
@@ -78,11 +79,15 @@ public final class StatusCommand extends TargetedCommand {
                 status.moves(),
                 status.unsettledRanges(),
                 status.sharderOn(),
-                clusterId);
+                clusterId,
+                storage == null ? List.of(problem) : storage.problems());
     if (json) {
       Output.json(report);
     } else {
       print(report);
+      if (storage != null) {
+        storage.problems().forEach(each -> System.out.println("problem: " + each));
+      }
     }
     if (status == null || storage == null) {
       throw new CommandFailure(Exit.NO, problem);

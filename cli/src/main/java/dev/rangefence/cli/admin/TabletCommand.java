@@ -13,7 +13,13 @@ import picocli.CommandLine.Option;
 /** Storage splits and moves tablets by itself; these do it on demand. */
 @Command(name = "tablet", description = "List, split and move storage's tablets.")
 public final class TabletCommand {
-  record Row(String tablet, int group, @Nullable String leader, long bytes, int guards) {}
+  record Row(
+      String tablet,
+      int group,
+      @Nullable String leader,
+      long bytes,
+      int guards,
+      List<String> members) {}
 
   @Command(description = "List every tablet, with its Raft group, size and guard fragments.")
   void list(
@@ -29,13 +35,22 @@ public final class TabletCommand {
                     t.route().group(),
                     storage.leaderOf(t).orElse(null),
                     t.bytes(),
-                    t.guardFragments()))
+                    t.guardFragments(),
+                    storage.groupOf(t).map(StorageOverview.Group::members).orElse(List.of())))
             .toList();
     if (json) {
       Output.json(rows);
     } else {
-      Output.Table table = new Output.Table("TABLET", "GROUP", "LEADER", "BYTES", "GUARDS");
-      rows.forEach(r -> table.row(r.tablet(), r.group(), r.leader(), r.bytes(), r.guards()));
+      Output.Table table =
+          new Output.Table("TABLET", "GROUP", "LEADER", "BYTES", "GUARDS", "MEMBERS");
+      rows.forEach(r ->
+          table.row(
+              r.tablet(),
+              r.group(),
+              r.leader(),
+              r.bytes(),
+              r.guards(),
+              String.join(",", r.members())));
       table.print();
     }
   }

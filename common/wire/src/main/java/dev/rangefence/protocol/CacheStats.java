@@ -62,7 +62,11 @@ public record CacheStats(
     /** Pages of listings that were answered from memory, those that batches check included. */
     LISTING_HITS,
     /** Pages of listings that were read from storage. */
-    STORAGE_LISTINGS
+    STORAGE_LISTINGS,
+    /** Writes that were refused, other than by sending them to another server. */
+    REFUSED_WRITES,
+    /** Writes that storage had not answered after a second. Their clients may give up on them. */
+    STALLED_WRITES
   }
 
   /** Of a sample of the last few seconds, from arrival to reply. Zero if there were none. */

@@ -17,22 +17,66 @@ final class CacheMeters {
     for (Count count : Count.values()) {
       String name = PREFIX + count.name().toLowerCase(Locale.ROOT).replace('_', '.');
       forget(name, meters);
-      FunctionCounter.builder(name, cache, each -> each.count(count)).register(meters);
+      FunctionCounter.builder(name, cache, each -> each.count(count))
+          .description(helpFor(count))
+          .register(meters);
     }
-    gauge("entries", cache, each -> each.shared().entries().count(), meters);
-    gauge("memory.bytes", cache, each -> each.shared().entries().bytes(), meters);
-    gauge("memory.limit.bytes", cache, _ -> settings.memoryBytes(), meters);
-    gauge("leases.held", cache, each -> each.shared().leases().count(), meters);
+    gauge("entries", "Keys in memory", cache, each -> each.shared().entries().count(), meters);
+    gauge(
+        "memory.bytes",
+        "Memory that keys, values and their index take",
+        cache,
+        each -> each.shared().entries().bytes(),
+        meters);
+    gauge(
+        "memory.limit.bytes",
+        "The limit on that memory",
+        cache,
+        _ -> settings.memoryBytes(),
+        meters);
+    gauge(
+        "leases.held",
+        "Read leases that clients hold",
+        cache,
+        each -> each.shared().leases().count(),
+        meters);
   }
 
   private static void gauge(
-      String name, Cache cache, ToDoubleFunction<Cache> value, MeterRegistry meters) {
+      String name, String help, Cache cache, ToDoubleFunction<Cache> value, MeterRegistry meters) {
     forget(PREFIX + name, meters);
-    Gauge.builder(PREFIX + name, cache, value).register(meters);
+    Gauge.builder(PREFIX + name, cache, value).description(help).register(meters);
   }
 
   /** A registry keeps the first meter of a name, which would go on showing an earlier cache. */
   private static void forget(String name, MeterRegistry meters) {
     meters.find(name).meters().forEach(meters::remove);
+  }
+
+  private static String helpFor(Count count) {
+    return switch (count) {
+      case READS -> "Keys that were asked for";
+      case HITS -> "Keys answered at once from memory";
+      case UNCHANGED -> "Keys answered without their value, which the client held";
+      case STORAGE_READS -> "Keys whose value or version was read from storage";
+      case BACKUP_READS -> "Storage reads for keys that another server owns";
+      case REDIRECTS -> "Keys whose reader was sent to another server";
+      case SHED -> "Keys whose read or write was refused for overload";
+      case WRITES -> "Writes that were asked for";
+      case STORAGE_WRITES -> "Writes sent to storage";
+      case FENCED_WRITES -> "Writes that storage refused for their token";
+      case UNKNOWN_WRITES -> "Writes that ended with an unknown outcome";
+      case LEASES_GRANTED -> "Read leases given to clients";
+      case LEASES_RECALLED -> "Read leases taken back for a write or a move";
+      case EVICTIONS -> "Entries dropped for want of memory";
+      case HANDOVER_BYTES -> "Bytes of values taken over from previous owners";
+      case HANDOVER_CHECKS -> "Entries taken over whose version storage had to confirm";
+      case HANDOVER_ADOPTED -> "Entries taken over and served without asking storage";
+      case KEYS_LISTED -> "Keys scanned, so that others are known to be absent";
+      case LISTING_HITS -> "Pages of listings answered from memory";
+      case STORAGE_LISTINGS -> "Pages of listings read from storage";
+      case REFUSED_WRITES -> "Writes refused, other than by a redirect";
+      case STALLED_WRITES -> "Writes that storage had not answered after a second";
+    };
   }
 }

@@ -308,7 +308,7 @@ final class ReadsTest extends Story {
     }
     CacheStats stats = (CacheStats) await(client.call(new Request.Stats()));
 
-    assertThat(stats.hotKeys().getFirst().key()).isEqualTo(Key.of("hot"));
+    assertThat(stats.hotKeys()).extracting(CacheStats.HotKey::key).containsExactly(Key.of("hot"));
     assertThat(stats.count(Count.READS)).isEqualTo(4000);
     assertThat(stats.count(Count.STORAGE_READS)).isEqualTo(2001);
     assertThat(stats.reads().p50Micros()).isPositive();

@@ -206,6 +206,12 @@ public final class Controller {
     return founding && unused && halt() == null;
   }
 
+  /** Whether nothing is granted until somebody acts. For any thread. */
+  boolean awaitsOperator() {
+    Halt halt = halt();
+    return halt != null && halt != Halt.REBUILDING;
+  }
+
   private @Nullable Halt halt() {
     return soleFounder.isHeldBack()
             && replica.leader().isEmpty()

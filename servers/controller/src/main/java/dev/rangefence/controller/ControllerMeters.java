@@ -2,12 +2,15 @@ package dev.rangefence.controller;
 
 import dev.rangefence.controller.leader.Leader;
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.store.directory.StorageOverview;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,19 @@ final class ControllerMeters {
             .serviceLevelObjectives(
                 Duration.ofMillis(10), Duration.ofMillis(20), Duration.ofMillis(100))
             .register(registry);
+  }
+
+  static void watchStorage(
+      MeterRegistry registry, Supplier<StorageOverview> storage, BooleanSupplier awaitsOperator) {
+    Gauge.builder(PREFIX + "groups.leaderless", () -> storage.get().leaderless().size())
+        .description("Storage groups that have tablets and no leader")
+        .register(registry);
+    Gauge.builder(PREFIX + "groups.degraded", () -> storage.get().degraded().size())
+        .description("Storage groups that would stop with the loss of one more node")
+        .register(registry);
+    Gauge.builder(PREFIX + "awaits.operator", () -> awaitsOperator.getAsBoolean() ? 1 : 0)
+        .description("1 while the cluster cannot go on until somebody acts")
+        .register(registry);
   }
 
   void update(ControllerState state, @Nullable Leader leader) {

@@ -17,7 +17,9 @@ import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
+import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -125,6 +127,8 @@ public final class ControllerNode implements RunningNode {
       Placement own = node.placement;
       host.addHealthCheck("placement", () -> own.trouble().filter(_ -> !unfounded.getAsBoolean()));
     }
+    host.addHealthNote("storage", () -> node.storage().problems().stream().findFirst());
+    ControllerMeters.watchStorage(host.meters(), node::storage, node::awaitsOperator);
     host.advertiseCacheServers(node::cacheServers);
     return node;
   }
@@ -143,6 +147,18 @@ public final class ControllerNode implements RunningNode {
     } catch (IOException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  private StorageOverview storage() {
+    return placement == null ? StorageOverview.EMPTY : placement.recentOverview();
+  }
+
+  private boolean awaitsOperator() {
+    return controller.awaitsOperator()
+        || (placement != null && placement.awaitsOperator())
+        || (store instanceof RestorableStore database
+            && database.gate().ruling() instanceof Ruling.Closed closed
+            && closed.refused());
   }
 
   /** The newest come first, since they are the least likely to have died unnoticed. */

@@ -270,6 +270,11 @@ final class NodeReports {
         && group.members().stream().allMatch(member -> isHealthyVoter(member, group, lead));
   }
 
+  boolean hasSpare(GroupPlan group, Lead lead) {
+    long healthy = group.members().stream().filter(it -> isHealthyVoter(it, group, lead)).count();
+    return 2 * (healthy - 1) > lead.report().voters().size();
+  }
+
   boolean isNeeded(String node) {
     return plan.groupsOn(node).stream()
         .anyMatch(group ->

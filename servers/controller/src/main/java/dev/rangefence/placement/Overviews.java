@@ -25,11 +25,16 @@ final class Overviews {
     for (GroupPlan group : reports.plan.groups.values()) {
       Lead lead = reports.lead(group);
       if (lead == null) {
-        groups.add(new Group(group.id(), group.members(), null, false, 0));
+        groups.add(new Group(group.id(), group.members(), null, false, false, 0));
       } else {
         groups.add(
             new Group(
-                group.id(), group.members(), lead.node(), reports.isWhole(group), lead.bytes()));
+                group.id(),
+                group.members(),
+                lead.node(),
+                reports.isWhole(group),
+                reports.hasSpare(group, lead),
+                lead.bytes()));
         lead.report().tablets().forEach(tablet -> reported.put(tablet.route(), tablet));
       }
     }

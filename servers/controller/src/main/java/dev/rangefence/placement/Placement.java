@@ -32,6 +32,7 @@ import dev.rangefence.store.directory.PlacementMessage.Report;
 import dev.rangefence.store.directory.PlacementMessage.Routes;
 import dev.rangefence.store.directory.PlacementMessage.SaveMark;
 import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.List;
@@ -101,6 +102,17 @@ public final class Placement implements AutoCloseable {
   public Optional<String> trouble() {
     return Optional.ofNullable(replica().status().trouble())
         .or(() -> Optional.ofNullable(leader).flatMap(PlacementLeader::trouble));
+  }
+
+  /** Storage as of a moment ago, or nothing unless this replica leads. Any thread may ask. */
+  public StorageOverview recentOverview() {
+    PlacementLeader leading = leader;
+    return leading == null ? StorageOverview.EMPTY : leading.recentOverview();
+  }
+
+  /** Whether storage lacks data that only an operator can bring back. Any thread may ask. */
+  public boolean awaitsOperator() {
+    return Optional.ofNullable(leader).flatMap(PlacementLeader::trouble).isPresent();
   }
 
   /** Throws if this replica's plan contradicts itself. Call it on the loop. */

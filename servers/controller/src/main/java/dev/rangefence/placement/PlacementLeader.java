@@ -18,6 +18,7 @@ import dev.rangefence.store.directory.PlacementMessage.Duty;
 import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
+import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletRoute;
 import java.lang.System.Logger;
@@ -63,12 +64,14 @@ final class PlacementLeader {
   private final PlacementGate gate;
   private final TransferBrake brake;
   private final Timer ticker;
+  private final Timer surveyor;
   private final Set<Integer> busy = new TreeSet<>();
   private final Map<Integer, List<TabletRoute>> learned = new HashMap<>();
   private int undecided;
   private int openTransfers;
   private boolean over;
   private volatile @Nullable String trouble;
+  private volatile StorageOverview overview = StorageOverview.EMPTY;
 
   PlacementLeader(
       Plan plan,
@@ -94,11 +97,15 @@ final class PlacementLeader {
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
+    // By the first look every live node has reported to this leader.
+    this.surveyor =
+        loop.every(NodeReports.SILENT_AFTER, () -> overview = Overviews.of(reports, false));
   }
 
   void end() {
     over = true;
     ticker.cancel();
+    surveyor.cancel();
     nodes.close();
   }
 
@@ -184,6 +191,11 @@ final class PlacementLeader {
   /** What only an operator can mend, as of the last tick. Any thread may ask. */
   Optional<String> trouble() {
     return Optional.ofNullable(trouble);
+  }
+
+  /** Storage as of a moment ago. Any thread may ask. */
+  StorageOverview recentOverview() {
+    return overview;
   }
 
   /** Whether every group is whole, and nothing is under way or still to be done. */

@@ -45,12 +45,13 @@ final class RequestCounts {
   RequestCounts(String node, Clock clock, MeterRegistry meters) {
     this.node = node;
     this.clock = clock;
-    reads = meters.counter("rangefence.storage.reads");
-    writes = meters.counter("rangefence.storage.writes");
-    fencedWrites = meters.counter("rangefence.storage.writes.fenced");
-    installs = meters.counter("rangefence.storage.installs");
-    partialInstalls = meters.counter("rangefence.storage.installs.partial");
-    shed = meters.counter("rangefence.storage.shed");
+    reads = counter("reads", "Keys and pages read", meters);
+    writes = counter("writes", "Writes applied", meters);
+    fencedWrites = counter("writes.fenced", "Writes refused for their token", meters);
+    installs = counter("installs", "Guards installed", meters);
+    partialInstalls =
+        counter("installs.partial", "Installs that a tablet covered only in part", meters);
+    shed = counter("shed", "Requests refused for overload or a full disk", meters);
   }
 
   void note(String sender, Request request, Reply reply) {
@@ -115,5 +116,9 @@ final class RequestCounts {
     REFUSALS.log(
         Level.DEBUG,
         () -> "refused write key=" + write.changes().getFirst().key() + " reason=" + why);
+  }
+
+  private static Counter counter(String name, String help, MeterRegistry meters) {
+    return Counter.builder("rangefence.storage." + name).description(help).register(meters);
   }
 }

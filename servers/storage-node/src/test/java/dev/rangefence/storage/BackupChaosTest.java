@@ -149,7 +149,7 @@ final class BackupChaosTest {
       if (page == null) {
         break;
       }
-      page.entries().forEach(entry -> found.put(entry.key(), (int) entry.version().sequence()));
+      page.entries().forEach(entry -> found.put(entry.key(), entry.version().sequence()));
       cursor = page.next();
     }
     world.await(operator.call(view::close));

@@ -5,11 +5,15 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Storage as placement's leader sees it, from reports that are a fraction of a second old. */
 public record StorageOverview(
     List<Node> nodes, List<Group> groups, List<TabletInfo> tablets, boolean settled) {
+  public static final StorageOverview EMPTY =
+      new StorageOverview(List.of(), List.of(), List.of(), false);
+
   /** What placement makes of a node. */
   public enum NodeState {
     UP,
@@ -32,9 +36,19 @@ public record StorageOverview(
       long bytes,
       StorageCounters counters) {}
 
-  /** A Raft group. It is {@code whole} if every member is a healthy voter. */
+  /**
+   * A Raft group.
+   *
+   * @param whole whether every member is a healthy voter, and none is being replaced
+   * @param hasSpare whether its healthy voters would still be a majority without one of them
+   */
   public record Group(
-      int id, List<String> members, @Nullable String leader, boolean whole, long bytes) {}
+      int id,
+      List<String> members,
+      @Nullable String leader,
+      boolean whole,
+      boolean hasSpare,
+      long bytes) {}
 
   /** Whether every position has a tablet in a group with a leader. */
   public boolean ready() {
@@ -53,10 +67,11 @@ public record StorageOverview(
 
   /** The name of the node that leads the tablet's group. */
   public Optional<String> leaderOf(TabletInfo tablet) {
-    return groups.stream()
-        .filter(group -> group.id() == tablet.route().group())
-        .findFirst()
-        .map(Group::leader);
+    return groupOf(tablet).map(Group::leader);
+  }
+
+  public Optional<Group> groupOf(TabletInfo tablet) {
+    return groups.stream().filter(group -> group.id() == tablet.route().group()).findFirst();
   }
 
   public int guardFragments() {
@@ -65,5 +80,37 @@ public record StorageOverview(
 
   public StorageCounters counters() {
     return nodes.stream().map(Node::counters).reduce(StorageCounters.ZERO, StorageCounters::plus);
+  }
+
+  /** The groups whose keys can be neither written nor fetched. */
+  public List<Group> leaderless() {
+    return groups.stream().filter(group -> group.leader() == null && hasTablets(group)).toList();
+  }
+
+  /** The groups that serve, but would stop with the loss of one more node. */
+  public List<Group> degraded() {
+    return groups.stream().filter(group -> group.leader() != null && !group.hasSpare()).toList();
+  }
+
+  /** What is amiss, in an operator's words. */
+  public List<String> problems() {
+    return Stream.concat(
+            leaderless().stream()
+                .map(group -> describe(group, "has no leader, so its keys are out")),
+            degraded().stream().map(group -> describe(group, "cannot lose another node")))
+        .toList();
+  }
+
+  private boolean hasTablets(Group group) {
+    return tablets.stream().anyMatch(tablet -> tablet.route().group() == group.id());
+  }
+
+  private static String describe(Group group, String problem) {
+    return "storage group "
+        + group.id()
+        + " on "
+        + String.join(", ", group.members())
+        + " "
+        + problem;
   }
 }

@@ -33,19 +33,25 @@ final class PendingWrite {
   private boolean replied;
 
   PendingWrite(
-      Request.Write request, Consumer<Reply> onReply, Loop loop, Consumer<PendingWrite> onTimeUp) {
+      Request.Write request,
+      Consumer<Reply> onReply,
+      Loop loop,
+      Consumer<PendingWrite> onTimeUp,
+      Runnable onStall) {
     this.request = request;
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
     this.loop = loop;
     this.deadlineNanos = loop.clock().nanos() + MAX_WAIT_NANOS;
-    this.timer = loop.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp));
+    this.timer = loop.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp, onStall));
   }
 
-  private void timeUp(Consumer<PendingWrite> onTimeUp) {
+  private void timeUp(Consumer<PendingWrite> onTimeUp, Runnable onStall) {
     if (withdraw != null) {
       withdraw.run();
       onTimeUp.accept(this);
+    } else {
+      onStall.run();
     }
   }
 

@@ -35,7 +35,11 @@ final class Writes {
   void accept(Request.Write request, Consumer<Reply> onReply) {
     route(
         new PendingWrite(
-            request, onReply, shard.loop(), write -> refuse(write, Refusal.UNAVAILABLE)));
+            request,
+            onReply,
+            shard.loop(),
+            write -> refuse(write, Refusal.UNAVAILABLE),
+            () -> shard.counters().add(Count.STALLED_WRITES)));
   }
 
   /** Starts a write that is not at storage, or starts it again. */
@@ -101,6 +105,9 @@ final class Writes {
   void refuse(PendingWrite write, Refusal why, String cause) {
     if (why == Refusal.OVERLOADED) {
       shard.counters().add(Count.SHED);
+    }
+    if (why != Refusal.WRONG_OWNER) {
+      shard.counters().add(Count.REFUSED_WRITES);
     }
     REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.anyKey() + " reason=" + why);
     write.reply(new Reply.Refused(why, shard.ownership().map().epoch(), cause));

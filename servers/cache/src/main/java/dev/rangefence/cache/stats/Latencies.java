@@ -22,7 +22,11 @@ public final class Latencies {
 
   public Latencies(String name, MeterRegistry meters, Clock clock) {
     this.clock = clock;
-    this.timer = Timer.builder(name).serviceLevelObjectives(BUCKETS).register(meters);
+    this.timer =
+        Timer.builder(name)
+            .description("From a request's arrival to its reply")
+            .serviceLevelObjectives(BUCKETS)
+            .register(meters);
   }
 
   public long start() {

@@ -7,12 +7,19 @@ import dev.rangefence.protocol.CacheStats.HotKey;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** A random sample of the keys that are read, for the sharder and for operators. Any thread. */
 public final class ReadSamples {
   private static final int HOT_KEYS = 10;
+
+  /**
+   * Among evenly read keys some are always sampled once or twice, which says nothing about them.
+   */
+  private static final int MIN_SAMPLES = 8;
+
   private static final long MIN_SPAN_NANOS = Duration.ofMillis(1).toNanos();
 
   private record Sample(Key key, int weight) {}
@@ -36,14 +43,17 @@ public final class ReadSamples {
   public List<HotKey> hottest() {
     long nowNanos = clock.nanos();
     long spanNanos = MIN_SPAN_NANOS;
-    Map<Key, Long> reads = new TreeMap<>();
+    Map<Key, LongSummaryStatistics> reads = new TreeMap<>();
     for (Recent.Item<Sample> item : recent.asOf(nowNanos)) {
-      reads.merge(item.value().key(), (long) item.value().weight(), Long::sum);
+      reads
+          .computeIfAbsent(item.value().key(), _ -> new LongSummaryStatistics())
+          .accept(item.value().weight());
       spanNanos = Math.max(spanNanos, nowNanos - item.atNanos());
     }
     double seconds = spanNanos / 1e9;
     return reads.entrySet().stream()
-        .map(each -> new HotKey(each.getKey(), Math.round(each.getValue() / seconds)))
+        .filter(each -> each.getValue().getCount() >= MIN_SAMPLES)
+        .map(each -> new HotKey(each.getKey(), Math.round(each.getValue().getSum() / seconds)))
         .sorted(Comparator.comparingLong(HotKey::readsPerSecond).reversed())
         .limit(HOT_KEYS)
         .toList();

@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.node.About;
 import dev.rangefence.node.Host;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
@@ -42,7 +44,11 @@ final class StatusGatherer {
       List<String> owners,
       List<Server> servers,
       List<HotKey> hotKeys,
-      List<Storage> storage) {}
+      List<Storage> storage,
+      List<Controller> controllers,
+      List<String> problems) {}
+
+  record Controller(String address, String state, boolean leads, List<String> problems) {}
 
   record Server(String name, String state, int ranges, @Nullable Traffic traffic) {}
 
@@ -67,6 +73,7 @@ final class StatusGatherer {
   private final AdminClient admin;
   private final StorageAdmin storageAdmin;
   private final Caller<CacheMessage> servers;
+  private final Caller<About> nodes;
 
   StatusGatherer(Host host) {
     Loop loop = host.newLoop("status-page");
@@ -74,21 +81,23 @@ final class StatusGatherer {
     this.admin = new AdminClient(host.network(), loop, host.controllers()).withTimeout(PATIENCE);
     this.storageAdmin = new StorageAdmin(host.network(), loop, host.controllers());
     this.servers = new Caller<>(host.network(), CacheMessage.PROTOCOL, loop);
+    this.nodes = new Caller<>(host.network(), About.PROTOCOL, loop);
   }
 
   CompletableFuture<View> take() {
     var ranges = admin.ranges();
-    StorageOverview unknown = new StorageOverview(List.of(), List.of(), List.of(), false);
     var storage =
         storageAdmin
             .overview()
             .orTimeout(PATIENCE.toMillis(), MILLISECONDS)
-            .exceptionally(_ -> unknown);
+            .exceptionally(_ -> StorageOverview.EMPTY);
     return admin
         .status()
         .thenCompose(status -> {
           var asked = status.servers().stream().map(this::ask).toList();
+          var controllers = status.controllers().stream().map(at -> ask(at, status)).toList();
           return CompletableFuture.allOf(
+                  CompletableFuture.allOf(controllers.toArray(CompletableFuture<?>[]::new)),
                   ranges,
                   storage,
                   CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)))
@@ -97,7 +106,8 @@ final class StatusGatherer {
                       status,
                       ranges.join(),
                       storage.join(),
-                      asked.stream().map(CompletableFuture::join).toList()));
+                      asked.stream().map(CompletableFuture::join).toList(),
+                      controllers.stream().map(CompletableFuture::join).toList()));
         });
   }
 
@@ -107,8 +117,23 @@ final class StatusGatherer {
         .handle((reply, _) -> new Asked(server, reply instanceof CacheStats stats ? stats : null));
   }
 
+  private CompletableFuture<Controller> ask(Address controller, ClusterStatus status) {
+    boolean leads = controller.equals(status.leader());
+    return nodes
+        .call(controller, new About.Ask(), SERVER_PATIENCE)
+        .handle((reply, _) ->
+            reply instanceof About.Answer about
+                ? new Controller(
+                    controller.toString(), label(about.state()), leads, about.problems())
+                : new Controller(controller.toString(), "no answer", leads, List.of()));
+  }
+
   private View view(
-      ClusterStatus status, List<RangeInfo> ranges, StorageOverview storage, List<Asked> asked) {
+      ClusterStatus status,
+      List<RangeInfo> ranges,
+      StorageOverview storage,
+      List<Asked> asked,
+      List<Controller> controllers) {
     return new View(
         host.clusterName(),
         System.currentTimeMillis(),
@@ -119,7 +144,9 @@ final class StatusGatherer {
         owners(ranges),
         asked.stream().map(StatusGatherer::server).toList(),
         hotKeys(asked),
-        storage.nodes().stream().map(StatusGatherer::storage).toList());
+        storage.nodes().stream().map(StatusGatherer::storage).toList(),
+        controllers,
+        storage.problems());
   }
 
   /** The owner at each column of the page's strip, which may be far fewer than the ranges. */

@@ -95,6 +95,10 @@ function storageRow(node) {
   return [node.name, state(node.state), count(node.replicas), count(node.leads), size(node.bytes), count(node.fencedWrites)];
 }
 
+function controllerRow(node) {
+  return [node.address, state(node.state), node.leads ? "yes" : "", node.problems.join("; ")];
+}
+
 function draw(view) {
   history.push(view);
   while (history.length > 2 && view.wallMillis - history[0].wallMillis > RATE_WINDOW_MILLIS) history.shift();
@@ -108,6 +112,9 @@ function draw(view) {
   fill("servers", servers.map(serverRow), "None has a lease.");
   fill("hot-keys", view.hotKeys.map((hot) => [hot.key, named(hot.owner), count(hot.readsPerSecond)]), "None just now.");
   fill("storage", view.storage.sort(byName).map(storageRow), "None.");
+  fill("controllers", view.controllers.map(controllerRow), "None.");
+  byId("problems").replaceChildren(...view.problems.map((problem) => element("li", "", problem)));
+  byId("problems").hidden = view.problems.length === 0;
   const strip = byId("strip").getContext("2d");
   view.owners.forEach((owner, column) => {
     strip.fillStyle = colour(owner);

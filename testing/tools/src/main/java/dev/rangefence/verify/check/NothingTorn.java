@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Promise 5: reads of several keys, listings and batches are strictly serializable. Each takes
@@ -119,12 +120,11 @@ public final class NothingTorn implements Checker {
       } else if (operation.isObservation() && span > 0) {
         graph.place(
             graph.addTransaction(operation), operation, first + 2 * span + 1, first + 2 * span + 2);
-      } else if (operation.isObservation()
-          && absences.candidatesFor(operation) instanceof Absences.Candidates candidates) {
-        PlacedAbsence absence = new PlacedAbsence(graph, operation, absences, first, candidates);
-        if (absence.isAmbiguous()) {
-          ambiguous.add(absence);
-        }
+      } else if (operation.isObservation()) {
+        Optional.ofNullable(absences.candidatesFor(operation))
+            .map(candidates -> new PlacedAbsence(graph, operation, absences, first, candidates))
+            .filter(PlacedAbsence::isAmbiguous)
+            .ifPresent(ambiguous::add);
       }
     }
   }
