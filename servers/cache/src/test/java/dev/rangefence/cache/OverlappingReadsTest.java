@@ -91,12 +91,16 @@ class OverlappingReadsTest extends Story {
     storage.releaseWrites();
     RawClient.Ask ask = new RawClient.Ask(Key.of("k"), Version.ABSENT, false);
     assertThat(await(clientOf(b).read(true, List.of(ask)).getFirst()).text()).isEqualTo("new");
+    Runnable letNextAnswerReturn = a.stores().reads.shut();
     CompletableFuture<String> late = client.get("k");
     settle();
 
     letAnswerReturn.run();
-
     assertThat(await(early)).isEqualTo("old");
+    settle();
+    assertThat(late).isNotDone();
+
+    letNextAnswerReturn.run();
     assertThat(await(late)).isEqualTo("new");
   }
 
