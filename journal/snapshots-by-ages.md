@@ -58,7 +58,8 @@ That is a real loss. Over 4% of its reads are not hits, and one that waits for a
 can then meet another commit. In 3 of 12 runs with snapshots some queries timed out during the warm-up's flood, and in none of 3 without.
 The likely cure is for such a read to ask storage which version is committed, since the old one has an age. That is not built.
 
-A client that cannot reach a live owner cannot pause it either. With two hot keys there, its reads may fail until the range moves (L8).
+A client that cannot reach a live owner cannot pause it either. So it asks the backup to pass the pause on: see
+[a-slow-or-unreachable-owner.md](a-slow-or-unreachable-owner.md).
 
 ## Lending values
 

@@ -77,6 +77,7 @@ record CacheWire(Address address) implements Wire {
                 new AskBatch(3).add(key, 0, false).add(other, 0, true).add(key, 7, false)),
             new Request.Read(0, true, new AskBatch(1).add(other, 0, true)),
             new Request.Pause(1, new long[] {key.position()}),
+            new Request.RelayPause(new Request.Pause(1, new long[] {key.position()})),
             new Request.Resume(1),
             new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
             new Request.Write(1, Transaction.of(key, null)),

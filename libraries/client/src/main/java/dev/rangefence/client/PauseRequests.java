@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks owners to pause the writes that keep spoiling one read, and tells them when that read has
- * ended (S5). A pause that is lost, or sent to the wrong server, costs the read another round.
+ * ended (S5). An owner that is silent is asked through the key's backup. A pause that is lost, or sent to the wrong server, costs the read another round.
  */
 final class PauseRequests {
   private final Reads reads;
@@ -46,21 +46,26 @@ final class PauseRequests {
       read.whenComplete((result, failure) -> reads.loop().execute(this::resume));
     }
     Map<Connection, Set<Long>> byOwner = new LinkedHashMap<>();
+    Map<Connection, Set<Long>> byBackup = new LinkedHashMap<>();
     for (Key key : keys) {
       Connection owner = reads.router().owner(key);
-      if (owner != null) {
-        byOwner.computeIfAbsent(owner, same -> new LinkedHashSet<>()).add(key.position());
+      boolean direct = owner == null || owner.problem() == null;
+      Connection server = direct ? owner : reads.router().backup(key);
+      if (server != null) {
+        (direct ? byOwner : byBackup).computeIfAbsent(server, same -> new LinkedHashSet<>()).add(key.position());
       }
     }
-    byOwner.forEach(this::request);
+    byOwner.forEach((owner, positions) -> request(owner, positions, false));
+    byBackup.forEach((backup, positions) -> request(backup, positions, true));
   }
 
-  private void request(Connection owner, Set<Long> positions) {
-    asked.add(owner);
+  private void request(Connection server, Set<Long> positions, boolean relay) {
+    asked.add(server);
     long[] all = positions.stream().mapToLong(Long::longValue).toArray();
     for (int from = 0; from < all.length; from += Limits.MAX_KEYS_PER_READ) {
       int to = Math.min(all.length, from + Limits.MAX_KEYS_PER_READ);
-      owner.tell(new Request.Pause(number, Arrays.copyOfRange(all, from, to)));
+      Request.Pause pause = new Request.Pause(number, Arrays.copyOfRange(all, from, to));
+      server.tell(relay ? new Request.RelayPause(pause) : pause);
     }
   }
 

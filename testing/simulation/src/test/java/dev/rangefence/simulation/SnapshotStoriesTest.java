@@ -319,6 +319,19 @@ class SnapshotStoriesTest {
   }
 
   @Test
+  void twoHotKeysAreReadThoughTheirOwnerIsOutOfTheReadersReach() {
+    world.await(admin.move(ADA.position(), FAR));
+    world.wires().hold("reader", FAR);
+    world.await(reader.getAllAsync(BOTH));
+    List<CompletableFuture<Version>> writes = writeHot();
+    for (int i = 0; i < 10; i++) {
+      soon(reader.getAllAsync(BOTH));
+    }
+    assertThat(world.await(admin.locate(ADA.position())).owner()).isEqualTo(FAR);
+    assertAllCommitSoon(writes);
+  }
+
+  @Test
   void aReadInStepsEndsThoughEachStepDependsOnAHotValue() {
     List<CompletableFuture<Version>> writes = writeHot();
     for (int i = 0; i < 20; i++) {

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.core.link.Network;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shards;
@@ -37,6 +38,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final Supplier<CacheStats> stats;
   private final ReadLeaseHolder holder;
   private final ClientPauses pauses;
+  private final RelayedPauses relayedPauses;
   private final LateAnswers lateAnswers = new LateAnswers(this);
 
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
@@ -51,6 +53,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   public ClientSession(
       Link<CacheMessage> link,
+      Network network,
       Shared shared,
       Shards shards,
       MapWatchers watchers,
@@ -61,6 +64,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.watchers = watchers;
     this.stats = stats;
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
+    this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
   }
 
@@ -87,7 +91,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   private boolean isAllowed(Request request) {
     return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Pause _ ->
+      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Pause _, Request.RelayPause _ ->
           link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
@@ -113,7 +117,11 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
               new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
       case Request.Recalled(long number) -> holder.completeRecalls(number);
       case Request.Pause(long reader, long[] positions) -> pauses.pause(reader, positions);
-      case Request.Resume(long reader) -> pauses.resume(reader);
+      case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
+      case Request.Resume(long reader) -> {
+        pauses.resume(reader);
+        relayedPauses.resume(reader);
+      }
       case Request.Unsupported _ -> refuse(call, Refusal.UNSUPPORTED);
       case Request.Farewell _ -> {
         holder.endLeases();
@@ -202,6 +210,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     closed = true;
     awaitingRoom.clear();
     pauses.resumeAll();
+    relayedPauses.close();
     watchers.remove(this);
   }
 

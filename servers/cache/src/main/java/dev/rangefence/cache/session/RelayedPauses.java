@@ -1,0 +1,93 @@
+package dev.rangefence.cache.session;
+
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.RangeMap;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Passes one client's pauses on to the owners that it cannot reach (S5). Their writes would
+ * otherwise go on spoiling its reads at the backups. Each owner gets a link for this client alone,
+ * and bounds and ends the pauses as it does any client's. On the client's link's loop.
+ */
+final class RelayedPauses {
+  private final Ownership ownership;
+  private final Network network;
+  private final Loop loop;
+  private final Map<Address, OwnerLink> owners = new LinkedHashMap<>();
+
+  RelayedPauses(Ownership ownership, Network network, Loop loop) {
+    this.ownership = ownership;
+    this.network = network;
+    this.loop = loop;
+  }
+
+  void pause(Request.Pause pause) {
+    RangeMap map = ownership.map();
+    Map<Address, List<Long>> byOwner = new LinkedHashMap<>();
+    for (long position : pause.positions()) {
+      CacheServer owner = map.ownerAt(position);
+      if (owner != null) {
+        byOwner.computeIfAbsent(owner.address(), _ -> new ArrayList<>()).add(position);
+      }
+    }
+    byOwner.forEach((address, positions) ->
+        owners
+            .computeIfAbsent(address, OwnerLink::new)
+            .tell(
+                new Request.Pause(
+                    pause.reader(), positions.stream().mapToLong(Long::longValue).toArray())));
+  }
+
+  void resume(long reader) {
+    owners.values().forEach(owner -> owner.tell(new Request.Resume(reader)));
+  }
+
+  void close() {
+    List.copyOf(owners.values()).forEach(owner -> owner.link.close());
+  }
+
+  private final class OwnerLink implements Receiver<CacheMessage> {
+    private final Address address;
+    private final Link<CacheMessage> link;
+    private boolean open;
+
+    OwnerLink(Address address) {
+      this.address = address;
+      this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
+    }
+
+    /** Nothing is queued for an owner that is away. A lost pause costs its reader one round. */
+    void tell(Request request) {
+      if (open && link.writable()) {
+        link.send(request);
+      }
+    }
+
+    @Override
+    public void onOpen() {
+      open = true;
+    }
+
+    @Override
+    public void onMessage(long call, CacheMessage message) {
+      // Pauses have no replies.
+    }
+
+    @Override
+    public void onClosed(Closure why) {
+      owners.remove(address, this);
+    }
+  }
+}
