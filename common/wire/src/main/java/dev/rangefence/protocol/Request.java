@@ -84,7 +84,9 @@ public sealed interface Request extends CacheMessage {
   record Pause(long reader, @AtMost(Limits.MAX_KEYS_PER_READ) long[] positions)
       implements Request {}
 
-  /** A {@link Pause} for owners that the client cannot reach, which this server passes on to them. */
+  /**
+   * A {@link Pause} for owners that the client cannot reach, which this server passes on to them.
+   */
   @Tag(21)
   record RelayPause(Pause pause) implements Request {}
 

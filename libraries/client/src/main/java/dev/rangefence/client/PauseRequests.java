@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Asks owners to pause the writes that keep spoiling one read, and tells them when that read has
- * ended (S5). An owner that is silent is asked through the key's backup. A pause that is lost, or sent to the wrong server, costs the read another round.
+ * ended (S5). An owner that is silent is asked through the key's backup. A pause that is lost, or
+ * sent to the wrong server, costs the read another round.
  */
 final class PauseRequests {
   private final Reads reads;
@@ -52,7 +53,9 @@ final class PauseRequests {
       boolean direct = owner == null || owner.problem() == null;
       Connection server = direct ? owner : reads.router().backup(key);
       if (server != null) {
-        (direct ? byOwner : byBackup).computeIfAbsent(server, same -> new LinkedHashSet<>()).add(key.position());
+        (direct ? byOwner : byBackup)
+            .computeIfAbsent(server, same -> new LinkedHashSet<>())
+            .add(key.position());
       }
     }
     byOwner.forEach((owner, positions) -> request(owner, positions, false));

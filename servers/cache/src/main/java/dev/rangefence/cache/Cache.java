@@ -108,7 +108,9 @@ public final class Cache {
     server.serve(
         CacheMessage.PROTOCOL,
         loops,
-        link -> new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, cache::stats));
+        link ->
+            new ClientSession(
+                link, network, cache.shared, cache.shards, cache.watchers, cache::stats));
     server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;

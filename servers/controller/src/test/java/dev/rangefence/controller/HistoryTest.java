@@ -103,11 +103,14 @@ class HistoryTest {
     return LongStream.range(0, Long.getLong("seeds", 20));
   }
 
-  /** No lease ends here: what only its holder knew would be gone with it. */
+  /**
+   * The term outlasts each fault, so no lease ends here: what only its holder knew would be gone
+   * with it.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void noLossGetsPastRandomFaultsAndEachIsPutRight(long seed) {
-    start(seed);
+    start(seed, ControllerSettings.defaults().withLeaseTerm(seconds(6)));
     RandomGenerator random = cluster.world.random();
     for (int round = 0; round < 12; round++) {
       for (int step = 0; step < 30; step++) {
@@ -153,8 +156,11 @@ class HistoryTest {
   }
 
   private void start(long seed) {
-    ControllerSettings settings = ControllerSettings.defaults().withRanges(8);
-    cluster = new ControlPlane(seed, folder, settings, 3, database);
+    start(seed, ControllerSettings.defaults());
+  }
+
+  private void start(long seed, ControllerSettings settings) {
+    cluster = new ControlPlane(seed, folder, settings.withRanges(8), 3, database);
     owner = cluster.ownerAt(POSITION);
     tenure = owner.agent.tenureAt(POSITION);
     assertThat(commit(owner)).isTrue();

@@ -3,6 +3,7 @@ package dev.rangefence.controller;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,22 @@ class TakeoverTest extends Story {
   void aCrashedOwnerIsReplacedQuickly() {
     a.process.crash();
     cluster.runUntil(this::takenOver, QUICKLY);
+  }
+
+  @Test
+  void mostOfADeadOwnersRangesGoToTheirBackups() {
+    RangeMap before = b.agent.map();
+    List<Long> firsts =
+        cluster.await(cluster.admin.ranges()).stream()
+            .filter(range -> a.name().equals(range.owner()))
+            .map(range -> range.interval().first())
+            .toList();
+    a.process.crash();
+    cluster.runFor(QUICKLY);
+
+    assertThat(firsts)
+        .filteredOn(first -> before.backupAt(first).equals(b.agent.map().ownerAt(first)))
+        .hasSizeGreaterThan(firsts.size() * 8 / 10);
   }
 
   @Test

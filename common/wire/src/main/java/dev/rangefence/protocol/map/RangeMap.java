@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * tokens are left out, so splits, merges and fresh tokens cost clients nothing.
  */
 public final class RangeMap {
+  /** Cuts the positions into 1,024 slices, each with one backup. */
+  private static final long BACKUP_SLICE_MASK = -1L << (Long.SIZE - 10);
+
   /** Epoch 0: no servers, no owners. */
   public static final RangeMap EMPTY =
       new RangeMap(0, new Roster(List.of()), PositionTable.empty());
@@ -50,14 +53,17 @@ public final class RangeMap {
   /**
    * The one server that reads {@code position} from storage while its owner is silent (C2), or null
    * if there is no other server. It is chosen by rendezvous hashing, so that it seldom changes when
-   * servers come and go. That takes time in proportion to the number of servers.
+   * servers come and go. That takes time in proportion to the number of servers. Neighbouring
+   * positions share a backup, so that a dead server's range can go to the one that has its entries.
    */
   public @Nullable CacheServer backupAt(long position) {
     CacheServer owner = ownerAt(position);
     CacheServer best = null;
     long bestScore = Long.MIN_VALUE;
     for (CacheServer server : roster.servers) {
-      long score = new SplittableRandom(position ^ server.name().hashCode()).nextLong();
+      long score =
+          new SplittableRandom((position & BACKUP_SLICE_MASK) ^ server.name().hashCode())
+              .nextLong();
       if (score >= bestScore && (owner == null || !owner.name().equals(server.name()))) {
         best = server;
         bestScore = score;

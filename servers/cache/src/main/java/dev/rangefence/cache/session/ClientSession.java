@@ -1,6 +1,5 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.core.link.Network;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shards;
@@ -10,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.protocol.CacheMessage;
@@ -91,7 +91,11 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   private boolean isAllowed(Request request) {
     return switch (request) {
-      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Pause _, Request.RelayPause _ ->
+      case Request.Read _,
+          Request.ListKeys _,
+          Request.Scan _,
+          Request.Pause _,
+          Request.RelayPause _ ->
           link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);

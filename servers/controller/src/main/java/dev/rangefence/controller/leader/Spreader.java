@@ -6,6 +6,7 @@ import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.controller.leader.Mover.Move;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
+import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -148,9 +149,22 @@ final class Spreader {
       }
       for (Range range : vacant) {
         if (leader.mover.of(range) == null) {
-          move(range, takers.first());
+          move(range, heirOf(range));
         }
       }
+    }
+
+    /** A dead owner's backup has been reading the range since (C2), and so has its hot entries. */
+    private Outlook heirOf(Range range) {
+      Outlook least = takers.first();
+      CacheServer backup =
+          range.shownOwner() == NOBODY ? null : leader.state.maps().map().backupAt(range.first());
+      Outlook heir = backup == null ? null : outlooks.get(backup.id());
+      return heir != null
+              && takers.contains(heir)
+              && heir.share - least.share <= UNEVEN / takers.size()
+          ? heir
+          : least;
     }
 
     /**

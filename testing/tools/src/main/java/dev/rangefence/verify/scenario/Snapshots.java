@@ -1,24 +1,25 @@
 package dev.rangefence.verify.scenario;
 
-import java.util.stream.Stream;
-import dev.rangefence.core.time.Timer;
-import dev.rangefence.verify.load.RecordedClient;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.cluster.Churner;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.verify.history.Operation;
 import dev.rangefence.verify.load.Load;
+import dev.rangefence.verify.load.RecordedClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Two keys on two servers take 400 writes a second each, so that they have always changed by the
  * time that a read could confirm them. Reads of both must still end, and be of one instant: with a
- * slow server, with a dead or a paused one, with one that a client cannot reach, and while the keys move.
+ * slow server, with a dead or a paused one, with one that a client cannot reach, and while the keys
+ * move.
  */
 final class Snapshots implements Scenario {
   private static final int WRITES_PER_KEY = 400;
@@ -59,7 +60,12 @@ final class Snapshots implements Scenario {
     Episode.onLinks(_ -> List.of(Rule.delay("client", caches.getFirst().name(), SLOWNESS)))
         .play(run, onePhase);
 
-    run.await("one server owns both", () -> hot.stream().allMatch(key -> run.admin().move(key.position(), caches.getFirst().name()).join() != null));
+    run.await(
+        "one server owns both",
+        () ->
+            hot.stream()
+                .allMatch(key ->
+                    run.admin().move(key.position(), caches.getFirst().name()).join() != null));
     readFromAfar(run, hot, caches.getFirst(), onePhase);
 
     long movesNanos = run.step("both keys move all the time, among other ranges", () -> {});
@@ -92,15 +98,16 @@ final class Snapshots implements Scenario {
   private static void readFromAfar(Run run, List<Key> hot, LocalNode owner, Runnable meanwhile) {
     String name = "afar";
     RecordedClient afar =
-        new RecordedClient(name, run.keep(run.cluster().clientBuilder().name(name).build()), run.recorder());
+        new RecordedClient(
+            name, run.keep(run.cluster().clientBuilder().name(name).build()), run.recorder());
     afar.client().ready().join();
     Timer reads = run.load().stream(READS / 10.0, _ -> run.load().read(afar, hot));
-    Episode.onLinks(
-            _ ->
-                Stream.concat(
-                        Stream.of(Rule.cut(name, owner.name())),
-                        run.cluster().nodes(Role.CACHE).stream().map(node -> Rule.delay(name, node.name(), SLOWNESS)))
-                    .toList())
+    Episode.onLinks(_ ->
+            Stream.concat(
+                    Stream.of(Rule.cut(name, owner.name())),
+                    run.cluster().nodes(Role.CACHE).stream()
+                        .map(node -> Rule.delay(name, node.name(), SLOWNESS)))
+                .toList())
         .play(run, meanwhile);
     run.load().cancel(reads);
   }
