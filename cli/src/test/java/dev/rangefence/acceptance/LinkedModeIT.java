@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.JavaCommand;
 import dev.rangefence.cluster.LocalCluster;
@@ -19,6 +20,7 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Values;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.CacheStats.Count;
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -53,7 +55,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(8);
+    ports = PortClaim.any(9);
   }
 
   @AfterAll
@@ -87,10 +89,12 @@ final class LinkedModeIT {
         long hitsBefore = app.serverStats().count(Count.HITS);
         MemorySegment leaked = app.read(mine, values -> values.value(0));
         assertThat(app.get(mine).value().toUtf8()).isEqualTo("m49");
+        Versioned inAStep = app.snapshot(view -> view.get(mine));
+        assertThat(inAStep.value().toUtf8()).isEqualTo("m49");
         assertThat(app.stats().sentWhole())
             .as("nothing went over the network")
             .isEqualTo(before.sentWhole());
-        assertThat(app.serverStats().count(Count.HITS)).isEqualTo(hitsBefore + 2);
+        assertThat(app.serverStats().count(Count.HITS)).isEqualTo(hitsBefore + 3);
         assertThat(leaked.isNative() && leaked.isReadOnly()).isTrue();
         assertThatThrownBy(() -> leaked.get(JAVA_BYTE, 0))
             .isInstanceOf(IllegalStateException.class);
@@ -138,10 +142,7 @@ final class LinkedModeIT {
     try (HttpClient http =
         HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build()) {
       for (int port : List.of(owner, other)) {
-        services.add(
-            JavaCommand.of("tool", List.of(EXAMPLE, "" + port, seed()))
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
-                .start());
+        services.add(startExample(EXAMPLE, port, seed()));
       }
       for (Process service : services) {
         assertThat(service.inputReader().readLine()).startsWith("Serving");
@@ -155,10 +156,28 @@ final class LinkedModeIT {
       assertThat(call(http, "GET", other).body()).isEqualTo("allowed\n");
       assertThat(call(http, "DELETE", other).statusCode()).isEqualTo(200);
       assertThat(call(http, "GET", owner).body()).isEqualTo("denied\n");
+
+      int front = ports.port(8);
+      String both = "127.0.0.1:" + owner + ",127.0.0.1:" + other;
+      services.add(startExample(EXAMPLE.replace("PermissionService", "FrontEnd"), front, both));
+      assertThat(services.getLast().inputReader().readLine()).startsWith("Serving");
+      assertThat(call(http, "PUT", front).statusCode()).isEqualTo(200);
+      for (int i = 0; i < 10; i++) {
+        assertThat(call(http, "GET", front).headers().firstValue("Served-By"))
+            .contains("127.0.0.1:" + owner);
+      }
+      services.getFirst().destroyForcibly().onExit().join();
+      assertThat(call(http, "GET", front).body()).as("its owner is dead").isEqualTo("allowed\n");
     } finally {
       services.forEach(Process::destroy);
       services.forEach(service -> service.onExit().join());
     }
+  }
+
+  private static Process startExample(String source, int port, String peers) throws IOException {
+    return JavaCommand.of("tool", List.of(source, "" + port, peers))
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
   }
 
   private static String seed() {

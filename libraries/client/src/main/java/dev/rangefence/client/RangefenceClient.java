@@ -121,8 +121,9 @@ public interface RangefenceClient extends AutoCloseable {
    * });
    * }</pre>
    *
-   * <p>{@code reader} runs on this thread. It is run again if a key changes under it, so it should
-   * have no side effects. No run sees values of two instants. The read timeout covers all runs.
+   * <p>{@code reader} runs on this thread. It may be run again, as when a key changes under it, so
+   * it should have no side effects. No run sees values of two instants. The read timeout covers all
+   * runs.
    *
    * @return what the last run returned. What that run throws is thrown from here.
    * @throws ReadException if no snapshot could be had

@@ -15,6 +15,7 @@ import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Snapshot;
+import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Address;
@@ -121,7 +122,16 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
     return keys.size() > Limits.MAX_KEYS_PER_READ
         ? remote.getAllAsync(keys, timeout)
-        : reads().copy(keys, timeout);
+        : reads().lendAsync(keys, Values::copyAll, timeout);
+  }
+
+  /** Hits in this process are lent where they lie, as by {@link #read}, but it never blocks. */
+  @Override
+  public CompletableFuture<Integer> readInPlace(
+      List<Key> keys, ValueReader reader, Duration timeout) {
+    return keys.size() > Limits.MAX_KEYS_PER_READ
+        ? remote.readInPlace(keys, reader, timeout)
+        : reads().lendAsync(keys, values -> values.showTo(reader), timeout);
   }
 
   @Override
@@ -130,16 +140,32 @@ public final class LinkedCache implements RangefenceClient {
     return remote.write(key, value, condition, timeout);
   }
 
-  /** The steps go through the client, also for keys that this process owns. */
+  /** It runs on hits in this process if it can, and otherwise again through the client. */
   @Override
   public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
+    requireMayBlock();
+    LocalSnapshot local = new LocalSnapshot(reads());
+    try {
+      T result = reader.apply(local);
+      if (local.end()) {
+        return result;
+      }
+    } catch (RuntimeException thrown) {
+      if (local.end()) {
+        throw thrown;
+      }
+    }
     return remote.snapshot(reader);
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    return remote.snapshotAsync(reader, timeout);
+    LocalSnapshot local = new LocalSnapshot(reads());
+    CompletableFuture<T> firstRun = CompletableFuture.completedFuture(local).thenCompose(reader);
+    return firstRun
+        .handle((_, _) -> local.end())
+        .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout));
   }
 
   @Override
@@ -210,7 +236,11 @@ public final class LinkedCache implements RangefenceClient {
     return current;
   }
 
-  private void stopServer() {
+  /**
+   * Stops the embedded server at once and hands nothing over, so the cluster sees a crash. The
+   * process goes on as a client. It is for drills; {@link #close} is the orderly way to stop.
+   */
+  public void stopServer() {
     if (serverStopped.compareAndSet(false, true)) {
       node.close();
       host.close();

@@ -11,11 +11,9 @@ import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +30,8 @@ final class LocalReads {
   private static final int SAMPLE_ONE_IN = 4096;
 
   private static final @Nullable Versioned[] NONE_FETCHED = new Versioned[0];
+
+  private static final int[] NONE_WANTED = {};
 
   private final Shared cache;
   private final RangefenceClient remote;
@@ -50,11 +50,11 @@ final class LocalReads {
     long startNanos = cache.clock().nanos();
     @Nullable Versioned[] fetched = NONE_FETCHED;
     while (true) {
-      List<Integer> wanted;
+      int[] wanted;
       Findings local = Findings.take(keys.size());
       try (Hits hits = cache.hits()) {
         wanted = lookUp(keys, fetched, startNanos, local, hits);
-        if (wanted.isEmpty()) {
+        if (wanted.length == 0) {
           return apply(reader, new Values(local, fetched));
         }
       } finally {
@@ -64,29 +64,50 @@ final class LocalReads {
     }
   }
 
-  CompletableFuture<List<Versioned>> copy(List<Key> keys, Duration timeout) {
-    return copy(keys, NONE_FETCHED, cache.clock().nanos(), timeout);
+  /** As {@link #lend}, but if it must wait, {@code reader} runs on the client's loop. */
+  <R> CompletableFuture<R> lendAsync(List<Key> keys, Function<Values, R> reader, Duration timeout) {
+    return lendAsync(keys, reader, NONE_FETCHED, cache.clock().nanos(), timeout);
   }
 
-  private CompletableFuture<List<Versioned>> copy(
-      List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Duration timeout) {
-    List<Integer> wanted;
+  private <R> CompletableFuture<R> lendAsync(
+      List<Key> keys,
+      Function<Values, R> reader,
+      @Nullable Versioned[] fetched,
+      long startNanos,
+      Duration timeout) {
+    int[] wanted;
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
       wanted = lookUp(keys, fetched, startNanos, local, hits);
-      if (wanted.isEmpty()) {
-        Versioned[] all = new Versioned[keys.size()];
-        Arrays.setAll(
-            all, i -> local.isHit(i) ? local.copy(i) : Objects.requireNonNull(fetched[i]));
-        return CompletableFuture.completedFuture(List.of(all));
+      if (wanted.length == 0) {
+        return CompletableFuture.completedFuture(apply(reader, new Values(local, fetched)));
       }
+    } catch (RuntimeException thrown) {
+      return CompletableFuture.failedFuture(thrown);
     } finally {
       local.giveBack();
     }
     List<Key> own = List.copyOf(keys); // The caller may change its list once this returns.
     return remote
         .getAllAsync(select(own, wanted), timeout.minusNanos(cache.clock().nanos() - startNanos))
-        .thenCompose(rest -> copy(own, place(rest, wanted, own.size()), startNanos, timeout));
+        .thenCompose(
+            rest -> lendAsync(own, reader, place(rest, wanted, own.size()), startNanos, timeout));
+  }
+
+  long nanos() {
+    return cache.clock().nanos();
+  }
+
+  /** Null unless every key is a hit, and has been as it is since {@code startNanos}. */
+  @Nullable List<Versioned> copyIfHits(List<Key> keys, long startNanos) {
+    Findings local = Findings.take(keys.size());
+    try (Hits hits = cache.hits()) {
+      return lookUp(keys, NONE_FETCHED, startNanos, local, hits).length == 0
+          ? apply(Values::copyAll, new Values(local, NONE_FETCHED))
+          : null;
+    } finally {
+      local.giveBack();
+    }
   }
 
   /**
@@ -95,7 +116,7 @@ final class LocalReads {
    * @return the indexes to fetch: none if the read is complete, at first those that are no hits,
    *     and after that all, since answers of two fetches are not of one instant
    */
-  private List<Integer> lookUp(
+  private int[] lookUp(
       List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
     local.clear();
     int sought = 0;
@@ -116,12 +137,16 @@ final class LocalReads {
     }
     if (found == sought) {
       count(keys, local, found);
-      return List.of();
+      return NONE_WANTED;
     }
-    return IntStream.range(0, local.size())
-        .filter(i -> fetched.length > 0 || !local.isHit(i))
-        .boxed()
-        .toList();
+    boolean wantsAll = fetched.length > 0;
+    int[] wanted = new int[wantsAll ? local.size() : sought - found];
+    for (int i = 0, count = 0; i < local.size(); i++) {
+      if (wantsAll || !local.isHit(i)) {
+        wanted[count++] = i;
+      }
+    }
+    return wanted;
   }
 
   private void count(List<Key> keys, Findings local, int found) {
@@ -141,15 +166,16 @@ final class LocalReads {
     }
   }
 
-  private static List<Key> select(List<Key> keys, List<Integer> indexes) {
-    return indexes.stream().map(keys::get).toList();
+  private static List<Key> select(List<Key> keys, int[] indexes) {
+    Key[] selected = new Key[indexes.length];
+    Arrays.setAll(selected, i -> keys.get(indexes[i]));
+    return Arrays.asList(selected);
   }
 
-  private static @Nullable Versioned[] place(
-      List<Versioned> answers, List<Integer> indexes, int size) {
+  private static @Nullable Versioned[] place(List<Versioned> answers, int[] indexes, int size) {
     @Nullable Versioned[] placed = new Versioned[size];
-    for (int i = 0; i < indexes.size(); i++) {
-      placed[indexes.get(i)] = answers.get(i);
+    for (int i = 0; i < indexes.length; i++) {
+      placed[indexes[i]] = answers.get(i);
     }
     return placed;
   }

@@ -3,10 +3,15 @@ package dev.rangefence.linked;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
 import java.util.NoSuchElementException;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +64,33 @@ public final class Values {
   /** A copy of the answer, which may be kept. */
   public Versioned copy(int index) {
     return isLocal(index) ? local.copy(index) : requireNonNull(fetched[index]);
+  }
+
+  List<Versioned> copyAll() {
+    Versioned[] all = new Versioned[size];
+    Arrays.setAll(all, this::copy);
+    return List.of(all);
+  }
+
+  /** Returns how many keys have a value. */
+  int showTo(ValueReader reader) {
+    int found = 0;
+    for (int index = 0; index < size; index++) {
+      Version version = version(index);
+      if (version.isAbsent()) {
+        reader.missing(index);
+      } else {
+        found++;
+        reader.found(index, version, buffer(index));
+      }
+    }
+    return found;
+  }
+
+  private ByteBuffer buffer(int index) {
+    return isLocal(index)
+        ? local.value(index).asByteBuffer()
+        : ByteBuffer.wrap(Raw.array(requireNonNull(fetched[index]).value()));
   }
 
   void endLoan() {

@@ -125,9 +125,36 @@ final class LocalReadsTest extends OwningServer {
     assertThat(fetches).map(Fetch::keys).containsExactly(List.of(GROUP));
   }
 
+  @Test
+  void stepsOnHitsSendNothing() {
+    write("group", "secret");
+    write("secret", "shared");
+    LocalSnapshot view = new LocalSnapshot(reads);
+
+    Key next = Key.of(view.get(GROUP).value().toUtf8());
+
+    assertThat(view.get(next).value().toUtf8()).isEqualTo("shared");
+    assertThat(view.end()).isTrue();
+    assertThatIllegalStateException().isThrownBy(() -> view.get(GROUP));
+    assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void aStepDoesNotShowWhatWasWrittenAfterTheFirst() {
+    write("group", "ada");
+    write("secret", "shared");
+    LocalSnapshot view = new LocalSnapshot(reads);
+    view.get(GROUP);
+    write("group", "nobody");
+    write("secret", "private");
+
+    assertThat(view.getAsync(SECRET)).isCompletedExceptionally();
+    assertThat(view.end()).isFalse();
+  }
+
   private CompletableFuture<List<String>> read(Key... keys) {
     return reads
-        .copy(List.of(keys), Duration.ofSeconds(5))
+        .lendAsync(List.of(keys), Values::copyAll, Duration.ofSeconds(5))
         .thenApply(answers -> answers.stream().map(it -> it.value().toUtf8()).toList());
   }
 }

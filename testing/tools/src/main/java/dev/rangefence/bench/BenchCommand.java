@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
+import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.deploy.GeneratorProcess;
 import dev.rangefence.bench.deploy.RemotePeer;
 import dev.rangefence.bench.deploy.RunningCluster;
@@ -137,8 +138,8 @@ public final class BenchCommand implements Callable<Integer> {
                     trafficOptions.copies,
                     copyBytes,
                     systemOptions.caller(),
-                    systemOptions.serverCores,
-                    systemOptions.memoryBytes(data, systemOptions.serverCores)),
+                    systemOptions.linkedServers,
+                    systemOptions.memoryBytes(data, systemOptions.linkedServers)),
                 cores(),
                 systemOptions.jvmOptions(Role.CLIENT))) {
       var run = new Run(system, generator, runOptions, progress());
@@ -205,8 +206,10 @@ public final class BenchCommand implements Callable<Integer> {
     runOptions.validate(remote.isGiven());
     systemOptions.validate();
     require(
-        !systemOptions.linked() || (runOptions.fault == null && !remote.isGiven()),
-        "--interface linked excludes --fault and --connect");
+        !systemOptions.linked()
+            || (!remote.isGiven()
+                && (runOptions.fault == null || runOptions.fault == Fault.KILL_CACHE)),
+        "--interface linked excludes --connect, and every --fault but kill-cache");
     return trafficOptions.resolve(workload, runOptions.share());
   }
 

@@ -1,5 +1,6 @@
 package dev.rangefence.bench;
 
+import static dev.rangefence.bench.load.Step.FAULT_DELAY;
 import static dev.rangefence.bench.report.TextReport.number;
 
 import dev.rangefence.bench.deploy.Deployment;
@@ -18,7 +19,6 @@ import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +34,6 @@ final class Run {
   private static final double[] LIGHTER_LOADS = {0.2, 0.45};
 
   private static final double SECONDS_BEFORE_FAULT = 12;
-
-  /** How far into its step a fault strikes. */
-  private static final Duration FAULT_DELAY = Duration.ofSeconds(1);
 
   private final Deployment system;
   private final GeneratorProcess generator;
@@ -116,14 +113,16 @@ final class Run {
     List<Interval> victim = fault.hasVictim() ? cluster.chooseVictim() : List.of();
     Measurement before =
         step(new Step("before " + fault, Mode.FULL, rate, SECONDS_BEFORE_FAULT).withVictim(victim));
+    Step during =
+        new Step("through " + fault, Mode.FULL, rate, fault.step.toSeconds()).withVictim(victim);
+    if (cluster.isLinked()) {
+      return new Faulted(before, step(during.crashingLinked()));
+    }
     CompletableFuture<Void> struck =
         CompletableFuture.runAsync(
             () -> cluster.strike(fault, fault.step.minus(FAULT_DELAY)),
             CompletableFuture.delayedExecutor(FAULT_DELAY.toMillis(), TimeUnit.MILLISECONDS));
-    Measurement through =
-        step(
-            new Step("through " + fault, Mode.FULL, rate, fault.step.toSeconds())
-                .withVictim(victim));
+    Measurement through = step(during);
     struck.join();
     cluster.repair(fault);
     return new Faulted(before, through);

@@ -75,6 +75,12 @@ final class SystemOptions {
               + " query), gateway or linked.")
   Interface reachedBy = Interface.CLIENT;
 
+  @Option(
+      names = "--linked-servers",
+      paramLabel = "N",
+      description = "How many servers --interface linked embeds. Default: ${DEFAULT-VALUE}.")
+  int linkedServers = 8;
+
   @Option(names = "--tls", description = "Run Rangefence with TLS on every link.")
   boolean tls;
 
@@ -104,6 +110,7 @@ final class SystemOptions {
 
   void validate() {
     require(serverCores >= 1 && clientCores >= 1, "servers and clients need a core each");
+    require(linkedServers >= 2, "--linked-servers must be at least 2");
     require(ranges >= 1, "--ranges must be at least 1");
     require(movesPerMinute >= 0, "--moves-per-minute cannot be negative");
     require(

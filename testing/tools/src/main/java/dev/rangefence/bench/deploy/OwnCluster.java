@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.bench.driver.Endpoint;
 import dev.rangefence.bench.driver.Library;
+import dev.rangefence.bench.driver.LinkedDriver;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.cluster.ClusterSpec;
@@ -57,9 +58,14 @@ public final class OwnCluster implements Deployment {
     running = new RunningCluster(cluster.access(), credentials, true, movesPerMinute);
   }
 
+  /** Whether its cache servers run inside the generator. */
+  public boolean isLinked() {
+    return cluster.nodes(Role.CACHE).isEmpty();
+  }
+
   @Override
   public Endpoint endpoint() {
-    if (cluster.nodes(Role.CACHE).isEmpty()) {
+    if (isLinked()) {
       return new Endpoint(Library.LINKED, cluster.addresses(Role.CONTROLLER), null);
     }
     return cluster.nodes(Role.GATEWAY).isEmpty()
@@ -95,9 +101,10 @@ public final class OwnCluster implements Deployment {
 
   /** Returns the ranges of the server that faults strike. Moves leave it alone from now on. */
   public List<Interval> chooseVictim() {
-    running.spare(victim().name());
+    String name = isLinked() ? LinkedDriver.VICTIM : victim().name();
+    running.spare(name);
     return cluster.admin().ranges().join().stream()
-        .filter(range -> victim().name().equals(range.owner()))
+        .filter(range -> name.equals(range.owner()))
         .map(RangeInfo::interval)
         .toList();
   }

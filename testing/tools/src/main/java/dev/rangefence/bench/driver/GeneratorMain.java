@@ -75,8 +75,7 @@ public final class GeneratorMain {
     List<Address> servers = setup.endpoint().servers();
     return switch (setup.endpoint().library()) {
       case RANGEFENCE -> new RangefenceDriver(setup, traffic);
-      case LINKED ->
-          new LinkedDriver(setup.endpoint(), traffic, setup.linkedServers(), setup.linkedBytes());
+      case LINKED -> new LinkedDriver(setup, traffic);
       case JEDIS -> new JedisDriver(setup.endpoint(), traffic, 0);
       case GATEWAY -> {
         JedisDriver jedis = new JedisDriver(setup.endpoint(), traffic, 0);

@@ -2,6 +2,7 @@ package dev.rangefence.bench.driver;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
@@ -9,45 +10,68 @@ import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.client.ClientStats;
-import dev.rangefence.client.ReadException;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.PortClaim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
 import dev.rangefence.linked.LinkedCache;
-import dev.rangefence.linked.Values;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
- * The cluster's cache servers, all inside the generator. Each query is handed to the owner of its
- * first key, as a front end would route it, and that server reads the other keys from its peers.
+ * The cluster's cache servers, all inside the generator. A client that is none of them plays the
+ * front end, and hands each query to the owner of its first key. That server reads the other keys
+ * from its peers, or from its copies.
  */
-final class LinkedDriver implements Driver {
+public final class LinkedDriver implements Driver {
+  /** The server that {@link #crashServer} stops. */
+  public static final String VICTIM = nameOf(0);
+
   private final Traffic traffic;
   private final PortClaim ports;
-  private final Map<String, LinkedCache> servers = new HashMap<>();
-  private final LinkedCache first;
+  private final List<LinkedCache> servers = new ArrayList<>();
+  private final Map<String, LinkedCache> alive = new ConcurrentHashMap<>();
+  private final RangefenceClient frontEnd;
   private final LongAdder reads = new LongAdder();
 
-  LinkedDriver(Endpoint controllers, Traffic traffic, int count, long memoryBytes) {
+  LinkedDriver(Setup setup, Traffic traffic) {
     this.traffic = traffic;
+    int count = setup.linkedServers();
+    long copyBytes = setup.copyBytes() * setup.traffic().clients() / count;
+    String controllers =
+        setup.endpoint().servers().stream().map(Address::toString).collect(joining(","));
     ports = PortClaim.any(count);
+    List<Address> addresses = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      servers.put(
-          "bench-" + i,
-          LinkedCache.builder("bench-" + i, Address.loopback(ports.port(i)).toString())
-              .memoryBytes(memoryBytes)
+      addresses.add(Address.loopback(ports.port(i)));
+      servers.add(
+          LinkedCache.builder(nameOf(i), addresses.getLast().toString())
+              .memoryBytes(setup.linkedBytes())
               .threads(1)
-              .join(controllers.servers().stream().map(Address::toString).collect(joining(","))));
+              .client(client -> client.copies(setup.copies()).copyMemoryBytes(copyBytes))
+              .join(controllers));
+      alive.put(nameOf(i), servers.getLast());
     }
-    first = servers.values().iterator().next();
+    frontEnd = RangefenceClient.builder(addresses).name("front-end").build();
   }
 
+  private static String nameOf(int server) {
+    return "bench-" + server;
+  }
+
+  /**
+   * While the owner is dead, as a front end would learn by a refused connection, another serves.
+   */
   private LinkedCache ownerOf(Key key) {
-    return first.ownerOf(key).map(owner -> servers.get(owner.name())).orElse(first);
+    LinkedCache owner = frontEnd.locate(key).map(found -> alive.get(found.name())).orElse(null);
+    if (owner != null) {
+      return owner;
+    }
+    return servers.get(
+        servers.size() - 1 - Math.floorMod(key.position(), Math.max(1, alive.size())));
   }
 
   @Override
@@ -56,8 +80,14 @@ final class LinkedDriver implements Driver {
   }
 
   @Override
+  public void crashServer() {
+    alive.remove(VICTIM);
+    servers.getFirst().stopServer();
+  }
+
+  @Override
   public Map<Count, Long> totals() {
-    List<ClientStats> remote = servers.values().stream().map(LinkedCache::stats).toList();
+    List<ClientStats> remote = servers.stream().map(LinkedCache::stats).toList();
     long revalidated = remote.stream().mapToLong(ClientStats::revalidated).sum();
     long sentWhole = remote.stream().mapToLong(ClientStats::sentWhole).sum();
     return Map.of(
@@ -69,6 +99,7 @@ final class LinkedDriver implements Driver {
 
   @Override
   public void close() {
+    frontEnd.close();
     ports.close(); // The servers end with the process, since they have no peer to drain to.
   }
 
@@ -77,22 +108,7 @@ final class LinkedDriver implements Driver {
     public void read(Query query) {
       Key[] keys = RangefenceLoadClient.keys(query, traffic);
       reads.add(keys.length);
-      try {
-        ownerOf(keys[0]).read(Arrays.asList(keys), values -> receive(query, values)).done();
-      } catch (ReadException e) {
-        query.fail(e);
-      }
-    }
-
-    private static Query receive(Query query, Values values) {
-      for (int index = 0; index < values.size(); index++) {
-        if (values.found(index)) {
-          query.found(index, values.value(index).asByteBuffer(), values.version(index).value());
-        } else {
-          query.missing(index);
-        }
-      }
-      return query;
+      RangefenceLoadClient.read(ownerOf(keys[0]), keys, query);
     }
 
     @Override

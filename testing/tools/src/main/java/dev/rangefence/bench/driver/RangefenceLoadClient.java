@@ -29,8 +29,12 @@ final class RangefenceLoadClient implements LoadClient {
 
   @Override
   public void read(Query query) {
+    read(client, keys(query, traffic), query);
+  }
+
+  static void read(RangefenceClient client, Key[] keys, Query query) {
     client
-        .readInPlace(Arrays.asList(keys(query, traffic)), new Checker(query))
+        .readInPlace(Arrays.asList(keys), new Checker(query))
         .whenComplete((_, failure) -> {
           if (failure == null) {
             query.done();

@@ -13,6 +13,11 @@ public interface Driver extends AutoCloseable {
     return Map.of();
   }
 
+  /** Stops one of the servers that run inside this process, as if it had been killed. */
+  default void crashServer() {
+    throw new UnsupportedOperationException("no server runs inside the generator");
+  }
+
   @Override
   default void close() {}
 }

@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -74,6 +75,10 @@ public final class Generator implements AutoCloseable {
     Map<Count, Long> before = totals();
     long startNanos = System.nanoTime() + START_DELAY_NANOS;
     pacers.forEach(pacer -> pacer.start(startNanos));
+    if (step.crashesLinked()) {
+      CompletableFuture.delayedExecutor(Step.FAULT_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(driver::crashServer);
+    }
     boolean complete = supervise(step, pacers, startNanos);
     pacers.forEach(Pacer::stop);
     awaitAnswers(pacers);

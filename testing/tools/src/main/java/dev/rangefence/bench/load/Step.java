@@ -1,6 +1,7 @@
 package dev.rangefence.bench.load;
 
 import dev.rangefence.core.Interval;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -8,6 +9,7 @@ import java.util.List;
  *
  * @param floodDepth how many operations a flood keeps open in each client, or 0 for two batches
  * @param victim the positions of a server that is about to be killed, if any
+ * @param crashesLinked whether the generator must stop that server itself, since it runs there
  */
 public record Step(
     String label,
@@ -15,7 +17,11 @@ public record Step(
     double queriesPerSecond,
     double seconds,
     int floodDepth,
-    List<Interval> victim) {
+    List<Interval> victim,
+    boolean crashesLinked) {
+
+  /** How far into its step a fault strikes. */
+  public static final Duration FAULT_DELAY = Duration.ofSeconds(1);
 
   public enum Mode {
     /** Writes every key once, as fast as the system takes them. */
@@ -29,15 +35,19 @@ public record Step(
   }
 
   public Step(String label, Mode mode, double queriesPerSecond, double seconds) {
-    this(label, mode, queriesPerSecond, seconds, 0, List.of());
+    this(label, mode, queriesPerSecond, seconds, 0, List.of(), false);
   }
 
   public Step withFloodDepth(int depth) {
-    return new Step(label, mode, queriesPerSecond, seconds, depth, victim);
+    return new Step(label, mode, queriesPerSecond, seconds, depth, victim, crashesLinked);
   }
 
   public Step withVictim(List<Interval> positions) {
-    return new Step(label, mode, queriesPerSecond, seconds, floodDepth, positions);
+    return new Step(label, mode, queriesPerSecond, seconds, floodDepth, positions, crashesLinked);
+  }
+
+  public Step crashingLinked() {
+    return new Step(label, mode, queriesPerSecond, seconds, floodDepth, victim, true);
   }
 
   boolean openLoop() {
