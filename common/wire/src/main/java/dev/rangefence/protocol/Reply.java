@@ -4,9 +4,11 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.map.MapUpdate;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -41,7 +43,24 @@ public sealed interface Reply extends CacheMessage
   @Tag(65)
   record Answers(
       long mapEpoch, long leaseNanos, boolean simultaneous, long trace, AnswerBatch answers)
-      implements Reply {}
+      implements Reply {
+    /** By hand, as the derived codec boxes each component. The format is the same. */
+    static final Codec<Answers> CODEC = Codec.of(Answers::writeTo, Answers::readFrom);
+
+    private void writeTo(ByteBuf out) {
+      out.writeLong(mapEpoch).writeLong(leaseNanos).writeBoolean(simultaneous).writeLong(trace);
+      AnswerBatch.CODEC.write(answers, out);
+    }
+
+    private static Answers readFrom(ByteBuf in) {
+      return new Answers(
+          in.readLong(),
+          in.readLong(),
+          in.readBoolean(),
+          in.readLong(),
+          AnswerBatch.CODEC.read(in));
+    }
+  }
 
   /**
    * Belongs to no one call. It stands for one {@link Answers} to each of several reads that waited

@@ -3,6 +3,7 @@ package dev.rangefence.protocol;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,15 @@ public sealed interface Request extends CacheMessage {
    *     redirect (C2)
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, AskBatch asks) implements Request {}
+  record Read(long mapEpoch, boolean backup, AskBatch asks) implements Request {
+    /** By hand, as the derived codec boxes each component. The format is the same. */
+    static final Codec<Read> CODEC =
+        Codec.of(
+            (read, out) ->
+                AskBatch.CODEC.write(
+                    read.asks, out.writeLong(read.mapEpoch).writeBoolean(read.backup)),
+            in -> new Read(in.readLong(), in.readBoolean(), AskBatch.CODEC.read(in)));
+  }
 
   /**
    * Gets {@link Reply.Committed}, {@link Reply.Conflict}, {@link Reply.Refused} or {@link

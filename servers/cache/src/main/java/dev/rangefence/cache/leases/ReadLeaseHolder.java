@@ -13,8 +13,10 @@ import dev.rangefence.protocol.Reply;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The read leases of one link. On that link's loop only, but for {@link #recall}.
@@ -53,6 +55,11 @@ public final class ReadLeaseHolder {
   private final LongQueue granted = new LongQueue();
 
   private final Queue<Recall> recalls = new ArrayDeque<>();
+
+  // The next recall, guarded by this object's lock.
+  private final LongQueue unsent = new LongQueue();
+  private @Nullable CompletableFuture<Void> unsentDone;
+
   private long lastNumber;
   private long expiryNanos;
   private long barredUntilNanos;
@@ -128,11 +135,32 @@ public final class ReadLeaseHolder {
     completeRecalls(lastNumber);
   }
 
-  /** From any thread. Completes once the client can no longer be using its copies of the keys. */
-  CompletableFuture<Void> recall(long... ids) {
-    CompletableFuture<Void> done = new CompletableFuture<>();
-    loop.execute(() -> sendRecall(ids, done));
+  /**
+   * From any thread. Completes once the client can no longer be using its copies of the keys. All
+   * that are recalled before the loop's next turn share one message.
+   */
+  synchronized CompletableFuture<Void> recall(long... ids) {
+    for (long id : ids) {
+      unsent.add(id);
+    }
+    CompletableFuture<Void> done = unsentDone;
+    if (done == null) {
+      done = new CompletableFuture<>();
+      unsentDone = done;
+      loop.execute(this::sendUnsent);
+    }
     return done;
+  }
+
+  private void sendUnsent() {
+    long[] ids;
+    CompletableFuture<Void> done;
+    synchronized (this) {
+      ids = unsent.take(unsent.size());
+      done = Objects.requireNonNull(unsentDone);
+      unsentDone = null;
+    }
+    sendRecall(ids, done);
   }
 
   private void sendRecall(long[] ids, CompletableFuture<Void> done) {
