@@ -18,11 +18,10 @@ public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change>
 
   public Write {
     changes = List.copyOf(changes);
-    List<Key> keys = changes.stream().map(Change::key).toList();
-    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
-    if (keys.size() > 1 && keys.stream().distinct().count() < keys.size()) {
-      throw new IllegalArgumentException("a write changes each key at most once");
-    } else if (bytesOf(changes) > Limits.MAX_BATCH_BYTES) {
+    if (changes.size() != 1) {
+      checkKeys(changes.stream().map(Change::key).toList());
+    }
+    if (bytesOf(changes) > Limits.MAX_BATCH_BYTES) {
       throw new IllegalArgumentException(
           "a write holds at most " + Limits.MAX_BATCH_BYTES + " bytes of keys and values");
     }
@@ -49,6 +48,13 @@ public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change>
   /** What the write counts for in a queue: its bytes, and some for each key, however small. */
   public int cost() {
     return (int) bytesOf(changes) + OVERHEAD_BYTES * changes.size();
+  }
+
+  private static void checkKeys(List<Key> keys) {
+    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
+    if (keys.stream().distinct().count() < keys.size()) {
+      throw new IllegalArgumentException("a write changes each key at most once");
+    }
   }
 
   private static long bytesOf(List<Change> changes) {

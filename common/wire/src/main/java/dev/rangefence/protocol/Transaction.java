@@ -97,8 +97,11 @@ public record Transaction(
   private static long bytes(
       List<KeyCheck> keyChecks, List<PrefixCheck> prefixChecks, Collection<Change> changes) {
     long bytes = 0;
-    for (Key key : keys(keyChecks, prefixChecks, List.of())) {
-      bytes += key.length();
+    for (KeyCheck check : keyChecks) {
+      bytes += check.key().length();
+    }
+    for (PrefixCheck check : prefixChecks) {
+      bytes += check.prefix().asKey().length();
     }
     for (Change change : changes) {
       bytes += change.bytes();

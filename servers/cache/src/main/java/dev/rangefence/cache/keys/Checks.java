@@ -65,11 +65,15 @@ final class Checks {
   }
 
   List<Key> keys() {
-    return transaction.keyChecks().stream().map(KeyCheck::key).toList();
+    return transaction.keyChecks().isEmpty()
+        ? List.of()
+        : transaction.keyChecks().stream().map(KeyCheck::key).toList();
   }
 
   List<Prefix> prefixes() {
-    return transaction.prefixChecks().stream().map(PrefixCheck::prefix).toList();
+    return transaction.prefixChecks().isEmpty()
+        ? List.of()
+        : transaction.prefixChecks().stream().map(PrefixCheck::prefix).toList();
   }
 
   /** Whether nothing is left to look up. */
@@ -79,10 +83,14 @@ final class Checks {
 
   /** The deleted keys that have a value, sorted, if the write asked for them. */
   List<Key> removed() {
-    return removed.stream().sorted().toList();
+    return removed.isEmpty() ? List.of() : removed.stream().sorted().toList();
   }
 
   void start() {
+    if (isEmpty()) {
+      end(listener::passed);
+      return;
+    }
     open++;
     for (KeyCheck check : transaction.keyChecks()) {
       findVersion(check.key(), version -> decide(check, version));

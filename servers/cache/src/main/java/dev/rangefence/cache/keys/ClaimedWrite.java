@@ -33,7 +33,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private final Shard shard;
   private final PendingWrite write;
   private final Tenure tenure;
-  private final Set<Key> changed = new LinkedHashSet<>();
+  private final Set<Key> changed;
   private final Claims.Claim claim;
   private final Checks checks;
   private boolean unsent = true;
@@ -44,10 +44,19 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     this.shard = shard;
     this.write = write;
     this.tenure = tenure;
-    transaction.changes().stream().map(Change::key).forEach(changed::add);
+    this.changed = keysOf(transaction.changes());
     this.checks = new Checks(shard, transaction, this);
     this.claim =
         shard.claims().create(tenure.id(), changed, checks.keys(), checks.prefixes(), this);
+  }
+
+  private static Set<Key> keysOf(List<Change> changes) {
+    if (changes.size() == 1) {
+      return Set.of(changes.getFirst().key());
+    }
+    Set<Key> keys = LinkedHashSet.newLinkedHashSet(changes.size());
+    changes.forEach(change -> keys.add(change.key()));
+    return keys;
   }
 
   void start() {
@@ -113,13 +122,20 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
 
   private void recallLeases() {
     leasesBlocked = true;
-    CompletableFuture<Void> recalled =
-        CompletableFuture.allOf(
-            changed.stream().map(shard.leases()::block).toArray(CompletableFuture[]::new));
-    if (recalled.isDone()) {
+    List<CompletableFuture<?>> recalls = new ArrayList<>(0);
+    for (Key key : changed) {
+      CompletableFuture<?> recall = shard.leases().block(key);
+      if (!recall.isDone()) {
+        recalls.add(recall);
+      }
+    }
+    if (recalls.isEmpty()) {
       send();
     } else {
-      Futures.whenDone(recalled, shard.loop(), (_, _) -> send());
+      Futures.whenDone(
+          CompletableFuture.allOf(recalls.toArray(CompletableFuture<?>[]::new)),
+          shard.loop(),
+          (_, _) -> send());
     }
   }
 

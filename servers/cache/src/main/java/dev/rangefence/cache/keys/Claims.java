@@ -4,6 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -105,10 +106,20 @@ final class Claims {
         Collection<Prefix> keptPrefixes,
         Claimant claimant) {
       this.tenureId = tenureId;
-      this.changed = changed.stream().map(this::at).toList();
+      this.changed = new ArrayList<>(changed.size());
+      for (Key key : changed) {
+        this.changed.add(at(key));
+      }
       this.keptKeys =
-          keptKeys.stream().filter(key -> !changed.contains(key)).distinct().map(this::at).toList();
-      this.keptPrefixes = keptPrefixes.stream().distinct().toList();
+          keptKeys.isEmpty()
+              ? List.of()
+              : keptKeys.stream()
+                  .filter(key -> !changed.contains(key))
+                  .distinct()
+                  .map(this::at)
+                  .toList();
+      this.keptPrefixes =
+          keptPrefixes.isEmpty() ? List.of() : keptPrefixes.stream().distinct().toList();
       this.claimant = claimant;
     }
 

@@ -88,13 +88,22 @@ final class Rules {
 
   /** G10: an equal version is not enough, since restored controllers can make versions repeat. */
   private boolean isResend(Write write) {
-    return write.changes().stream().allMatch(change -> edits.holds(change, write.version()));
+    for (Change change : write.changes()) {
+      if (!edits.holds(change, write.version())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean isOvertaken(Write write) {
-    return write.changes().stream()
-        .map(change -> edits.head(change.key()))
-        .anyMatch(head -> head != null && !write.version().isAbove(head.version()));
+    for (Change change : write.changes()) {
+      Rows.Head head = edits.head(change.key());
+      if (head != null && !write.version().isAbove(head.version())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Reply install(Install install) {
