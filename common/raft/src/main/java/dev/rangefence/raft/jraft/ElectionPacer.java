@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.entity.PeerId;
-import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * part in a real vote. A wrong suspicion disturbs nobody: it leads to a pre-vote, which the
  * followers that still hear the leader refuse.
  *
+ * <p>Silence is counted in ticks that ran, not in time. A follower on a machine that is short of
+ * CPU thus waits longer, since it may only have been late to read what its leader sent.
+ *
  * <p>Candidates start at random within a spread. A narrow one is quick, but splits the vote again
  * and again where storing a vote takes longer than that. So it widens with each candidacy until
  * there is a leader.
@@ -25,19 +27,22 @@ final class ElectionPacer {
   private static final int WIDEST_SPREAD_MS = 6400;
   private static final int HASTY_TIMEOUT_MS = 20;
 
+  /** Of the timeout, which makes seven missed heartbeats. */
+  private static final double SUSPICIOUS_SHARE = 0.7;
+
   private final NodeImpl node;
-  private final Clock clock;
   private final Duration timeout;
+  private final long suspiciousTicks;
   private @Nullable String leader;
-  private long heardNanos;
+  private long silentTicks;
   private long lastVoteTerm;
   private boolean hasty;
 
-  ElectionPacer(NodeImpl node, Clock clock, Duration timeout) {
+  ElectionPacer(NodeImpl node, Duration tick, Duration timeout) {
     this.node = node;
-    this.clock = clock;
     this.timeout = timeout;
-    this.heardNanos = clock.nanos() - timeout.toNanos();
+    this.suspiciousTicks = Math.round(SUSPICIOUS_SHARE * timeout.dividedBy(tick));
+    this.silentTicks = suspiciousTicks;
   }
 
   void heardFrom(String peer) {
@@ -54,7 +59,7 @@ final class ElectionPacer {
 
   /** A claim has ended the term, and so any leader's. */
   void leaderDeposed() {
-    heardNanos = clock.nanos() - timeout.toNanos();
+    silentTicks = suspiciousTicks;
   }
 
   /** This replica has asked for votes in {@code term}, or has given its own. */
@@ -83,14 +88,14 @@ final class ElectionPacer {
     }
     if (node.getNodeState() != State.STATE_FOLLOWER) {
       relax();
-    } else if (clock.nanos() - heardNanos >= timeout.toNanos()) {
+    } else if (++silentTicks > suspiciousTicks) {
       hasten();
     }
   }
 
   /** This must come before the replica can win, since a leader paces itself by the timeout too. */
   private void relax() {
-    heardNanos = clock.nanos();
+    silentTicks = 0;
     if (hasty) {
       hasty = false;
       node.resetElectionTimeoutMs((int) timeout.toMillis());

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcContext;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
@@ -46,6 +47,7 @@ final class Gate {
   private final ElectionPacer pacer;
   private final ForkCheck forks;
   private final FollowerProgress progress;
+  private final ReadAhead readAhead;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
@@ -59,6 +61,7 @@ final class Gate {
       ElectionPacer pacer,
       ForkCheck forks,
       FollowerProgress progress,
+      ReadAhead readAhead,
       NodeContext context) {
     this.group = group;
     this.node = node;
@@ -68,6 +71,7 @@ final class Gate {
     this.pacer = pacer;
     this.forks = forks;
     this.progress = progress;
+    this.readAhead = readAhead;
     this.context = context;
   }
 
@@ -104,7 +108,7 @@ final class Gate {
                   new Call(
                       group, roster.self().name(), to, roster.lineage(), roster.boots(), packet),
                   patience)
-              .whenComplete((reply, failure) -> deliver(to, request, reply, callback));
+              .whenComplete((reply, failure) -> deliverWhenWarm(to, request, reply, callback));
         });
   }
 
@@ -200,6 +204,23 @@ final class Gate {
     return admission.mayStand() || node.getLeaderId() != null || vote.getTerm() < vitals.term()
         ? node.handlePreVoteRequest(vote)
         : RequestVoteResponse.newBuilder().setTerm(vitals.term()).setGranted(true).build();
+  }
+
+  /** Heartbeats, which have no data field, lead to no reading and are never held. */
+  private void deliverWhenWarm(
+      String sender, Message request, @Nullable RaftMessage answer, InvokeCallback callback) {
+    if (answer instanceof Reply reply
+        && reply.response().message() instanceof AppendEntriesResponse response
+        && response.getSuccess()
+        && request instanceof AppendEntriesRequest append
+        && append.hasData()) {
+      readAhead.whenWarm(
+          sender,
+          append.getPrevLogIndex() + append.getEntriesCount() + 1,
+          () -> deliver(sender, request, answer, callback));
+    } else {
+      deliver(sender, request, answer, callback);
+    }
   }
 
   /**

@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** How JRaft is set up: once for the process, and then for each node. */
 final class Library {
+  /** To each follower. */
+  static final int APPENDS_IN_FLIGHT = 16;
+
   /** Room in each of JRaft's queues: more than {@link LeaderTerm} ever lets in. */
   private static final int QUEUE_SLOTS = 8192;
 
@@ -55,7 +58,7 @@ final class Library {
     raft.setApplyBatch(256);
     raft.setMaxBodySize(RaftMessage.APPEND_BYTES);
     raft.setMaxAppendBufferSize(4 * RaftMessage.APPEND_BYTES);
-    raft.setMaxReplicatorInflightMsgs(16);
+    raft.setMaxReplicatorInflightMsgs(APPENDS_IN_FLIGHT);
     raft.setMaxLogsInMemoryBytes(3 * LeaderTerm.MAX_PENDING_BYTES);
     return options;
   }

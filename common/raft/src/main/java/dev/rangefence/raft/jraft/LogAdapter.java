@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Shows a {@link SegmentLog} to JRaft. It keeps the newest entries in memory, because JRaft reads a
  * whole entry whenever it wants its term: for each append, heartbeat and barrier.
  */
-final class LogAdapter implements LogStorage {
+final class LogAdapter implements LogStorage, ReadAhead.Source {
   private static final long RECENT_BYTES = 2 << 20;
   private static final int RECENT_ENTRIES = 1024;
 
@@ -40,6 +40,7 @@ final class LogAdapter implements LogStorage {
   private final List<LogEntry> configurations;
   private final NavigableMap<Long, LogEntry> recent = new TreeMap<>();
   private long recentBytes;
+  private volatile @Nullable LogEntry lastRead;
   private volatile List<String> storedMembers = List.of();
 
   LogAdapter(SegmentLog log, Vitals vitals) throws IOException {
@@ -82,10 +83,35 @@ final class LogAdapter implements LogStorage {
   public @Nullable LogEntry getEntry(long index) {
     LogEntry entry = recall(index);
     try {
-      return entry != null ? entry : log.read(index).map(LogAdapter::toEntry).orElse(null);
+      return entry != null ? entry : read(index);
     } catch (IOException e) {
       vitals.fail(e);
       return null;
+    }
+  }
+
+  /** While a follower is away, each heartbeat and barrier asks for the last entry that it had. */
+  private @Nullable LogEntry read(long index) throws IOException {
+    LogEntry entry = lastRead;
+    LogId id = log.positionAt(index).map(now -> new LogId(index, now.term())).orElse(null);
+    if (entry == null || !entry.getId().equals(id)) {
+      entry = log.read(index).map(LogAdapter::toEntry).orElse(null);
+      lastRead = entry;
+    }
+    return entry;
+  }
+
+  @Override
+  public boolean mayBeCold(long index) {
+    return log.isOld(index);
+  }
+
+  @Override
+  public long preload(long index, long bytes) {
+    try {
+      return log.preload(index, bytes);
+    } catch (IOException e) {
+      return index; // The file was dropped meanwhile, or JRaft's own read will report the fault.
     }
   }
 

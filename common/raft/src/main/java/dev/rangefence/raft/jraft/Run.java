@@ -95,7 +95,7 @@ final class Run<C, R> {
             context.workers(),
             vitals.applying,
             faults);
-    pacer = new ElectionPacer(node, context.loop().clock(), context.settings().electionTimeout());
+    pacer = new ElectionPacer(node, TICK, context.settings().electionTimeout());
     replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
     gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
@@ -107,7 +107,18 @@ final class Run<C, R> {
             term -> onFork(term, rebuilt));
     changes = new Changes(node, context.loop(), roster, gossip, logStorage, driver::followed);
     progress = new FollowerProgress(context.self().name(), changes::membership);
-    gate = new Gate(group.name(), node, roster, admission, vitals, pacer, forks, progress, context);
+    gate =
+        new Gate(
+            group.name(),
+            node,
+            roster,
+            admission,
+            vitals,
+            pacer,
+            forks,
+            progress,
+            new ReadAhead(logStorage, context.loop(), context.workers()),
+            context);
     snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, context);
     scrubber =
         new Scrubber(

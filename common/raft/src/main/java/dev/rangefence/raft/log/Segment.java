@@ -33,6 +33,8 @@ final class Segment implements Closeable {
   /** Zeros are synced in steps, so that no commit waits behind one large flush. */
   private static final int ZEROS_PER_SYNC = 1 << 20;
 
+  private static final int PRELOAD_BYTES = 256 << 10;
+
   final Path path;
   final long number;
   private final Framing framing;
@@ -94,6 +96,13 @@ final class Segment implements Closeable {
       end += size;
     } finally {
       memory.release();
+    }
+  }
+
+  void preload(int start, int stop) throws IOException {
+    ByteBuffer scratch = ByteBuffer.allocate(PRELOAD_BYTES);
+    for (long at = start; at < stop; at += PRELOAD_BYTES) {
+      channel.read(scratch.clear(), at);
     }
   }
 

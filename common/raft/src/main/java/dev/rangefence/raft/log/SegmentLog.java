@@ -113,6 +113,34 @@ public final class SegmentLog implements Closeable {
     }
   }
 
+  /** Whether the entry at {@code index} lies before the two newest files. */
+  public boolean isOld(long index) {
+    Place place = directory.find(index);
+    Place last = directory.find(lastIndex());
+    return place != null && last != null && last.segment().number - place.segment().number > 1;
+  }
+
+  /**
+   * Has the operating system load about {@code bytes} of entries, from {@code index} on. Returns
+   * the index after them.
+   */
+  public long preload(long index, long bytes) throws IOException {
+    long next = index;
+    long left = bytes;
+    Place place = directory.find(next);
+    while (place != null && left > 0) {
+      Place first = place;
+      int end = first.offset();
+      while (place != null && place.segment().equals(first.segment()) && left > 0) {
+        end = place.offset() + place.size();
+        left -= place.size();
+        place = directory.find(++next);
+      }
+      first.segment().preload(first.offset(), end);
+    }
+    return next;
+  }
+
   public List<LogRecord> controlRecords() throws IOException {
     List<LogRecord> records = new ArrayList<>();
     for (long index = firstIndex(); index <= lastIndex(); index++) {
