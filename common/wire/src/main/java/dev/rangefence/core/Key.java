@@ -7,6 +7,9 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Key implements Payload, Comparable<Key> {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
 
   private final byte[] array;
   private final long position;
@@ -73,6 +79,13 @@ public final class Key implements Payload, Comparable<Key> {
 
   private static int indexOf(byte[] array, char wanted, int from) {
     int at = from;
+    // Eight bytes at a time, up to the word that has it.
+    for (; at + Long.BYTES <= array.length; at += Long.BYTES) {
+      long differences = (long) WORDS.get(array, at) ^ (wanted * LOW_BITS);
+      if (((differences - LOW_BITS) & ~differences & (LOW_BITS << 7)) != 0) {
+        break;
+      }
+    }
     while (at < array.length && array[at] != wanted) {
       at++;
     }

@@ -59,6 +59,8 @@ final class Connection implements Receiver<CacheMessage> {
 
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
+  private Reads.@Nullable ReadCall gatheringAsOwner;
+  private Reads.@Nullable ReadCall gatheringAsBackup;
   private long lastCall;
   private int quietTicks;
   private int ticks;
@@ -116,6 +118,19 @@ final class Connection implements Receiver<CacheMessage> {
 
   ReadWindow window() {
     return window;
+  }
+
+  /** The read that keys for this server may still join, as their owner or as their backup. */
+  Reads.@Nullable ReadCall gathering(boolean backup) {
+    return backup ? gatheringAsBackup : gatheringAsOwner;
+  }
+
+  void gather(boolean backup, Reads.@Nullable ReadCall read) {
+    if (backup) {
+      gatheringAsBackup = read;
+    } else {
+      gatheringAsOwner = read;
+    }
   }
 
   void start(Call call) {

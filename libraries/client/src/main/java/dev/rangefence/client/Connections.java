@@ -5,6 +5,7 @@ import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,6 +27,9 @@ final class Connections {
     }
   }
 
+  private static final int RECENT = 64;
+
+  private final @Nullable Connection[] recent = new Connection[RECENT];
   private final Network network;
   private final Loop loop;
   private final ConnectionListener listener;
@@ -36,6 +40,17 @@ final class Connections {
     this.network = network;
     this.loop = loop;
     this.listener = listener;
+  }
+
+  /** As {@link #to(Address)}, but with no hashing of the address, since each key comes this way. */
+  Connection to(CacheServer server) {
+    int at = (int) server.id() & (RECENT - 1);
+    Connection connection = recent[at];
+    if (connection == null || connection.closed() || !connection.address().equals(server.address())) {
+      connection = to(server.address());
+      recent[at] = connection;
+    }
+    return connection;
   }
 
   /** The result has a {@link Connection#problem} from a loss until a new link has opened. */

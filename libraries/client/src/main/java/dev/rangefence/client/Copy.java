@@ -2,7 +2,9 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the processor's cache. Readers update the statistics with no synchronisation: a lost update only
  * blurs an estimate.
  */
-final class Copy {
+final class Copy implements Payload {
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
@@ -22,7 +24,7 @@ final class Copy {
   private static final int OVERHEAD_BYTES = 160;
 
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
-  private static final int REQUEST_COST_BYTES = 2048;
+  private static final int REQUEST_COST_BYTES = Integer.getInteger("cost", 2048);
 
   /** Past these the counts tell nothing more, and hot copies are read with no store at all. */
   private static final int MAX_READS = 64;
@@ -90,6 +92,15 @@ final class Copy {
   /** 0 if the key has no value. */
   long version() {
     return version;
+  }
+
+  @Override
+  public int length() {
+    return value.length;
+  }
+
+  ByteBuffer view() {
+    return ByteBuffer.wrap(value);
   }
 
   Bytes value() {

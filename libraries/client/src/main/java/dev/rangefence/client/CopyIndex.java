@@ -1,7 +1,6 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Touch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -95,24 +94,18 @@ final class CopyIndex {
     return ended;
   }
 
-  /** Makes it quicker to {@link #find} these keys. See {@link Touch}. */
-  void touch(Key[] keys) {
+  /** The first step of a lookup that is staged: loads both lines of the key's bucket. */
+  long touch(int hash) {
     Table now = table;
-    long touched = 0;
-    for (Key key : keys) {
-      touched += now.matches(key.hashCode());
-    }
-    for (Key key : keys) {
-      long matches = now.matches(key.hashCode());
-      Copy likely = matches == 0 ? null : now.first(key.hashCode(), matches);
-      touched += likely == null ? 0 : likely.touch();
-    }
-    Touch.keep(touched);
+    int bucket = now.bucketOf(hash);
+    return now.tags[bucket] + (now.copies[bucket * PLACES] == null ? 0 : 1);
   }
 
-  /** Loads what tells whether a key with this hash is held. */
-  long touch(int hash) {
-    return table.matches(hash);
+  /** The second step: the copy that is nearly always the key's if it has one. It is not loaded. */
+  @Nullable Copy likely(int hash) {
+    Table now = table;
+    long matches = now.matches(hash);
+    return matches == 0 ? null : now.first(hash, matches);
   }
 
   /** The copies of which one must go before a key with this hash can come in: usually none. */

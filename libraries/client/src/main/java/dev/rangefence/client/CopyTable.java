@@ -3,8 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Touch;
-import dev.rangefence.protocol.AnswerBatch;
-import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.map.RangeMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +23,9 @@ final class CopyTable {
   private static final int MAX_SKETCH_SHARE = 8;
 
   private static final int COPIES_PER_SAMPLE = 8;
-  private static final int LOSERS_PER_SAMPLE = 32;
+  
+  /** Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar. */
+  private static final int LOSERS_PER_LOOK = 64;
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
@@ -42,6 +43,11 @@ final class CopyTable {
   /** The least worth keeping of the copies sampled since the last eviction. */
   private @Nullable Copy weakest;
 
+  /** What the weakest was last worth, in reads. */
+  private float bar;
+
+  private int losers;
+
   private volatile int size;
   private volatile long usedBytes;
 
@@ -52,11 +58,26 @@ final class CopyTable {
     this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
   }
 
-  /** Makes it quicker to {@link #findLeased} these keys. Any thread may call this. */
-  void prepareToFind(Key[] keys) {
-    if (leases && keys.length > 1) {
-      index.touch(keys);
+  /**
+   * Loads what these keys will need, whether they have copies or must be asked for. See {@link
+   * Touch}. Any thread may call this.
+   */
+  void prepareToFind(Key[] keys, RangeMap map) {
+    if (limitBytes == 0) {
+      return;
     }
+    long touched = 0;
+    for (Key key : keys) {
+      touched += index.touch(key.hashCode());
+    }
+    for (Key key : keys) {
+      Copy likely = index.likely(key.hashCode());
+      touched +=
+          likely == null
+              ? popularity.touch(key.hashCode()) + map.touch(key.position())
+              : likely.touch();
+    }
+    Touch.keep(touched);
   }
 
   /**
@@ -106,25 +127,38 @@ final class CopyTable {
     return leases && copy != null && copy.leasePays();
   }
 
-  /** Makes it quicker to {@link #learn} these keys. See {@link Touch}. */
-  void prepareToLearn(AskBatch asks, AnswerBatch answers) {
-    long touched = 0;
-    for (int row = 0; row < answers.size(); row++) {
-      int hash = asks.key(answers.index(row)).hashCode();
-      touched += index.touch(hash) + popularity.touch(hash);
+  /**
+   * Counts a read of a key that has no copy, as it is asked for and its counters are at hand.
+   *
+   * @return the key's earlier reads, for {@link #mayAdmit} and {@link #learn}
+   */
+  float countMiss(Key key) {
+    if (limitBytes == 0) {
+      return 0;
     }
-    Touch.keep(touched);
+    age();
+    return popularity.countMiss(key.hashCode()) / popularity.unit();
+  }
+
+  /** False for most answers to keys with no copy, which then cost the table nothing. */
+  boolean mayAdmit(Key key, int valueBytes, float earlierReads) {
+    int sizeBytes = Copy.sizeBytes(key, valueBytes);
+    return usedBytes + sizeBytes <= limitBytes - popularity.sizeBytes()
+        || Copy.worth(earlierReads, sizeBytes) > MARGIN * bar
+        || ++losers % LOSERS_PER_LOOK == 0;
   }
 
   /**
    * Takes in a server's answer, with the term of its lease if it came with one.
    *
+   * @param earlierReads from {@link #countMiss}, or 0
    * @return the copy that now holds the answer, if the table keeps it
    */
   @Nullable Copy learn(
       Key key,
       long version,
       Payload value,
+      float earlierReads,
       long arrivedNanos,
       Source source,
       @Nullable LeaseTerm granted) {
@@ -134,12 +168,11 @@ final class CopyTable {
     Copy copy = index.find(key);
     if (copy != null && copy.version() == version && copy.comparableOn(source.connection())) {
       copy.countRead(popularity.unit());
+    } else if (copy == null) {
+      copy = admit(key, version, value, earlierReads * popularity.unit(), arrivedNanos);
     } else {
       age();
-      copy =
-          copy == null
-              ? admit(key, version, value, arrivedNanos)
-              : replace(copy, key, version, value, arrivedNanos);
+      copy = replace(copy, key, version, value, arrivedNanos);
     }
     if (copy == null) {
       return null;
@@ -156,8 +189,7 @@ final class CopyTable {
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private @Nullable Copy admit(Key key, long version, Payload value, long arrivedNanos) {
-    float earlier = popularity.countMiss(key.hashCode());
+  private @Nullable Copy admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
     int sizeBytes = Copy.sizeBytes(key, value.length());
     float worth = Copy.worth(earlier, sizeBytes) / MARGIN;
     if (!makeRoom(sizeBytes, worth) || !makePlace(key, worth)) {
@@ -200,6 +232,7 @@ final class CopyTable {
         return false;
       }
       Copy victim = sampleWeakest(unit);
+      bar = victim.worth(unit) / unit;
       if (!over && victim.worth(unit) >= worth) {
         return false;
       }
@@ -227,11 +260,8 @@ final class CopyTable {
     popularity.remember(victim.hash, victim.popularity(unit));
   }
 
-  /** Most candidates lose, and some of those draw a sample, so a victim is the weakest of many. */
+  /** The weakest stays on from one sample to the next, so a victim is the weakest of many. */
   private Copy sampleWeakest(float unit) {
-    if (weakest != null && sampler.nextInt(LOSERS_PER_SAMPLE) != 0) {
-      return weakest;
-    }
     // All are drawn before any is judged, so that their cache misses overlap.
     Copy[] sample = new Copy[COPIES_PER_SAMPLE];
     for (int i = 0; i < sample.length; i++) {

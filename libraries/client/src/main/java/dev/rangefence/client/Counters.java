@@ -5,21 +5,33 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The running totals behind {@link ClientStats}. */
 final class Counters {
-  final LongAdder local = new LongAdder();
+  private final LongAdder local = new LongAdder();
+  private final LoopCounter localOnLoop = new LoopCounter();
   final LoopCounter revalidated = new LoopCounter();
   final LoopCounter sentWhole = new LoopCounter();
   final LoopCounter throughBackup = new LoopCounter();
   final LoopCounter valueBytesReceived = new LoopCounter();
   final LongAdder redirects = new LongAdder();
   final LongAdder recalls = new LongAdder();
-  final LongAdder queries = new LongAdder();
+  private final LongAdder queries = new LongAdder();
+  private final LoopCounter queriesOnLoop = new LoopCounter();
   final LongAdder secondRounds = new LongAdder();
   final LongAdder reruns = new LongAdder();
   final SlowQueries slowQueries = new SlowQueries();
 
+  void countQuery(int localKeys, boolean onLoop) {
+    if (onLoop) {
+      queriesOnLoop.add(1);
+      localOnLoop.add(localKeys);
+    } else {
+      queries.increment();
+      local.add(localKeys);
+    }
+  }
+
   ClientStats toStats(CopyTable copies) {
     return new ClientStats(
-        local.sum(),
+        local.sum() + localOnLoop.sum(),
         revalidated.sum(),
         sentWhole.sum(),
         throughBackup.sum(),
@@ -28,7 +40,7 @@ final class Counters {
         recalls.sum(),
         copies.size(),
         copies.usedBytes(),
-        queries.sum(),
+        queries.sum() + queriesOnLoop.sum(),
         secondRounds.sum(),
         reruns.sum(),
         slowQueries.totals());

@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-import java.util.SplittableRandom;
 
 /**
  * Estimates how often keys that the client does not hold were read lately: a count-min sketch in
@@ -60,9 +59,9 @@ final class Popularity {
   /** Raises only the counters that are below the new estimate, which keeps collisions small. */
   private float raise(int keyHash, float atLeast, float by) {
     long hash = spread(keyHash);
-    int block = blockOf(hash);
-    int first = block + (int) (hash & 7);
-    int second = block + 8 + (int) ((hash >>> 3) & 7);
+    int block = blockOf(hash, counters);
+    int first = block + first(hash);
+    int second = block + second(hash);
     float before = Math.min(counters[first], counters[second]);
     float after = Math.max(before + by, atLeast);
     counters[first] = Math.max(counters[first], after);
@@ -70,17 +69,28 @@ final class Popularity {
     return before;
   }
 
-  /** Loads a key's block, which may lie across two cache lines. */
+  /** Loads a key's counters. Any thread may call this. */
   int touch(int keyHash) {
-    int block = blockOf(spread(keyHash));
-    return Float.floatToRawIntBits(counters[block] + counters[block + BLOCK - 1]);
+    float[] now = counters;
+    long hash = spread(keyHash);
+    int block = blockOf(hash, now);
+    return Float.floatToRawIntBits(now[block + first(hash)] + now[block + second(hash)]);
+  }
+
+  private static int first(long hash) {
+    return (int) hash & 7;
+  }
+
+  private static int second(long hash) {
+    return 8 + ((int) hash >>> 3 & 7);
   }
 
   private static long spread(int keyHash) {
-    return new SplittableRandom(keyHash).nextLong();
+    long product = keyHash * 0x9E37_79B9_7F4A_7C15L;
+    return product ^ (product >>> 29);
   }
 
-  private int blockOf(long hash) {
+  private static int blockOf(long hash, float[] counters) {
     return BLOCK * (int) (((hash >>> 32) * (counters.length / BLOCK)) >>> 32);
   }
 

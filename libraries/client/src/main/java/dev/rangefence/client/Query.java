@@ -69,18 +69,21 @@ final class Query<T> extends Operation<T> {
   void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
     CopyTable copies = reads.copies();
-    copies.prepareToFind(newKeys);
+    copies.prepareToFind(newKeys, reads.router().map());
     int first = set.size() - newKeys.length;
-    for (int i = 0; i < newKeys.length && !done(); i++) {
-      Copy copy = copies.findLeased(newKeys[i], nowNanos, nowMillis);
-      if (copy == null) {
-        open(first + i);
-      } else {
-        record(first + i, copy, nowNanos);
+    try {
+      for (int i = 0; i < newKeys.length; i++) {
+        Copy copy = copies.findLeased(newKeys[i], nowNanos, nowMillis);
+        if (copy == null) {
+          open(first + i);
+        } else {
+          set.recordFirst(first + i, copy, nowNanos);
+        }
       }
+    } catch (RuntimeException | Error thrown) {
+      failWith(thrown);
     }
-    reads.counters().queries.increment();
-    reads.counters().local.add(newKeys.length - openCount);
+    reads.counters().countQuery(newKeys.length - openCount, reads.loop().inLoop());
     if (set.hasPages()) {
       set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).forEach(this::open);
     }
@@ -120,7 +123,9 @@ final class Query<T> extends Operation<T> {
           IntStream.range(0, open.length).filter(slot -> open[slot]).mapToObj(set::key).toList());
     }
     for (int slot = 0; slot < open.length; slot++) {
-      reads.route(this, slot, 0, false);
+      if (open[slot]) {
+        reads.route(this, slot, 0, false);
+      }
     }
   }
 
@@ -150,7 +155,7 @@ final class Query<T> extends Operation<T> {
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
   private void record(int slot, Copy leased, long nowNanos) {
-    record(slot, leased.version(), leased.value(), leased.sinceNanos, nowNanos, Spans.ALONE);
+    record(slot, leased.version(), leased, leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   private void record(

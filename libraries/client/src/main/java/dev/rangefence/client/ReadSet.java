@@ -125,7 +125,7 @@ final class ReadSet {
     return versions[slot];
   }
 
-  /** Empty if the key has no value, or no answer yet. It may be {@link LentBytes}. */
+  /** Empty if the key has no value, or no answer yet. It may be lent, or a {@link Copy}. */
   Payload value(int slot) {
     Payload value = holdsValues() ? values[slot] : null;
     return value == null ? Bytes.EMPTY : value;
@@ -137,6 +137,20 @@ final class ReadSet {
       bytes += value(slot).length();
     }
     return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
+  }
+
+  /** Takes the first answer of a slot from a copy that was found leased after {@code nowNanos}. */
+  void recordFirst(int slot, Copy leased, long nowNanos) {
+    spans.set(slot, leased.sinceNanos, nowNanos, Spans.ALONE);
+    long version = leased.version();
+    versions[slot] = version;
+    if (provisional == null) {
+      values[slot] = leased;
+    } else if (version == 0) {
+      provisional.missing(slot);
+    } else {
+      provisional.found(slot, new Version(version), leased.view());
+    }
   }
 
   /** Takes an answer, with the times and the group that {@link Spans} describes. */
@@ -189,6 +203,9 @@ final class ReadSet {
   }
 
   static Bytes onHeap(Payload value) {
+    if (value instanceof Copy copy) {
+      return copy.value();
+    }
     return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
   }
 
@@ -227,6 +244,9 @@ final class ReadSet {
   }
 
   private static ByteBuffer view(Payload value) {
+    if (value instanceof Copy copy) {
+      return copy.view();
+    }
     return value instanceof LentBytes lent
         ? lent.view()
         : ByteBuffer.wrap(Raw.array((Bytes) value));

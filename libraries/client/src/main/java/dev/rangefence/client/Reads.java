@@ -12,9 +12,7 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +30,16 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
+  private static final float HAS_COPY = -1;
   private static final int FIRST_KEYS_PER_REQUEST = 8;
 
   /**
    * One attempt at one key or page, for one round of a query.
    *
    * @param held the copy whose version it offers. With none, it may offer the query's own.
+   * @param earlierReads as {@link CopyTable#countMiss} gave them, or {@link #HAS_COPY}
    */
-  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held) {
+  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held, float earlierReads) {
     boolean needed() {
       return query.needs(slot) && query.round() == round;
     }
@@ -51,8 +51,6 @@ final class Reads {
   private final RetryWindow retryWindow;
   private final CopyTable copies;
   private final Counters counters;
-  private final Map<Connection, ReadCall> toOwners = new LinkedHashMap<>();
-  private final Map<Connection, ReadCall> toBackups = new LinkedHashMap<>();
   private final Runnable flush = this::flush;
   private List<ReadCall> unsent = new ArrayList<>();
   private int keysAtBackups;
@@ -129,10 +127,10 @@ final class Reads {
     PageRequest page = query.set().pageRequest(slot);
     if (page == null) {
       keysAtBackups += backup ? 1 : 0;
-      call(backup ? toBackups : toOwners, server, backup)
+      call(server, backup)
           .add(query, slot, query.set().key(slot), refusals);
     } else {
-      Want want = new Want(query, slot, query.round(), refusals, null);
+      Want want = new Want(query, slot, query.round(), refusals, null, 0);
       server.start(new PageCall(this, want, page, server, backup));
     }
   }
@@ -171,11 +169,11 @@ final class Reads {
     }
   }
 
-  private ReadCall call(Map<Connection, ReadCall> filling, Connection connection, boolean backup) {
-    ReadCall call = filling.get(connection);
+  private ReadCall call(Connection connection, boolean backup) {
+    ReadCall call = connection.gathering(backup);
     if (call == null || call.full() || call.mapEpoch != router.epoch()) {
       call = new ReadCall(connection, backup, router.epoch());
-      filling.put(connection, call);
+      connection.gather(backup, call);
       if (unsent.isEmpty()) {
         loop.execute(flush);
       }
@@ -193,7 +191,7 @@ final class Reads {
   }
 
   /** One request, for keys of any number of queries. */
-  private final class ReadCall extends Call {
+  final class ReadCall extends Call {
     private final Connection connection;
     private final boolean backup;
     private final long mapEpoch;
@@ -218,7 +216,8 @@ final class Reads {
       if (held != null && toConfirm != 0 && held.version() != toConfirm) {
         held = null;
       }
-      wants.add(new Want(query, slot, query.round(), refusals, held));
+      float earlierReads = copy == null ? copies.countMiss(key) : HAS_COPY;
+      wants.add(new Want(query, slot, query.round(), refusals, held, earlierReads));
       asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
       if (query.ticket != null && refusals > 0) {
         asks.markRetried();
@@ -231,7 +230,9 @@ final class Reads {
     }
 
     private void stopGrowing() {
-      (backup ? toBackups : toOwners).remove(connection, this);
+      if (equals(connection.gathering(backup))) {
+        connection.gather(backup, null);
+      }
     }
 
     @Override
@@ -259,7 +260,6 @@ final class Reads {
     }
 
     private void takeAll(AnswerBatch answers, long group) {
-      copies.prepareToLearn(asks, answers);
       int row = 0;
       try {
         for (; row < answers.size(); row++) {
@@ -288,22 +288,27 @@ final class Reads {
       long version = unchanged ? asks.heldVersion(index) : answers.version(row);
       Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
       // Null if this confirms the query's own answer, which then needs no value.
-      Payload whole = !unchanged ? value : want.held == null ? null : want.held.value();
-      // R3: the only place where a copy gains a lease, in the order of the link's recalls.
-      LeaseTerm granted = answers.leased(row) ? connection.leaseTerm() : null;
-      Copy copy =
-          whole == null
-              ? null
-              : copies.learn(asks.key(index), version, whole, repliedNanos, source, granted);
+      Payload whole = !unchanged ? value : want.held;
+      Copy copy = whole == null ? null : learn(want, asks.key(index), version, whole, answers.leased(row));
       if (want.needed()) {
         count(want, unchanged);
         long fromNanos = repliedNanos - answers.ageNanos(row);
         if (copy != null && version != 0 && copy.sinceNanos - fromNanos < 0) {
           fromNanos = copy.sinceNanos;
         }
-        Payload best = copy != null ? copy.value() : Objects.requireNonNullElse(whole, value);
+        Payload best = copy != null ? copy : Objects.requireNonNullElse(whole, value);
         want.query.answer(want.slot, version, best, fromNanos, this, group);
       }
+    }
+
+    private @Nullable Copy learn(Want want, Key key, long version, Payload value, boolean leased) {
+      if (want.earlierReads != HAS_COPY && !copies.mayAdmit(key, value.length(), want.earlierReads)) {
+        return null;
+      }
+      // R3: the only place where a copy gains a lease, in the order of the link's recalls.
+      LeaseTerm granted = leased ? connection.leaseTerm() : null;
+      float earlierReads = Math.max(0, want.earlierReads);
+      return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted);
     }
 
     private void count(Want want, boolean revalidated) {

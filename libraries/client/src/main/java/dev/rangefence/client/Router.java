@@ -144,6 +144,11 @@ final class Router implements ConnectionListener {
     }
   }
 
+  /** Any thread may ask. */
+  RangeMap map() {
+    return map;
+  }
+
   long epoch() {
     return map.epoch();
   }
@@ -179,7 +184,7 @@ final class Router implements ConnectionListener {
   /** Returns the connection to the key's owner, whether or not it has a problem. */
   @Nullable Connection owner(Key key) {
     CacheServer owner = map.ownerAt(key.position());
-    return owner == null ? null : connections.to(owner.address());
+    return owner == null ? null : connections.to(owner);
   }
 
   /** Returns the key's backup (C2), or if that is out too, the server that all clients try next. */

@@ -30,6 +30,10 @@ final class Spans {
 
   private long[] rows;
 
+  // Over all answers so far, replaced ones too. They settle nearly every review.
+  private long maxFrom = Long.MIN_VALUE;
+  private long minUntil = Long.MAX_VALUE;
+
   // What the last review found.
   private long latestFrom;
   private long latestGroup;
@@ -45,8 +49,12 @@ final class Spans {
   }
 
   void set(int slot, long fromNanos, long untilNanos, long group) {
-    rows[slot * ROW + FROM] = fromNanos - originNanos;
-    rows[slot * ROW + UNTIL] = untilNanos - originNanos;
+    long from = fromNanos - originNanos;
+    long until = untilNanos - originNanos;
+    maxFrom = Math.max(maxFrom, from);
+    minUntil = Math.min(minUntil, until);
+    rows[slot * ROW + FROM] = from;
+    rows[slot * ROW + UNTIL] = until;
     rows[slot * ROW + GROUP] = group == ALONE ? -1L - slot : group;
   }
 
@@ -63,6 +71,8 @@ final class Spans {
 
   /** Keeps only what needs no clock: that every answer had become true by now. */
   void forgetTimes(long nowNanos) {
+    maxFrom = Math.max(maxFrom, nowNanos - originNanos);
+    minUntil = Long.MIN_VALUE;
     for (int at = 0; at < rows.length; at += ROW) {
       rows[at + FROM] = nowNanos - originNanos;
       rows[at + UNTIL] = Long.MIN_VALUE;
@@ -74,6 +84,9 @@ final class Spans {
     latestFrom = Long.MIN_VALUE;
     latestGroup = ALONE;
     latestFromOutsideThatGroup = Long.MIN_VALUE;
+    if (maxFrom <= minUntil) {
+      return true;
+    }
     for (int at = 0; at < rows.length; at += ROW) {
       long from = rows[at + FROM];
       if (rows[at + GROUP] == latestGroup) {

@@ -41,7 +41,11 @@ class CopyTableTest {
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
-    table.learn(key, answer.version().value(), answer.value(), 0, new Source(1, 1), granted);
+    boolean held = table.find(key) != null;
+    float earlierReads = held ? 0 : table.countMiss(key);
+    if (held || table.mayAdmit(key, answer.length(), earlierReads)) {
+      table.learn(key, answer.version().value(), answer.value(), earlierReads, 0, new Source(1, 1), granted);
+    }
   }
 
   /** The share of reads that find a copy, as a fraction of what holding the top keys would give. */

@@ -35,6 +35,11 @@ public final class PositionTable<V> {
     return cast(found instanceof Bucket bucket ? bucket.values[bucket.slotOf(position)] : found);
   }
 
+  /** Loads the position's bucket, so that a later {@link #get} need not wait for memory. */
+  int touch(long position) {
+    return buckets[bucketOf(position)] == null ? 0 : 1;
+  }
+
   /** Visits, in order, each longest run of positions in {@code window} that has one value. */
   public void forEach(Interval window, BiConsumer<Interval, V> visitor) {
     long first = window.first();

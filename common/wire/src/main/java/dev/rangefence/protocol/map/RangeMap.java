@@ -45,6 +45,11 @@ public final class RangeMap {
     return roster.servers;
   }
 
+  /** Makes it quicker to find this position's owner. The result is for {@code Touch.keep}. */
+  public int touch(long position) {
+    return owners.touch(position);
+  }
+
   /** Null while no server can take the position. */
   public @Nullable CacheServer ownerAt(long position) {
     return owners.get(position);
