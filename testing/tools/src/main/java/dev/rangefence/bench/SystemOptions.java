@@ -29,6 +29,7 @@ final class SystemOptions {
   enum Interface {
     CLIENT,
     BLOCKING,
+    BATCHED,
     VIRTUAL,
     GATEWAY,
     LINKED
@@ -71,7 +72,8 @@ final class SystemOptions {
       paramLabel = "KIND",
       description =
           "How the application reaches Rangefence: client (the default: futures on its loop),"
-              + " blocking (getAll on a thread), virtual (the same on a virtual thread for each"
+              + " blocking (getAll on a thread), batched (one getAll for all queries that are due, as"
+ + " the peers are read), virtual (getAll on a virtual thread for each"
               + " query), gateway or linked.")
   Interface reachedBy = Interface.CLIENT;
 
@@ -159,6 +161,7 @@ final class SystemOptions {
   Caller caller() {
     return switch (reachedBy) {
       case BLOCKING -> Caller.BLOCKING;
+      case BATCHED -> Caller.BATCHED;
       case VIRTUAL -> Caller.VIRTUAL;
       case CLIENT, GATEWAY, LINKED -> Caller.ON_LOOP;
     };

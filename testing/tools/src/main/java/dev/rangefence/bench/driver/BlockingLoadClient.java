@@ -8,36 +8,81 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Executor;
 
 /** One Rangefence client, read through its blocking {@code getAll}. Writes do not hold it up. */
-record BlockingLoadClient(RangefenceClient client, Traffic traffic, Executor callers)
-    implements LoadClient {
+final class BlockingLoadClient implements LoadClient {
+  private final RangefenceClient client;
+  private final Traffic traffic;
+  private final Executor callers;
+  private final boolean batches;
+  private List<Query> due = new ArrayList<>();
+  private int dueKeys;
+
+  /**
+   * @param batches whether the queries that are due together share one call
+   */
+  BlockingLoadClient(RangefenceClient client, Traffic traffic, Executor callers, boolean batches) {
+    this.client = client;
+    this.traffic = traffic;
+    this.callers = callers;
+    this.batches = batches;
+  }
+
   @Override
   public void read(Query query) {
-    callers.execute(() -> {
-      try {
-        List<Versioned> answers =
-            client.getAll(Arrays.asList(RangefenceLoadClient.keys(query, traffic)));
-        for (int index = 0; index < answers.size(); index++) {
-          Versioned answer = answers.get(index);
-          if (answer.found()) {
-            // The checksum would copy a read-only buffer, which no peer's value is.
-            query.found(
-                index, ByteBuffer.wrap(Raw.array(answer.value())), answer.version().value());
-          } else {
-            query.missing(index);
-          }
-        }
-        query.done();
-      } catch (ReadException e) {
-        query.fail(e);
+    if (dueKeys + query.size() > Limits.MAX_KEYS_PER_READ) {
+      flush();
+    }
+    due.add(query);
+    dueKeys += query.size();
+    if (!batches) {
+      flush();
+    }
+  }
+
+  @Override
+  public void flush() {
+    List<Query> queries = due;
+    int keyCount = dueKeys;
+    if (!queries.isEmpty()) {
+      due = new ArrayList<>();
+      dueKeys = 0;
+      callers.execute(() -> getAll(queries, keyCount));
+    }
+  }
+
+  private void getAll(List<Query> queries, int keyCount) {
+    List<Key> keys = new ArrayList<>(keyCount);
+    for (Query query : queries) {
+      Collections.addAll(keys, RangefenceLoadClient.keys(query, traffic));
+    }
+    try {
+      Iterator<Versioned> answers = client.getAll(keys).iterator();
+      queries.forEach(query -> check(query, answers));
+    } catch (ReadException e) {
+      queries.forEach(query -> query.fail(e));
+    }
+  }
+
+  private static void check(Query query, Iterator<Versioned> answers) {
+    for (int index = 0; index < query.size(); index++) {
+      Versioned answer = answers.next();
+      if (answer.found()) {
+        // The checksum would copy a read-only buffer, which no peer's value is.
+        query.found(index, ByteBuffer.wrap(Raw.array(answer.value())), answer.version().value());
+      } else {
+        query.missing(index);
       }
-    });
+    }
+    query.done();
   }
 
   @Override

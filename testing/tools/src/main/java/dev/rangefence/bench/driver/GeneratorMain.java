@@ -40,6 +40,8 @@ public final class GeneratorMain {
     ON_LOOP,
     /** {@code getAll}, one query after another on each client's thread. */
     BLOCKING,
+    /** One {@code getAll} for all the queries that are due, as the peers' threads pipeline them. */
+    BATCHED,
     /** {@code getAll}, each query on a virtual thread of its own. */
     VIRTUAL
   }

@@ -51,8 +51,9 @@ final class RangefenceDriver implements Driver {
     clients.add(client);
     return switch (setup.caller()) {
       case ON_LOOP -> new RangefenceLoadClient(client, loop, traffic);
-      case BLOCKING -> new BlockingLoadClient(client, traffic, Runnable::run);
-      case VIRTUAL -> new BlockingLoadClient(client, traffic, Thread::startVirtualThread);
+      case BLOCKING -> new BlockingLoadClient(client, traffic, Runnable::run, false);
+      case BATCHED -> new BlockingLoadClient(client, traffic, Runnable::run, true);
+      case VIRTUAL -> new BlockingLoadClient(client, traffic, Thread::startVirtualThread, false);
     };
   }
 
