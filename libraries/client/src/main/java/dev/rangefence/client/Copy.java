@@ -21,7 +21,7 @@ final class Copy implements Payload {
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
   /** This object, the headers of its two arrays, and its places in the tables. */
-  private static final int OVERHEAD_BYTES = 160;
+  static final int OVERHEAD_BYTES = 160;
 
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
   private static final int REQUEST_COST_BYTES = Integer.getInteger("cost", 2048);

@@ -72,10 +72,7 @@ final class CopyTable {
     }
     for (Key key : keys) {
       Copy likely = index.likely(key.hashCode());
-      touched +=
-          likely == null
-              ? popularity.touch(key.hashCode()) + map.touch(key.position())
-              : likely.touch();
+      touched += likely == null ? map.touch(key.position()) : likely.touch();
     }
     Touch.keep(touched);
   }
@@ -127,22 +124,27 @@ final class CopyTable {
     return leases && copy != null && copy.leasePays();
   }
 
+  /** Makes it quicker to {@link #countMiss}. */
+  int touchCount(int keyHash) {
+    return popularity.touch(keyHash);
+  }
+
   /**
-   * Counts a read of a key that has no copy, as it is asked for and its counters are at hand.
+   * Counts a read of a key that has no copy.
    *
    * @return the key's earlier reads, for {@link #mayAdmit} and {@link #learn}
    */
-  float countMiss(Key key) {
+  float countMiss(int keyHash) {
     if (limitBytes == 0) {
       return 0;
     }
     age();
-    return popularity.countMiss(key.hashCode()) / popularity.unit();
+    return popularity.countMiss(keyHash) / popularity.unit();
   }
 
   /** False for most answers to keys with no copy, which then cost the table nothing. */
-  boolean mayAdmit(Key key, int valueBytes, float earlierReads) {
-    int sizeBytes = Copy.sizeBytes(key, valueBytes);
+  boolean mayAdmit(int valueBytes, float earlierReads) {
+    int sizeBytes = Copy.OVERHEAD_BYTES + valueBytes;
     return usedBytes + sizeBytes <= limitBytes - popularity.sizeBytes()
         || Copy.worth(earlierReads, sizeBytes) > MARGIN * bar
         || ++losers % LOSERS_PER_LOOK == 0;

@@ -59,7 +59,7 @@ final class Popularity {
   /** Raises only the counters that are below the new estimate, which keeps collisions small. */
   private float raise(int keyHash, float atLeast, float by) {
     long hash = spread(keyHash);
-    int block = blockOf(hash, counters);
+    int block = blockOf(hash);
     int first = block + first(hash);
     int second = block + second(hash);
     float before = Math.min(counters[first], counters[second]);
@@ -69,12 +69,11 @@ final class Popularity {
     return before;
   }
 
-  /** Loads a key's counters. Any thread may call this. */
+  /** Loads a key's counters. */
   int touch(int keyHash) {
-    float[] now = counters;
     long hash = spread(keyHash);
-    int block = blockOf(hash, now);
-    return Float.floatToRawIntBits(now[block + first(hash)] + now[block + second(hash)]);
+    int block = blockOf(hash);
+    return Float.floatToRawIntBits(counters[block + first(hash)] + counters[block + second(hash)]);
   }
 
   private static int first(long hash) {
@@ -90,7 +89,7 @@ final class Popularity {
     return product ^ (product >>> 29);
   }
 
-  private static int blockOf(long hash, float[] counters) {
+  private int blockOf(long hash) {
     return BLOCK * (int) (((hash >>> 32) * (counters.length / BLOCK)) >>> 32);
   }
 

@@ -134,6 +134,11 @@ final class Query<T> extends Operation<T> {
     return open[slot] && !done();
   }
 
+  /** Loads what an answer in {@code slot} will need. */
+  long touch(int slot) {
+    return (open[slot] ? 1 : 0) + (done() ? 1 : 0) + set.touch(slot);
+  }
+
   int round() {
     return round;
   }

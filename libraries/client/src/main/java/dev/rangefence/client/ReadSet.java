@@ -116,6 +116,10 @@ final class ReadSet {
     return keys[slot];
   }
 
+  long touch(int slot) {
+    return versions[slot] + (isAnswered(slot) ? 1 : 0) + clockCheckMillis;
+  }
+
   boolean isAnswered(int slot) {
     return spans.isSet(slot);
   }

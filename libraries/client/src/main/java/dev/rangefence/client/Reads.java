@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
+import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.AnswerBatch;
@@ -30,16 +31,14 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
-  private static final float HAS_COPY = -1;
-  private static final int FIRST_KEYS_PER_REQUEST = 8;
 
   /**
    * One attempt at one key or page, for one round of a query.
    *
    * @param held the copy whose version it offers. With none, it may offer the query's own.
-   * @param earlierReads as {@link CopyTable#countMiss} gave them, or {@link #HAS_COPY}
+   * @param copied whether the key had a copy at all when it was asked for
    */
-  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held, float earlierReads) {
+  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held, int keyHash, boolean copied) {
     boolean needed() {
       return query.needs(slot) && query.round() == round;
     }
@@ -53,6 +52,10 @@ final class Reads {
   private final Counters counters;
   private final Runnable flush = this::flush;
   private List<ReadCall> unsent = new ArrayList<>();
+
+  /** The size of the largest recent request, so that a new one seldom has to grow. */
+  private int expectedKeys = 1;
+
   private int keysAtBackups;
   private long lastNumber;
   private final AtomicInteger clusterNumber = new AtomicInteger();
@@ -130,7 +133,7 @@ final class Reads {
       call(server, backup)
           .add(query, slot, query.set().key(slot), refusals);
     } else {
-      Want want = new Want(query, slot, query.round(), refusals, null, 0);
+      Want want = new Want(query, slot, query.round(), refusals, null, 0, false);
       server.start(new PageCall(this, want, page, server, backup));
     }
   }
@@ -195,8 +198,8 @@ final class Reads {
     private final Connection connection;
     private final boolean backup;
     private final long mapEpoch;
-    private final List<Want> wants = new ArrayList<>();
-    private final AskBatch asks = new AskBatch(FIRST_KEYS_PER_REQUEST);
+    private final List<Want> wants;
+    private final AskBatch asks;
     private Source source = Source.UNSENT;
     private int answered;
 
@@ -207,6 +210,8 @@ final class Reads {
       this.connection = connection;
       this.backup = backup;
       this.mapEpoch = mapEpoch;
+      this.wants = new ArrayList<>(expectedKeys);
+      this.asks = new AskBatch(expectedKeys);
     }
 
     void add(Query<?> query, int slot, Key key, int refusals) {
@@ -216,8 +221,7 @@ final class Reads {
       if (held != null && toConfirm != 0 && held.version() != toConfirm) {
         held = null;
       }
-      float earlierReads = copy == null ? copies.countMiss(key) : HAS_COPY;
-      wants.add(new Want(query, slot, query.round(), refusals, held, earlierReads));
+      wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), copy != null));
       asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
       if (query.ticket != null && refusals > 0) {
         asks.markRetried();
@@ -238,6 +242,7 @@ final class Reads {
     @Override
     Request send() {
       stopGrowing();
+      expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
       source = new Source(connection.number(), router.opened());
       return new Request.Read(mapEpoch, backup, asks);
     }
@@ -260,6 +265,7 @@ final class Reads {
     }
 
     private void takeAll(AnswerBatch answers, long group) {
+      prepareToTake(answers);
       int row = 0;
       try {
         for (; row < answers.size(); row++) {
@@ -272,6 +278,20 @@ final class Reads {
           want.query.outliveFrame(want.slot);
         }
       }
+    }
+
+    /** The queries have left the processor's cache while they waited. See {@link Touch}. */
+    private void prepareToTake(AnswerBatch answers) {
+      long touched = 0;
+      for (int row = 0; row < answers.size(); row++) {
+        Want want = wants.get(answers.index(row));
+        touched += copies.touchCount(want.keyHash) + want.query.round();
+      }
+      for (int row = 0; row < answers.size(); row++) {
+        Want want = wants.get(answers.index(row));
+        touched += want.query.touch(want.slot);
+      }
+      Touch.keep(touched);
     }
 
     private void take(AnswerBatch answers, int row, long group) {
@@ -302,12 +322,12 @@ final class Reads {
     }
 
     private @Nullable Copy learn(Want want, Key key, long version, Payload value, boolean leased) {
-      if (want.earlierReads != HAS_COPY && !copies.mayAdmit(key, value.length(), want.earlierReads)) {
+      float earlierReads = want.copied ? 0 : copies.countMiss(want.keyHash);
+      if (!want.copied && !copies.mayAdmit(value.length(), earlierReads)) {
         return null;
       }
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.
       LeaseTerm granted = leased ? connection.leaseTerm() : null;
-      float earlierReads = Math.max(0, want.earlierReads);
       return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted);
     }
 

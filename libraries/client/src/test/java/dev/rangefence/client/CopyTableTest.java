@@ -42,8 +42,8 @@ class CopyTableTest {
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
     boolean held = table.find(key) != null;
-    float earlierReads = held ? 0 : table.countMiss(key);
-    if (held || table.mayAdmit(key, answer.length(), earlierReads)) {
+    float earlierReads = held ? 0 : table.countMiss(key.hashCode());
+    if (held || table.mayAdmit(answer.length(), earlierReads)) {
       table.learn(key, answer.version().value(), answer.value(), earlierReads, 0, new Source(1, 1), granted);
     }
   }
