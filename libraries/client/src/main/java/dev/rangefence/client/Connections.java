@@ -46,7 +46,9 @@ final class Connections {
   Connection to(CacheServer server) {
     int at = (int) server.id() & (RECENT - 1);
     Connection connection = recent[at];
-    if (connection == null || connection.closed() || !connection.address().equals(server.address())) {
+    if (connection == null
+        || connection.closed()
+        || !connection.address().equals(server.address())) {
       connection = to(server.address());
       recent[at] = connection;
     }

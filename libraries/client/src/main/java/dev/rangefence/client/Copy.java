@@ -24,7 +24,7 @@ final class Copy implements Payload {
   static final int OVERHEAD_BYTES = 160;
 
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
-  private static final int REQUEST_COST_BYTES = Integer.getInteger("cost", 2048);
+  private static final int REQUEST_COST_BYTES = 2048;
 
   /** Past these the counts tell nothing more, and hot copies are read with no store at all. */
   private static final int MAX_READS = 64;

@@ -23,8 +23,10 @@ final class CopyTable {
   private static final int MAX_SKETCH_SHARE = 8;
 
   private static final int COPIES_PER_SAMPLE = 8;
-  
-  /** Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar. */
+
+  /**
+   * Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar.
+   */
   private static final int LOSERS_PER_LOOK = 64;
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
@@ -191,7 +193,8 @@ final class CopyTable {
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private @Nullable Copy admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
+  private @Nullable Copy admit(
+      Key key, long version, Payload value, float earlier, long arrivedNanos) {
     int sizeBytes = Copy.sizeBytes(key, value.length());
     float worth = Copy.worth(earlier, sizeBytes) / MARGIN;
     if (!makeRoom(sizeBytes, worth) || !makePlace(key, worth)) {

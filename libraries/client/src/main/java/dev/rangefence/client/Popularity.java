@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-
 /**
  * Estimates how often keys that the client does not hold were read lately: a count-min sketch in
  * which old reads fade.

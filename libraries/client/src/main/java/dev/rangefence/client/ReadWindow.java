@@ -32,12 +32,11 @@ final class ReadWindow {
   private static final int TARGET_REPLY_BYTES = 512 << 10;
 
   private static final int MIN_KEYS = 16;
-  private static final int MAX_KEYS = Integer.getInteger("maxkeys", 128);
+  private static final int MAX_KEYS = 128;
 
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
-  static final boolean WIN = Boolean.getBoolean("win");
   private record Read(long call, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
@@ -54,9 +53,6 @@ final class ReadWindow {
 
   boolean admits(boolean full, long nowNanos) {
     Read oldest = unanswered.peek();
-    if (WIN && oldest != null && !full && fastestReplyNanos >= 0 && fastestReplyNanos < 100_000) {
-      return false;
-    }
     if (oldest == null || unanswered.size() < MIN_UNANSWERED) {
       return true;
     }

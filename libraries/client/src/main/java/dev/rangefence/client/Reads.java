@@ -31,14 +31,20 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
-
   /**
    * One attempt at one key or page, for one round of a query.
    *
    * @param held the copy whose version it offers. With none, it may offer the query's own.
    * @param copied whether the key had a copy at all when it was asked for
    */
-  record Want(Query<?> query, int slot, int round, int refusals, @Nullable Copy held, int keyHash, boolean copied) {
+  record Want(
+      Query<?> query,
+      int slot,
+      int round,
+      int refusals,
+      @Nullable Copy held,
+      int keyHash,
+      boolean copied) {
     boolean needed() {
       return query.needs(slot) && query.round() == round;
     }
@@ -130,8 +136,7 @@ final class Reads {
     PageRequest page = query.set().pageRequest(slot);
     if (page == null) {
       keysAtBackups += backup ? 1 : 0;
-      call(server, backup)
-          .add(query, slot, query.set().key(slot), refusals);
+      call(server, backup).add(query, slot, query.set().key(slot), refusals);
     } else {
       Want want = new Want(query, slot, query.round(), refusals, null, 0, false);
       server.start(new PageCall(this, want, page, server, backup));
@@ -309,7 +314,8 @@ final class Reads {
       Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
       // Null if this confirms the query's own answer, which then needs no value.
       Payload whole = !unchanged ? value : want.held;
-      Copy copy = whole == null ? null : learn(want, asks.key(index), version, whole, answers.leased(row));
+      Copy copy =
+          whole == null ? null : learn(want, asks.key(index), version, whole, answers.leased(row));
       if (want.needed()) {
         count(want, unchanged);
         long fromNanos = repliedNanos - answers.ageNanos(row);

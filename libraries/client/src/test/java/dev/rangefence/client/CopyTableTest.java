@@ -44,7 +44,14 @@ class CopyTableTest {
     boolean held = table.find(key) != null;
     float earlierReads = held ? 0 : table.countMiss(key.hashCode());
     if (held || table.mayAdmit(answer.length(), earlierReads)) {
-      table.learn(key, answer.version().value(), answer.value(), earlierReads, 0, new Source(1, 1), granted);
+      table.learn(
+          key,
+          answer.version().value(),
+          answer.value(),
+          earlierReads,
+          0,
+          new Source(1, 1),
+          granted);
     }
   }
 

@@ -72,9 +72,9 @@ final class SystemOptions {
       paramLabel = "KIND",
       description =
           "How the application reaches Rangefence: client (the default: futures on its loop),"
-              + " blocking (getAll on a thread), batched (one getAll for all queries that are due, as"
- + " the peers are read), virtual (getAll on a virtual thread for each"
-              + " query), gateway or linked.")
+              + " blocking (getAll on a thread), batched (one getAll for all queries that are due,"
+              + " as the peers are read), virtual (getAll on a virtual thread for each query),"
+              + " gateway or linked.")
   Interface reachedBy = Interface.CLIENT;
 
   @Option(
