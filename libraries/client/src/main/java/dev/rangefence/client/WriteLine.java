@@ -17,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * is when very many clients write, the line rests for longer and longer.
  */
 final class WriteLine {
-  /** A round trip without a refusal raises the limit by this fraction of itself. */
+  /** A round trip without a refusal raises the limit by this fraction of itself, and a step. */
   private static final int GROWTH_DIVISOR = 16;
+
+  private static final long STEP_BYTES = 4 << 10;
+
+  /** Half a second for the largest value, whose refusal costs both ends the most. */
+  private static final int REST_NANOS_PER_BYTE = 32;
 
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
@@ -82,9 +87,9 @@ final class WriteLine {
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
-    limitBytes =
-        Math.min(
-            OpenOperations.MAX_WEIGHT_BYTES, limitBytes + write.weightBytes() / GROWTH_DIVISOR);
+    long weight = write.weightBytes();
+    long growth = weight / GROWTH_DIVISOR + STEP_BYTES * weight / Math.max(weight, limitBytes);
+    limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);
   }
 
   /** The server turned the write away for overload. */
@@ -95,10 +100,11 @@ final class WriteLine {
       shrunkNanos = loop.clock().nanos();
       limitBytes = Math.min(limitBytes, openBytes + write.weightBytes()) / 2;
     }
+    limitBytes = Math.min(limitBytes, openBytes); // A refusal makes no room for the next write.
     if (openBytes == 0 && !resting) {
       resting = true;
       loop.schedule(
-          rests.nextNanos(loop.random()),
+          rests.nextNanos(loop.random()) + write.weightBytes() * REST_NANOS_PER_BYTE,
           () -> {
             resting = false;
             onRested.run();

@@ -15,7 +15,9 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class WritesTest {
@@ -117,6 +119,23 @@ class WritesTest {
     assertThat(world.await(outcome))
         .isInstanceOfSatisfying(
             Refused.class, refused -> assertThat(refused.reason()).isEqualTo(Reason.DENIED));
+  }
+
+  @Test
+  void writesThatAreShedWaitInTheClientAndAreNotSentWithLittleTimeLeft() {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    List<CompletableFuture<WriteOutcome>> outcomes =
+        Stream.generate(this::write).limit(1000).toList();
+    world.runFor(ofSeconds(6));
+    cluster.refusing.clear();
+    world.runFor(ofSeconds(1));
+
+    assertThat(outcomes)
+        .allMatch(outcome ->
+            outcome.getNow(null) instanceof Refused refused
+                && refused.reason() == Reason.OVERLOADED);
+    assertThat(cluster.heard(Request.Write.class)).hasSizeBetween(1000, 1050);
+    assertThat(world.await(write())).isInstanceOf(Committed.class);
   }
 
   @Test

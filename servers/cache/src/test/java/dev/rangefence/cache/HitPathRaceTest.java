@@ -3,6 +3,7 @@ package dev.rangefence.cache;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Address;
@@ -45,7 +46,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -160,7 +160,7 @@ final class HitPathRaceTest {
               .shards()
               .write(
                   new Request.Write(1, Transaction.of(key, Bytes.EMPTY)),
-                  new AtomicLong(),
+                  new WriteGate.Sender(),
                   reply::complete);
           if (reply.get() instanceof Reply.Committed(Version written, _)) {
             assertThat(holders).noneMatch(holder -> holder.holdsBelow(written));

@@ -37,6 +37,7 @@ final class RawClient implements Receiver<CacheMessage> {
   final List<Reply.Recall> recalls = new ArrayList<>();
   long mapEpoch = 1;
   long lastLeaseNanos;
+  private boolean retrying;
   int sharedValues;
   boolean acknowledges = true;
   private final Link<CacheMessage> link;
@@ -86,11 +87,19 @@ final class RawClient implements Receiver<CacheMessage> {
         .thenApply(Answer::leased);
   }
 
+  /** From now on the last key of each read says that it has been turned away before. */
+  void retry() {
+    retrying = true;
+  }
+
   List<CompletableFuture<Answer>> read(boolean backup, List<Ask> asks) {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
     AskBatch batch = new AskBatch(asks.size());
     asks.forEach(ask -> batch.add(ask.key(), ask.held().value(), ask.wantsLease()));
+    if (retrying) {
+      batch.markRetried();
+    }
     send(
         new Request.Read(mapEpoch, backup, batch),
         reply -> {

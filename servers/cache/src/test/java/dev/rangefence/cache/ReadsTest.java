@@ -256,6 +256,27 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void onceReadsAreShedANewMissIsRefusedAtOnceButNotAHitOrARetry() {
+    committed(client.put("warm", "v"));
+    Runnable storageSpeedsUp = a.stores().reads.shut();
+    for (int query = 0; query < 5; query++) {
+      client.getAll(keys("q" + query + "-", 1000));
+    }
+    world.runFor(Duration.ofMillis(400));
+
+    CompletableFuture<String> fresh = client.get("new");
+    CompletableFuture<String> hit = client.get("warm");
+    client.retry();
+    CompletableFuture<String> retried = client.get("retried");
+    world.runFor(Duration.ofMillis(10));
+
+    assertThat(fresh).isCompletedWithValue("OVERLOADED");
+    assertThat(hit).isCompletedWithValue("v");
+    storageSpeedsUp.run();
+    assertThat(await(retried)).isEqualTo("absent");
+  }
+
+  @Test
   void aHugeReplyWaitsForAClientThatDoesNotRead() {
     String[] keys = keys("k", 40);
     String value = "x".repeat(1 << 20);

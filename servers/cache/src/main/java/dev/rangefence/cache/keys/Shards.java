@@ -5,7 +5,6 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.FairShare;
 import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -22,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -33,9 +31,6 @@ import java.util.function.ToLongFunction;
  * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
  */
 public final class Shards {
-  /** Room for the largest write beside others. More would only lengthen the wait of each. */
-  private static final long MAX_WAITING_WRITE_BYTES = 32 << 20;
-
   private static final long MAX_LATE_VALUE_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
@@ -51,11 +46,12 @@ public final class Shards {
   private final List<Shard> shards = new ArrayList<>();
   private final MissGate gate;
   private final MemoryBudget lateValues = new MemoryBudget(MAX_LATE_VALUE_BYTES);
-  private final AtomicLong waitingWriteBytes = new AtomicLong();
+  private final WriteGate writeGate;
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
+    this.writeGate = new WriteGate(shared.clock().nanos());
     this.gate = new MissGate(shared.clock());
     ListingMemory listingMemory = new ListingMemory(listingBytes);
     for (Loop loop : loops) {
@@ -152,31 +148,26 @@ public final class Shards {
     return gate;
   }
 
-  /**
-   * @param sendersBytes counts the waiting writes of one link, which gets its {@link FairShare}
-   */
-  public void write(Request.Write write, AtomicLong sendersBytes, Consumer<Reply> onReply) {
+  public void write(Request.Write write, WriteGate.Sender sender, Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
-    shared.ownership().recordLoad(position, WRITE_LOAD + transaction.parts() - 1);
     long bytes = (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
+    if (!writeGate.tryEnter(sender, bytes)) {
+      shared.counters().add(Count.SHED);
+      onReply.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
+      return;
+    }
+    shared.ownership().recordLoad(position, WRITE_LOAD + transaction.parts() - 1);
     long startNanos = shared.writeLatencies().start();
     Consumer<Reply> counted =
         reply -> {
           shared.writeLatencies().stop(startNanos);
-          waitingWriteBytes.addAndGet(-bytes);
-          sendersBytes.addAndGet(-bytes);
+          writeGate.leave(sender, bytes, startNanos, shared.clock().nanos());
           onReply.accept(reply);
         };
-    long freeBytes = MAX_WAITING_WRITE_BYTES - waitingWriteBytes.addAndGet(bytes);
-    if (!FairShare.allows(sendersBytes.addAndGet(bytes), freeBytes)) {
-      shared.counters().add(Count.SHED);
-      counted.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
-    } else {
-      Shard shard = shards.get(numberOf(position));
-      shared.pauses().pass(position, shard.loop(), () -> shard.writes().accept(write, counted));
-    }
+    Shard shard = shards.get(numberOf(position));
+    shared.pauses().pass(position, shard.loop(), () -> shard.writes().accept(write, counted));
   }
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */

@@ -4,6 +4,7 @@ import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Futures;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -22,7 +23,6 @@ import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
   private final Queue<ReadCall> awaitingRoom = new ArrayDeque<>();
 
-  private final AtomicLong writeBytes = new AtomicLong();
+  private final WriteGate.Sender writer = new WriteGate.Sender();
   private Request.@Nullable AwaitMap awaitedMap;
   private long awaitedMapCall;
   private long overdraftBytes;
@@ -114,7 +114,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
-          shards.write(write, writeBytes, reply -> link.loop().run(() -> link.send(call, reply)));
+          shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Ping _ ->
           link.send(
               call,

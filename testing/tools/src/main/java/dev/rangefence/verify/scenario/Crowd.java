@@ -5,6 +5,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.Waiting;
@@ -62,9 +63,9 @@ final class Crowd implements AutoCloseable {
             .thenApply(outcome ->
                 switch (outcome) {
                   case WriteOutcome.Committed _ -> DONE;
-                  case WriteOutcome.Refused refused -> refused.reason().name();
+                  case WriteOutcome.Refused refused -> nameOf(refused.reason(), refused.detail());
                   case WriteOutcome.Conflict _ -> "conflict";
-                  case WriteOutcome.Unknown _ -> "unknown";
+                  case WriteOutcome.Unknown unknown -> "unknown: " + unknown.detail();
                 });
   }
 
@@ -77,9 +78,13 @@ final class Crowd implements AutoCloseable {
                 return answers.stream().allMatch(right) ? DONE : "wrong";
               }
               return Causes.unwrap(failure) instanceof ReadException refusal
-                  ? refusal.reason().name()
+                  ? nameOf(refusal.reason(), String.valueOf(refusal.getMessage()))
                   : failure.toString();
             });
+  }
+
+  private static String nameOf(Reason reason, String detail) {
+    return reason == Reason.OVERLOADED ? OVERLOADED : reason + ": " + detail;
   }
 
   /** Has each client keep {@code depth} operations open, and begin at least that many. */

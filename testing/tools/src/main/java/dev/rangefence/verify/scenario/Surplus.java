@@ -157,13 +157,18 @@ final class Surplus implements Scenario {
   private static Outcomes besideHits(Run run, String what, Supplier<Outcomes> heavy) {
     List<Key> keys = run.newKeys("warm").limit(100).toList();
     Bytes value = noise(run, 1000);
+    List<Key> own = run.newKeys("light").limit(1000).toList();
     store(run, keys, value);
     Action read = reading(() -> List.of(anyOf(keys)), value);
     try (Crowd light = new Crowd(run, "light", 1, 1)) {
       Outcomes alone = light.await(light.offer(500, NONE, phase(run).dividedBy(4), read));
       Outcomes hits = light.offer(500, NONE, phase(run), read);
+      Outcomes puts = light.offer(50, NONE, phase(run), Crowd.put(() -> anyOf(own), value));
       Outcomes outcomes = heavy.get();
       run.expect("no hit fails", light.await(hits).doneOr(), hits.toString());
+      run.expect("nor does a light client's write", light.await(puts).doneOr(), puts.toString());
+      run.figure("light_writes_beside_" + what + "_p50_ms", puts.doneMillisAt(50));
+      run.figure("light_writes_beside_" + what + "_p99_ms", puts.doneMillisAt(99));
       run.figure("hits_before_" + what + "_p50_ms", alone.doneMillisAt(50));
       run.figure("hits_beside_" + what + "_p50_ms", hits.doneMillisAt(50));
       run.figure("hits_beside_" + what + "_p99_ms", hits.doneMillisAt(99));

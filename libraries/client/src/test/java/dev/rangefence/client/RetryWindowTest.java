@@ -1,0 +1,80 @@
+package dev.rangefence.client;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every read is turned away once, by a server that answers 2,000 a second of those sent again. */
+class RetryWindowTest {
+  private static final int CAPACITY = 2000;
+  private static final Failure SHED = new Failure(Reason.OVERLOADED, "shed");
+
+  private final SimWorld world = new SimWorld(1);
+  private final Loop loop = world.process("app", Role.CLIENT).loop();
+  private final RetryWindow window = new RetryWindow(loop, new Retries(loop));
+  private final List<Long> answerWaits = new ArrayList<>();
+  private final List<Long> refusalWaits = new ArrayList<>();
+  private long busyUntilNanos = loop.clock().nanos();
+
+  private void read() {
+    long beganNanos = loop.clock().nanos();
+    Operation<Boolean> read =
+        new Operation<>(beganNanos + ofSeconds(5).toNanos(), Operation.BASE_WEIGHT_BYTES) {
+          @Override
+          void start() {
+            long nowNanos = loop.clock().nanos();
+            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + 1_000_000_000 / CAPACITY;
+            loop.schedule(busyUntilNanos - nowNanos, () -> finish(true));
+          }
+        };
+    read.future.whenComplete((answer, failure) -> {
+      (failure == null ? answerWaits : refusalWaits).add(loop.clock().nanos() - beganNanos);
+      if (read.ticket != null) {
+        read.ticket.end();
+      }
+    });
+    window.retry(read, SHED, 0, read::start);
+  }
+
+  private void offer(int perSecond, Duration time) {
+    answerWaits.clear();
+    refusalWaits.clear();
+    for (long i = 0; i < time.toMillis() * perSecond / 1000; i++) {
+      loop.schedule(i * 1_000_000_000 / perSecond, this::read);
+    }
+    world.runFor(time);
+  }
+
+  @Test
+  void aBurstWaitsItsTurn() {
+    for (int i = 0; i < 2 * CAPACITY; i++) {
+      loop.execute(this::read);
+    }
+    world.runFor(ofSeconds(3));
+
+    assertThat(answerWaits).hasSize(2 * CAPACITY);
+  }
+
+  @Test
+  void aLastingOverloadCostsOnlyTheSurplusWhichIsRefusedAtOnce() {
+    offer(4 * CAPACITY, ofSeconds(6));
+
+    offer(4 * CAPACITY, ofSeconds(5));
+    assertThat(answerWaits)
+        .hasSizeGreaterThan(5 * CAPACITY * 95 / 100)
+        .allMatch(nanos -> nanos < ofMillis(200).toNanos());
+    assertThat(refusalWaits).isNotEmpty().allMatch(nanos -> nanos < ofMillis(1).toNanos());
+
+    offer(CAPACITY / 2, ofSeconds(1));
+    offer(CAPACITY / 2, ofSeconds(1));
+    assertThat(refusalWaits).isEmpty();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.internal.FairShare;
+import java.time.Duration;
+
+/**
+ * Decides which writes a server takes on. It takes as many as storage commits soon, so that a
+ * surplus waits in its clients. A link with under half an equal share of that limit passes it, so
+ * one that writes little is not refused beside those that flood. Of the memory, which is a hard
+ * limit, each gets a {@link FairShare}. From any thread.
+ */
+public final class WriteGate {
+  /** Room for the largest write beside others. */
+  private static final long MAX_BYTES = 32 << 20;
+
+  /** Enough to keep storage's pipelines full. */
+  private static final long MIN_LIMIT_BYTES = 4 << 20;
+
+  /** A larger write counts as this much against the limit, or it might never fit. */
+  private static final long MAX_WEIGHT_BYTES = MIN_LIMIT_BYTES / 4;
+
+  private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int GROWTH_DIVISOR = 8;
+
+  /** One link's part of the open writes. */
+  public static final class Sender {
+    private long bytes;
+    private long weightBytes;
+  }
+
+  private final Sender all = new Sender();
+  private long limitBytes = MAX_BYTES;
+  private long shrunkNanos;
+
+  /** Those with open writes. */
+  private int senders;
+
+  WriteGate(long nowNanos) {
+    shrunkNanos = nowNanos;
+  }
+
+  /** A write that enters must {@link #leave}. */
+  synchronized boolean tryEnter(Sender sender, long bytes) {
+    long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
+    boolean light = sender.weightBytes <= limitBytes / (2L * (senders + 1));
+    boolean fits =
+        FairShare.allows(sender.bytes + bytes, MAX_BYTES - all.bytes - bytes)
+            && (light || all.weightBytes + weight <= limitBytes);
+    if (fits) {
+      count(sender, bytes, weight);
+    }
+    return fits;
+  }
+
+  synchronized void leave(Sender sender, long bytes, long enteredNanos, long nowNanos) {
+    long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
+    count(sender, -bytes, -weight);
+    if (nowNanos - enteredNanos <= SLOW_NANOS) {
+      limitBytes = Math.min(MAX_BYTES, limitBytes + weight / GROWTH_DIVISOR);
+    } else if (enteredNanos - shrunkNanos >= 0) {
+      // Once a round: the writes that entered before the last change say nothing about it.
+      shrunkNanos = nowNanos;
+      limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - limitBytes / 4);
+    }
+  }
+
+  private void count(Sender sender, long bytes, long weight) {
+    senders += Long.signum(sender.bytes + bytes) - Long.signum(sender.bytes);
+    sender.bytes += bytes;
+    sender.weightBytes += weight;
+    all.bytes += bytes;
+    all.weightBytes += weight;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.rangefence.cache.keys;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.internal.Limits;
+import org.junit.jupiter.api.Test;
+
+class WriteGateTest {
+  private static final int BYTES = 64 << 10;
+  private static final long SECOND = 1_000_000_000;
+
+  private final WriteGate gate = new WriteGate(0);
+  private final WriteGate.Sender heavy = new WriteGate.Sender();
+  private long nowNanos;
+
+  private int flood() {
+    int entered = 0;
+    while (gate.tryEnter(heavy, BYTES)) {
+      entered++;
+    }
+    return entered;
+  }
+
+  /** Floods, has each write take so long, and returns how many got in. */
+  private int round(long tookNanos) {
+    int entered = flood();
+    for (int i = 0; i < entered; i++) {
+      gate.leave(heavy, BYTES, nowNanos, nowNanos + tookNanos);
+    }
+    nowNanos += tookNanos;
+    return entered;
+  }
+
+  private int rounds(long tookNanos) {
+    for (int i = 0; i < 30; i++) {
+      round(tookNanos);
+    }
+    return round(tookNanos);
+  }
+
+  @Test
+  void itTakesFewWritesWhileCommitsAreSlowAndAllAgainOnceTheyAreQuick() {
+    int atFirst = round(0);
+
+    assertThat(rounds(SECOND)).isBetween(1, atFirst / 4);
+    assertThat(rounds(SECOND / 100)).isEqualTo(atFirst);
+  }
+
+  @Test
+  void aLightWriterAndTheLargestWritePassAFlood() {
+    rounds(SECOND);
+    flood();
+
+    assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
+    assertThat(gate.tryEnter(new WriteGate.Sender(), Limits.MAX_BATCH_BYTES)).isTrue();
+    assertThat(gate.tryEnter(new WriteGate.Sender(), Limits.MAX_BATCH_BYTES)).isFalse();
+  }
+}
