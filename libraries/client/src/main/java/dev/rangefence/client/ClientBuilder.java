@@ -29,6 +29,7 @@ public final class ClientBuilder {
   private Copies copies = DEFAULT_COPIES;
   private long copyMemoryBytes =
       Math.min(DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
+  private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
   private @Nullable Loop loop;
   private @Nullable Network network;
@@ -102,6 +103,18 @@ public final class ClientBuilder {
   }
 
   /**
+   * The heap that the values of unfinished reads may take. The default is a quarter of it, so a
+   * process with several clients should divide that among them.
+   */
+  public ClientBuilder readMemoryBytes(long bytes) {
+    if (bytes <= 0) {
+      throw new IllegalArgumentException("the memory for reads cannot be " + bytes + " bytes");
+    }
+    readMemoryBytes = bytes;
+    return this;
+  }
+
+  /**
    * Runs the client on one of your {@link Loops}, which many clients may share, instead of on a
    * thread of its own. Calls made on that loop change no threads at all. Close the client first.
    */
@@ -120,12 +133,7 @@ public final class ClientBuilder {
   public RangefenceClient build() {
     ClientSettings settings =
         new ClientSettings(
-            seeds,
-            readTimeout,
-            writeTimeout,
-            copies,
-            copyMemoryBytes,
-            Runtime.getRuntime().maxMemory() / 4);
+            seeds, readTimeout, writeTimeout, copies, copyMemoryBytes, readMemoryBytes);
     Network links = network != null ? network : new NettyNetwork(identity, security);
     if (clusterId != null) {
       links.affiliation().start(clusterId, System.currentTimeMillis());

@@ -88,6 +88,7 @@ public final class GatewayNode implements RunningNode {
         .loop(loop)
         .copies(settings.copies())
         .copyMemoryBytes(settings.copyMemoryBytes() / settings.threads())
+        .readMemoryBytes(Runtime.getRuntime().maxMemory() / 8 / settings.threads())
         .build();
   }
 
