@@ -3,7 +3,9 @@ package dev.rangefence.bench.deploy;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -17,21 +19,35 @@ public record Cores(
     int serverCount, List<Integer> servers, List<Integer> clients, List<Integer> others) {
   private static final int LEAST_OTHERS = 2;
 
-  /**
-   * Divides the cores that this process may use. Interrupts favour the first, so those come last.
-   */
+  /** Divides the cores that this process may use. */
   public static Cores divide(int serverCount, int clientCount) {
-    List<Integer> allowed = allowed();
+    return Peers.onPath("taskset")
+        ? divide(allowed(), Interrupts.byCore(), serverCount, clientCount)
+        : unpinned(serverCount);
+  }
+
+  /**
+   * Storage gets the cores that devices interrupt most. A virtual machine often has one such core,
+   * and a server there would stop for each sync of a disk that it does not use.
+   */
+  static Cores divide(
+      List<Integer> cores, Map<Integer, Long> interrupts, int serverCount, int clientCount) {
+    List<Integer> allowed = new ArrayList<>(cores);
+    allowed.sort(Comparator.comparing(core -> -interrupts.getOrDefault(core, 0L)));
     int firstServer = allowed.size() - serverCount;
     int firstClient = firstServer - clientCount;
-    if (firstClient < LEAST_OTHERS || !Peers.onPath("taskset")) {
+    if (firstClient < LEAST_OTHERS) {
       return unpinned(serverCount);
     }
     return new Cores(
         serverCount,
-        allowed.subList(firstServer, allowed.size()),
-        allowed.subList(firstClient, firstServer),
-        allowed.subList(0, firstClient));
+        sorted(allowed.subList(firstServer, allowed.size())),
+        sorted(allowed.subList(firstClient, firstServer)),
+        sorted(allowed.subList(0, firstClient)));
+  }
+
+  private static List<Integer> sorted(List<Integer> cores) {
+    return cores.stream().sorted().toList();
   }
 
   public static Cores unpinned(int serverCount) {
