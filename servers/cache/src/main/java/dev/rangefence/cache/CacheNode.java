@@ -3,6 +3,7 @@ package dev.rangefence.cache;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.cache.warmup.Rehearsal;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.Host;
@@ -78,9 +79,16 @@ public final class CacheNode implements RunningNode {
             host.server(),
             leaseLoop,
             store);
+    agent.warmUpWith(this::warmUp);
     return new ClusterMember.Life(
         agent,
         Cache.start(settings, agent, stores, loops, host.network(), host.server(), host.meters()));
+  }
+
+  private CompletableFuture<Void> warmUp() {
+    cache().shards().openLinksToStorage();
+    return Rehearsal.start(
+        host.network(), host.server(), host.address(), leaseLoop, loops.getFirst());
   }
 
   private void replaceStores() {

@@ -50,6 +50,10 @@ final class ControlPlane {
   final Map<String, SimProcess> controllers = new TreeMap<>();
   final Map<String, Owner> owners = new TreeMap<>();
   final Map<String, Wire> wires = new TreeMap<>();
+
+  /** What the servers that are started from now on wait for, if they warm up at all. */
+  CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
+
   private final ControllerSettings settings;
   private final @Nullable FakeDatabase database;
   private final List<Member> founders =
@@ -118,7 +122,7 @@ final class ControlPlane {
   }
 
   Owner startOwner(SimProcess process) {
-    Owner owner = new Owner(process, addresses(), wire(process));
+    Owner owner = new Owner(process, addresses(), wire(process), warmUp);
     owners.put(process.name(), owner);
     everyOwner.removeIf(old -> old.process.crashed());
     everyOwner.add(owner);

@@ -222,6 +222,31 @@ class MoveTest extends Story {
   }
 
   @Test
+  void aServerThatJoinsIsGivenNoRangeUntilItIsWarm() {
+    cluster.warmUp = new CompletableFuture<>();
+    Owner late = cluster.startOwner("late");
+    cluster.runFor(seconds(1));
+    CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, late.name());
+    c.process.crash();
+    cluster.runFor(seconds(8));
+    assertThat(cluster.statusOf(late).state()).isEqualTo(ClusterStatus.State.WARMING);
+    assertThat(late.events).containsExactly("lease valid");
+
+    late.process.run(() -> cluster.warmUp.complete(null));
+    assertThat(cluster.await(move).owner()).isEqualTo(late.name());
+  }
+
+  @Test
+  void aServerThatIsStillWarmingTakesTheRangesThatNobodyElseCan() {
+    cluster.warmUp = new CompletableFuture<>();
+    Owner late = cluster.startOwner("late");
+    cluster.runFor(seconds(1));
+    List.of(a, b, c).forEach(owner -> owner.process.crash());
+    cluster.runUntil(() -> late.writes(POSITION), seconds(10));
+    assertThat(cluster.warmUp).isDone();
+  }
+
+  @Test
   void aDrainedServerTakesNothingUntilItIsUndrained() {
     cluster.await(cluster.admin.drain(a.name()));
     cluster.runFor(seconds(5));

@@ -10,6 +10,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.testkit.SimProcess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A cache server with no cache: the real agent, and a data path that notes what it is told. */
 final class Owner implements DataPath {
@@ -19,7 +20,8 @@ final class Owner implements DataPath {
   boolean finishesPrefetches = true;
   boolean finishesRecalls = true;
 
-  Owner(SimProcess process, List<Address> controllers, Store store) {
+  Owner(
+      SimProcess process, List<Address> controllers, Store store, CompletableFuture<Void> warmUp) {
     this.process = process;
     this.agent =
         new OwnerAgent(
@@ -30,6 +32,7 @@ final class Owner implements DataPath {
             process,
             process.loop(),
             store);
+    agent.warmUpWith(() -> warmUp);
     agent.start(this);
   }
 

@@ -33,7 +33,11 @@ public record ClusterStatus(
     /** It renews its lease but does not work, or lately did not (L8). */
     UNFIT,
     /** It has stopped renewing, and its lease is running out. */
-    SILENT
+    SILENT,
+    /**
+     * It has just joined, and is getting ready. It is given ranges only if no other can be (M3).
+     */
+    WARMING
   }
 
   /** A cache server with a lease. Its load is in key operations a second. */

@@ -49,12 +49,17 @@ public sealed interface LeaseMessage {
   /**
    * Asks for another term. The reply repeats the call number.
    *
+   * @param warming the server is not yet ready for ranges (M3)
    * @param leaving the server wants to hand over its ranges and end its lease
    * @param storageTroubleAt a position for which storage has not answered it for a while (L8)
    */
   @Tag(2)
   record Renew(
-      long mapEpoch, boolean leaving, @Nullable Long storageTroubleAt, @Nullable LoadReport load)
+      long mapEpoch,
+      boolean warming,
+      boolean leaving,
+      @Nullable Long storageTroubleAt,
+      @Nullable LoadReport load)
       implements LeaseMessage {}
 
   /** The server has stopped serving these, and will not start again under the same tokens. */

@@ -25,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The way in to the shards, from any thread. It takes each request to its key's loop, and sheds
@@ -39,6 +40,7 @@ public final class Shards {
 
   private static final int LISTING_LOAD = 16;
 
+  private static final int PROBE_KEYS = 1024;
   private static final Duration DRAIN_PAUSE = Duration.ofMillis(1);
   private static final int MAX_DRAIN_PAUSES = 5;
 
@@ -177,6 +179,12 @@ public final class Shards {
         .findFirst()
         .orElseThrow()
         .store();
+  }
+
+  /** Has each loop ask storage about keys all over the positions, and drops the answers. */
+  public void openLinksToStorage() {
+    List<Key> keys = IntStream.range(0, PROBE_KEYS).mapToObj(i -> Key.of("probe" + i)).toList();
+    shards.forEach(shard -> shard.loop().execute(() -> shard.store().stamps(keys)));
   }
 
   /** Has the held writes look again whether they can be sent, or should be refused. */

@@ -28,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,7 @@ public final class OwnerAgent implements Ownership {
   private int nextSlice;
   private long lastChange;
   private boolean leaving;
+  private @Nullable Warmth warmth;
 
   /**
    * Makes an agent that does nothing until it is started.
@@ -92,6 +94,23 @@ public final class OwnerAgent implements Ownership {
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
             : null;
+  }
+
+  /**
+   * Has the controllers keep ranges away while {@code warmUp} runs (M3). Call it before the start.
+   *
+   * @param warmUp is called on the agent's loop, where its result must complete. Completing that
+   *     from outside must end it.
+   */
+  public void warmUpWith(Supplier<CompletableFuture<Void>> warmUp) {
+    warmth = new Warmth(warmUp);
+    warmth.whenWarm(() -> loop.execute(keeper::renewNow));
+  }
+
+  private void endWarmUp() {
+    if (warmth != null) {
+      warmth.end();
+    }
   }
 
   @Override
@@ -206,6 +225,7 @@ public final class OwnerAgent implements Ownership {
 
   private void stop() {
     keeper.close();
+    endWarmUp();
     sweeper.cancel();
     holdings.revoke(Interval.ALL);
     storageWatch.close();
@@ -230,7 +250,11 @@ public final class OwnerAgent implements Ownership {
     public Renew renewal() {
       RangeMap map = maps.map();
       return new Renew(
-          map.epoch(), leaving, storageWatch.troubleAt(), load.poll(holdings::rangeAt, map));
+          map.epoch(),
+          warmth != null && warmth.isWarming(),
+          leaving,
+          storageWatch.troubleAt(),
+          load.poll(holdings::rangeAt, map));
     }
 
     @Override
@@ -238,10 +262,14 @@ public final class OwnerAgent implements Ownership {
       switch (message) {
         case Welcome welcome -> {
           lastChange = welcome.number();
+          if (!welcome.grants().isEmpty()) {
+            endWarmUp();
+          }
           holdings.reset(welcome.grants(), keeper.lease());
         }
         case Assigned assigned -> {
           Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
+          endWarmUp();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
@@ -273,6 +301,9 @@ public final class OwnerAgent implements Ownership {
     private void applyMap(MapUpdate update) {
       if (maps.apply(update)) {
         dataPath().mapChanged();
+        if (warmth != null) {
+          warmth.onMap(maps.map());
+        }
       }
     }
 

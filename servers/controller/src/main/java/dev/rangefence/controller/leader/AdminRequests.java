@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Carries out admin requests. Each is compared with the state: if that is as asked, the request is
@@ -102,6 +103,9 @@ final class AdminRequests {
       State health = leader.leases.stateOf(target);
       if (health == State.DRAINING || health == State.UNFIT) {
         return reply(new Refused(name + " " + whyItTakesNothing(target)));
+      }
+      if (health == State.WARMING) {
+        return reply(new NotYet(name + " is warming up", false));
       }
       if (health == State.SILENT || !leader.mover.isAtRest(range)) {
         String why = health == State.SILENT ? name + " is silent" : "the range is already moving";
@@ -197,7 +201,10 @@ final class AdminRequests {
     }
     if (leader.leases.inState(State.UP).stream().allMatch(server::equals)) {
       String why = "no other cache server is up to take the ranges of " + name;
-      boolean hope = leader.leases.inState(State.SILENT).stream().anyMatch(t -> !t.equals(server));
+      boolean hope =
+          Stream.of(State.SILENT, State.WARMING)
+              .flatMap(state -> leader.leases.inState(state).stream())
+              .anyMatch(other -> !other.equals(server));
       return reply(hope ? new NotYet(why, false) : new Refused(why));
     }
     committingDrain = true;

@@ -189,6 +189,10 @@ public final class Leader {
 
   void onRenewal(ServerRecord server, Renew renew) {
     server.renewing = true;
+    if (server.warming && !renew.warming()) {
+      spreader.planSoon();
+    }
+    server.warming = renew.warming();
     server.mapEpoch = Math.max(server.mapEpoch, renew.mapEpoch());
     server.storageTroubleAt = renew.storageTroubleAt();
     if (renew.mapEpoch() > state.epoch() && vouched && !renumbering) {

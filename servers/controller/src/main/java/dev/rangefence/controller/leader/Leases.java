@@ -108,7 +108,10 @@ final class Leases {
     if (isDrained(server)) {
       return State.DRAINING;
     }
-    return server.unfit ? State.UNFIT : State.UP;
+    if (server.unfit) {
+      return State.UNFIT;
+    }
+    return server.warming ? State.WARMING : State.UP;
   }
 
   List<ServerRecord> inState(State wanted) {
@@ -173,7 +176,8 @@ final class Leases {
   }
 
   void onApplied(Effects effects) {
-    effects.joined.forEach(server -> admit(Objects.requireNonNull(state.holder(server.id()))));
+    effects.joined.forEach(
+        server -> admit(Objects.requireNonNull(state.holder(server.id()))).warming = true);
     effects.assigned.forEach(
         (lease, assigned) -> Objects.requireNonNull(get(lease)).send(assigned));
     for (long lease : effects.ended) {
@@ -186,11 +190,12 @@ final class Leases {
     }
   }
 
-  private void admit(LeaseHolder holder) {
+  private ServerRecord admit(LeaseHolder holder) {
     lastJoinNanos = clock.nanos();
     ServerRecord server = new ServerRecord(holder.server(), holder.term().toNanos(), clock.nanos());
     servers.put(holder.id(), server);
     byName.computeIfAbsent(holder.server().name(), _ -> new ArrayList<>()).add(server);
+    return server;
   }
 
   private void reprieve(ServerRecord server) {

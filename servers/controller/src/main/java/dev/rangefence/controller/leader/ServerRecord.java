@@ -33,6 +33,9 @@ final class ServerRecord {
 
   boolean leaving;
 
+  /** It has said that it is warming up, or has only just joined and not yet said (M3). */
+  boolean warming;
+
   /** The latest map that it has, or has been sent. */
   long mapEpoch;
 

@@ -8,6 +8,7 @@ import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -115,7 +116,10 @@ final class Spreader {
     }
 
     void carryOut() {
-      List<ServerRecord> up = leader.leases.inState(State.UP);
+      List<ServerRecord> up = new ArrayList<>(leader.leases.inState(State.UP));
+      if (up.isEmpty() || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
+        up.addAll(leader.leases.inState(State.WARMING)); // A cold server is better than none.
+      }
       List<ServerRecord> sound =
           up.stream().filter(server -> server.storageTroubleAt == null).toList();
       List<ServerRecord> best = sound.isEmpty() ? up : sound;
