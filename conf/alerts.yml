@@ -19,7 +19,7 @@ groups:
         expr: max by (cluster) (rangefence_controller_leading) == 0 or absent(rangefence_controller_leading)
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "No controller leads, so writes are refused"}
+        annotations: {summary: "No controller leads, so a cache server that fails is not replaced"}
 
       - alert: RangesWithoutOwner
         expr: rangefence_controller_ranges_unsettled > 0.01 * rangefence_controller_ranges + 4

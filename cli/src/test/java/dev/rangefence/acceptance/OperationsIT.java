@@ -64,9 +64,14 @@ class OperationsIT {
     LocalNode cache = CLUSTER.node("cache-1");
     CLUSTER
         .nodes()
-        .forEach(node -> assertThat(Web.get(node.http("/health")).body()).isEqualTo("up\n"));
+        .forEach(node -> assertThat(Web.get(node.http("/health")).body()).startsWith("up\n"));
 
     CLUSTER.node("controller-1").kill();
+    Waiting.sleep(Duration.ofSeconds(3)); // Its term is over, and storage renews its lease (L10).
+    Waiting.until(Duration.ofSeconds(30), () -> Web.get(cache.http("/health")).statusCode() == 200);
+    assertThat(Web.get(cache.http("/health")).body()).isEqualTo("up\n");
+
+    CLUSTER.node("storage-1").kill();
     Waiting.until(Duration.ofSeconds(30), () -> Web.get(cache.http("/health")).statusCode() == 503);
     assertThat(Web.get(cache.http("/health")).body()).startsWith("unhealthy").contains("lease");
     assertThat(Web.get(cache.http("/health/live")).statusCode()).isEqualTo(200);

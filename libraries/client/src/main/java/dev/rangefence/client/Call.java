@@ -30,6 +30,9 @@ abstract class Call {
   /** No reply will come. It is certain that nothing left only if {@link #send} was not called. */
   abstract void onLost(Failure why);
 
+  /** The server has become slow before it got to this. It sends nothing inside this call. */
+  void onSlow() {}
+
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
 

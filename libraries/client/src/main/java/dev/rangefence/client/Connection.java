@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is CONNECTING, then OPEN, then CLOSED, and may skip OPEN. Apart from that it is <em>silent
  * </em> from when the server has let a probe go unanswered until its next reply. Silence only
- * steers requests, so a wrong guess costs storage some reads but never a right answer.
+ * steers requests, so a wrong guess costs storage some reads but never a right answer. It is
+ * <em>slow</em> from a tick at which a read has had no reply for a whole tick, until none has
+ * waited so long.
  *
  * <p>A call waits here until the link is open and has room. That is how a lost write can be known
  * never to have left. Call numbers are not reused, so a late reply finds its own call or none.
@@ -63,6 +65,7 @@ final class Connection implements Receiver<CacheMessage> {
   private Reads.@Nullable ReadCall gatheringAsBackup;
   private long lastCall;
   private int quietTicks;
+  private long slowNanos;
   private int ticks;
   private boolean ticking;
   private boolean pinging;
@@ -92,6 +95,15 @@ final class Connection implements Receiver<CacheMessage> {
   /** Why the server should get no new calls, or null if it may. */
   @Nullable Failure problem() {
     return problem;
+  }
+
+  boolean isSlow() {
+    return slowNanos > 0;
+  }
+
+  /** While it is slow, how long its oldest read had waited when that was last looked at. */
+  long slowNanos() {
+    return slowNanos;
   }
 
   boolean closed() {
@@ -269,6 +281,9 @@ final class Connection implements Receiver<CacheMessage> {
     }
     long nowNanos = clock.nanos();
     window.reached(callNumber, nowNanos);
+    if (isSlow()) {
+      measureSlowness(nowNanos);
+    }
     Call call = sent.get(callNumber);
     if (call == null) {
       return;
@@ -325,6 +340,9 @@ final class Connection implements Receiver<CacheMessage> {
     } else if (quietTicks >= silentTicks && problem == null) {
       fallSilent();
     }
+    if (expecting && problem == null) {
+      watchForSlowness();
+    }
     ticking = expecting || leasesInUse;
     return ticking;
   }
@@ -335,6 +353,24 @@ final class Connection implements Receiver<CacheMessage> {
       call.onPurged();
     }
     return abandoned;
+  }
+
+  private void watchForSlowness() {
+    boolean wasSlow = isSlow();
+    measureSlowness(clock.nanos());
+    if (isSlow() && !wasSlow) {
+      sent.forEach((number, call) -> {
+        if (window.isAhead(number)) {
+          call.onSlow();
+        }
+      });
+      waitingReads.forEach(Call::onSlow);
+    }
+  }
+
+  private void measureSlowness(long nowNanos) {
+    long waitNanos = window.longestWaitNanos(nowNanos);
+    slowNanos = waitNanos >= Ticker.TICK_NANOS + 2 * window.fastestReplyNanos() ? waitNanos : 0;
   }
 
   private void fallSilent() {

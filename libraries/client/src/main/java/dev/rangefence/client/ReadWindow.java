@@ -42,6 +42,7 @@ final class ReadWindow {
   private final Queue<Read> unanswered = new ArrayDeque<>();
   private int maxUnanswered = FIRST_UNANSWERED;
   private long fastestReplyNanos = -1;
+  private long usualWaitNanos;
   private int meanAnswerBytes;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -67,12 +68,30 @@ final class ReadWindow {
   void reached(long call, long nowNanos) {
     while (!unanswered.isEmpty() && unanswered.element().call <= call) {
       boolean inUse = 2 * unanswered.size() >= maxUnanswered;
+      usualWaitNanos += (nowNanos - unanswered.element().sentNanos - usualWaitNanos) >> 4;
       if (isLate(unanswered.remove(), nowNanos)) {
         maxUnanswered = Math.max(MIN_UNANSWERED, maxUnanswered - 1);
       } else if (inUse) {
         maxUnanswered = Math.min(MAX_UNANSWERED, maxUnanswered + 1);
       }
     }
+  }
+
+  /** How long the oldest read with no reply has been out, or 0 if there is none. */
+  long longestWaitNanos(long nowNanos) {
+    Read oldest = unanswered.peek();
+    return oldest == null ? 0 : nowNanos - oldest.sentNanos;
+  }
+
+  /** Whether the server has yet to get as far as {@code call}, and some read before it. */
+  boolean isAhead(long call) {
+    Read oldest = unanswered.peek();
+    return oldest != null && call >= oldest.call;
+  }
+
+  /** A moving mean of the waits for the first replies to reads. */
+  long usualWaitNanos() {
+    return usualWaitNanos;
   }
 
   void answered(int valueBytes) {

@@ -13,7 +13,9 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * whichever queries they belong to: at the end of the loop's turn, or later if the server is
  * behind.
  *
- * <p>A key goes to its owner, or to its backup while the owner is silent (C2). Any answer is fresh,
- * because its request left after the query began. So a key may be asked for twice, and the first
- * answer wins. For the same reason a key never joins a request that has already left.
+ * <p>A key goes to its owner, or to its backup while the owner is silent (C2), or to both while it
+ * is slow. Any answer is fresh, because its request left after the query began. So a key may be
+ * asked for twice, and the first answer wins. For the same reason a key never joins a request that
+ * has already left.
  */
 final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
@@ -56,6 +59,8 @@ final class Reads {
   private final RetryWindow retryWindow;
   private final CopyTable copies;
   private final Counters counters;
+  private final SecondReads secondReads;
+  private final Map<Connection, ReadCall> toHelpers = new HashMap<>();
   private final Runnable flush = this::flush;
   private List<ReadCall> unsent = new ArrayList<>();
 
@@ -73,6 +78,7 @@ final class Reads {
     this.retryWindow = new RetryWindow(loop, retries);
     this.copies = copies;
     this.counters = counters;
+    this.secondReads = new SecondReads(router);
   }
 
   Loop loop() {
@@ -120,6 +126,9 @@ final class Reads {
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
       ask(owner, false, query, slot, refusals);
+      if (owner.isSlow()) {
+        askSecond(owner, query, slot);
+      }
       return;
     }
     Connection backup = router.backup(key);
@@ -141,6 +150,23 @@ final class Reads {
       Want want = new Want(query, slot, query.round(), refusals, null, 0, false);
       server.start(new PageCall(this, want, page, server, backup));
     }
+  }
+
+  /** The owner stays responsible, so a second read that fails is simply forgotten. */
+  private void askSecond(Connection owner, Query<?> query, int slot) {
+    Key key = query.set().key(slot);
+    Connection helper =
+        query.set().pageRequest(slot) == null ? secondReads.helperFor(key, owner) : null;
+    if (helper == null) {
+      return;
+    }
+    ReadCall call = toHelpers.get(helper);
+    if (call == null || call.full()) {
+      call = sendSoon(new ReadCall(helper, true, router.epoch()));
+      call.responsible = false;
+      toHelpers.put(helper, call);
+    }
+    call.add(query, slot, key, 0);
   }
 
   /** Makes the next attempt after a refusal, unless none can help. */
@@ -182,17 +208,23 @@ final class Reads {
     if (call == null || call.full() || call.mapEpoch != router.epoch()) {
       call = new ReadCall(connection, backup, router.epoch());
       connection.gather(backup, call);
-      if (unsent.isEmpty()) {
-        loop.execute(flush);
-      }
-      unsent.add(call);
+      sendSoon(call);
     }
+    return call;
+  }
+
+  private ReadCall sendSoon(ReadCall call) {
+    if (unsent.isEmpty()) {
+      loop.execute(flush);
+    }
+    unsent.add(call);
     return call;
   }
 
   private void flush() {
     List<ReadCall> due = unsent;
     unsent = new ArrayList<>();
+    toHelpers.clear();
     for (ReadCall call : due) {
       call.connection.startRead(call);
     }
@@ -248,6 +280,7 @@ final class Reads {
     Request send() {
       stopGrowing();
       expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
+      secondReads.askedOwner(backup ? 0 : wants.size());
       source = new Source(connection.number(), router.opened());
       return new Request.Read(mapEpoch, backup, asks);
     }
@@ -347,6 +380,15 @@ final class Reads {
     private void onDeclined(Want want, Refusal why, String cause) {
       if (responsible && want.needed()) {
         declined(want, connection, backup, mapEpoch, why, cause);
+      }
+    }
+
+    @Override
+    void onSlow() {
+      for (Want want : wants) {
+        if (!backup && want.needed()) {
+          askSecond(connection, want.query, want.slot);
+        }
       }
     }
 

@@ -149,6 +149,11 @@ final class Router implements ConnectionListener {
     return map;
   }
 
+  /** Whether this client has just been paused or starved. */
+  boolean isRecovering() {
+    return ticker.ranLate();
+  }
+
   long epoch() {
     return map.epoch();
   }

@@ -14,10 +14,14 @@ import java.util.function.BooleanSupplier;
 final class Ticker {
   static final long TICK_NANOS = 20_000_000;
 
+  private static final int TICKS_TO_RECOVER = 5;
+
   private final Loop loop;
   private final BooleanSupplier work;
   private final Runnable tick = this::tick;
   private boolean armed;
+  private long armedNanos;
+  private int recoveringTicks;
 
   /** Takes the work of a tick, which says whether it needs another. */
   Ticker(Loop loop, BooleanSupplier work) {
@@ -28,18 +32,26 @@ final class Ticker {
   void wake() {
     if (!armed) {
       armed = true;
+      armedNanos = loop.clock().nanos();
       loop.schedule(nanosToNextTick(), tick);
     }
   }
 
+  /** Whether one of the last few ticks was late, so that this client is the slow party. */
+  boolean ranLate() {
+    return recoveringTicks > 0;
+  }
+
   /** At least half a tick, so that a late tick is not followed at once by another. */
   private long nanosToNextTick() {
-    long earliestNanos = loop.clock().nanos() + TICK_NANOS / 2;
+    long earliestNanos = armedNanos + TICK_NANOS / 2;
     return TICK_NANOS / 2 + Math.floorMod(-earliestNanos, TICK_NANOS);
   }
 
   private void tick() {
     armed = false;
+    boolean late = loop.clock().nanos() - armedNanos > 2 * TICK_NANOS;
+    recoveringTicks = late ? TICKS_TO_RECOVER : Math.max(0, recoveringTicks - 1);
     if (work.getAsBoolean()) {
       wake();
     }

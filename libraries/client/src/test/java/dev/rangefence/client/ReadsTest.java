@@ -99,12 +99,17 @@ class ReadsTest {
 
   @Test
   void readsForAServerThatIsBehindGatherInOneRequest() {
+    List.of("b", "c").forEach(backup -> cluster.refusing.put(backup, Refusal.UNAVAILABLE));
     world.wires().hold("a", "app");
     List<CompletableFuture<Versioned>> reads = readEvery10Millis(5);
     world.wires().heal();
 
     assertThat(reads.stream().map(world::await)).containsOnly(cluster.get(X));
-    assertThat(cluster.heard(Request.Read.class).map(read -> read.asks().size()))
+    assertThat(
+            cluster
+                .heard(Request.Read.class)
+                .filter(read -> !read.backup())
+                .map(read -> read.asks().size()))
         .as("the second follows in case a packet was lost")
         .containsExactly(1, 1, 3);
   }

@@ -86,6 +86,7 @@ class WritesTest {
   void aWriteWaitsOutAnOwnerKnownToBeSilentThoughItWasTheSourceOfTheMap() {
     cluster.process("a").pause();
     world.await(client.getAsync(KEY));
+    world.runFor(ofMillis(140)); // The backup has answered before the owner counts as silent.
     cluster.heard.clear();
     CompletableFuture<WriteOutcome> outcome = write();
     world.runFor(ofSeconds(6));

@@ -1,16 +1,21 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.client.ClientStats;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.faults.Rule;
 import dev.rangefence.verify.load.Load;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The largest owner is killed, paused and silently cut off. Reads go on, and writes resume. */
+/**
+ * The largest owner is slow, killed, paused and silently cut off. Reads go on, and writes resume.
+ */
 final class OwnerCrash implements Scenario {
+  private static final Duration SLOWNESS = Duration.ofMillis(70);
   private static final Duration READ_LIMIT = Duration.ofMillis(250);
 
   /** If the server's silence is the only sign of trouble (L11). */
@@ -35,6 +40,7 @@ final class OwnerCrash implements Scenario {
     long startNanos = run.recorder().nanos();
     // Ranges stay with the victim until the fault, so that the probes measure what they should.
     run.admin().setSharder(false).join();
+    slowDown(run, ClusterQueries.largestOwner(run));
     do {
       for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE, NodeFault.ISOLATE)) {
         // The short form has no time for calm, and may share its machine.
@@ -43,6 +49,21 @@ final class OwnerCrash implements Scenario {
         crash(run, ClusterQueries.largestOwner(run), fault, calm ? QUICK_WRITE_LIMIT : WRITE_LIMIT);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
+  }
+
+  /** Its replies take too long for comfort, but not long enough for it to count as silent. */
+  private static void slowDown(Run run, LocalNode owner) {
+    long before = run.load().total(ClientStats::throughBackup);
+    long startNanos = run.recorder().nanos();
+    Episode.onLinks(_ -> List.of(Rule.delay(owner.name(), "client", SLOWNESS)))
+        .play(run, () -> Waiting.sleep(Duration.ofSeconds(2)));
+    long helped = run.load().total(ClientStats::throughBackup) - before;
+    long failed = RecentOperations.since(run.recorder(), startNanos).reads().failures();
+    run.expect(
+        "a slow owner's backups answer some of its reads, and none fails",
+        helped > 0 && failed == 0,
+        helped + " answered, " + failed + " failed");
+    Waiting.sleep(Duration.ofMillis(500));
   }
 
   private static void crash(Run run, LocalNode owner, NodeFault fault, Duration writeLimit) {
