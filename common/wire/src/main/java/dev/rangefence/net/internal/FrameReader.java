@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * copied, into a buffer that grows with what has arrived rather than with what its header claims.
  * Beyond a small allowance, which keeps everyday requests working whatever other links hold, that
  * buffer counts against a {@link FrameBudget}. A frame that does not fit is dropped as it arrives.
+ *
+ * <p>A peer with no budget is believed, within reason: its frame gets its whole buffer at once, and
+ * the socket may {@linkplain #lendUnfinished read straight into that}.
  */
 final class FrameReader {
   static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
@@ -20,6 +23,10 @@ final class FrameReader {
   private static final int ALLOWANCE_BYTES = 16 << 10;
   private static final int GROWTH_FACTOR = 4;
   private static final int NO_ROOM = -1;
+  private static final int MAX_BELIEVED_BYTES = 2 << 20;
+
+  /** A read that fills its buffer exactly is followed by another, which would find nothing. */
+  private static final int SPARE_BYTES = 64;
 
   /** Takes the frames. */
   interface Sink {
@@ -57,7 +64,12 @@ final class FrameReader {
       in.skipBytes(skipped);
     }
     ByteBuf started = partial;
-    if (started != null) {
+    if (isSame(started, in)) {
+      if (missing(in) > 0) {
+        return;
+      }
+      release();
+    } else if (started != null) {
       while (missing(started) > 0 && in.isReadable()) {
         int arrived = Math.min(missing(started), in.readableBytes());
         if (arrived > started.writableBytes()) {
@@ -95,6 +107,34 @@ final class FrameReader {
     }
   }
 
+  /**
+   * The buffer of a large unfinished frame, if the rest fits in it. The caller appends the stream's
+   * next bytes, passes it to {@link #read} if there were any, and releases it.
+   */
+  @Nullable ByteBuf lendUnfinished() {
+    ByteBuf started = partial;
+    return started != null && awaitedBytes() > ALLOWANCE_BYTES && started.isWritable(awaitedBytes())
+        ? started.retain()
+        : null;
+  }
+
+  /** What is still to come of a frame from a peer that is believed. */
+  int awaitedBytes() {
+    return partial != null && isBelieved() ? missing(partial) : 0;
+  }
+
+  private boolean isBelieved() {
+    return sink.budget().equals(FrameBudget.UNLIMITED);
+  }
+
+  @SuppressWarnings({
+    "ReferenceEquality",
+    "PMD.CompareObjectsWithEquals"
+  }) // equals reads the bytes.
+  private static boolean isSame(@Nullable ByteBuf one, ByteBuf other) {
+    return one == other;
+  }
+
   boolean holdsBudget() {
     return chargedBytes > 0;
   }
@@ -118,6 +158,9 @@ final class FrameReader {
   /** Chooses a capacity for the unfinished {@code frame}, and charges it to the budget. */
   private int reserve(ByteBuf frame, int arrivedBytes) {
     int whole = frame.readableBytes() + missing(frame);
+    if (isBelieved() && whole <= MAX_BELIEVED_BYTES) {
+      return whole + SPARE_BYTES;
+    }
     int capacity = Math.min(whole, Math.max(ALLOWANCE_BYTES, GROWTH_FACTOR * arrivedBytes));
     if (capacity > ALLOWANCE_BYTES) {
       if (!sink.budget().tryTake(capacity - chargedBytes)) {

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -24,20 +25,25 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
   private static final int MAX_REASON_CHARS = 500;
   private static final int STALLED_MILLIS = 500;
 
+  /** More than TLS can have taken from the socket and not passed on: a few unfinished records. */
+  private static final int HELD_BY_TLS_BYTES = 64 << 10;
+
   final Channel channel;
 
   private final FrameReader reader = new FrameReader(this);
+  private final LowWater lowWater;
   private @Nullable Closure closure;
   private boolean watching;
   private boolean arrived;
 
   FramedHandler(Channel channel) {
     this.channel = channel;
+    this.lowWater = new LowWater(channel);
     // Netty's default allocator frees and zeroes large chunks again and again: a tenth of the CPU.
     channel
         .config()
         .setAllocator(PooledByteBufAllocator.DEFAULT)
-        .setRecvByteBufAllocator(HotBuffer.forReading());
+        .setRecvByteBufAllocator(HotBuffer.forReading(this::nextReadsBuffer));
   }
 
   /** Called once, when the link is first known to be over. */
@@ -81,6 +87,20 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
     } finally {
       bytes.release();
     }
+  }
+
+  private @Nullable ByteBuf nextReadsBuffer() {
+    return reader.awaitedBytes() == 0 || usesTls() ? null : reader.lendUnfinished();
+  }
+
+  /** Whoever calls this must do so at the end of every turn of reads. */
+  final void sleepThroughUnfinished() {
+    int bytes = closure == null ? reader.awaitedBytes() : 0;
+    lowWater.await(bytes > 0 && usesTls() ? bytes - HELD_BY_TLS_BYTES : bytes);
+  }
+
+  private boolean usesTls() {
+    return channel.pipeline().get(SslHandler.class) != null;
   }
 
   /** A sender that stops in the middle of a large frame must not keep others' frames out. */

@@ -6,6 +6,8 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.util.concurrent.FastThreadLocal;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One buffer for each loop, which its links use in turn. It stays in the processor's cache, where a
@@ -14,7 +16,7 @@ import io.netty.util.concurrent.FastThreadLocal;
  */
 final class HotBuffer extends FastThreadLocal<ByteBuf> {
   private static final int FIRST_BYTES = 8 << 10;
-  private static final int MAX_BYTES = 1 << 20;
+  private static final int MAX_BYTES = 2 << 20;
   private static final int POOLED_READ_BYTES = 64 << 10;
   private static final int READS_PER_TURN = 4;
 
@@ -28,8 +30,12 @@ final class HotBuffer extends FastThreadLocal<ByteBuf> {
     return OUTBOUND.take(pool, expectedBytes);
   }
 
-  /** For a channel whose handlers are nearly always done with each read before the next. */
-  static RecvByteBufAllocator forReading() {
+  /**
+   * For a channel whose handlers are nearly always done with each read before the next.
+   *
+   * @param preferred gives a buffer that the next read should be appended to instead, if any
+   */
+  static RecvByteBufAllocator forReading(Supplier<@Nullable ByteBuf> preferred) {
     return new DefaultMaxMessagesRecvByteBufAllocator(READS_PER_TURN) {
       @Override
       public MaxMessageHandle newHandle() {
@@ -41,7 +47,8 @@ final class HotBuffer extends FastThreadLocal<ByteBuf> {
 
           @Override
           public ByteBuf allocate(ByteBufAllocator pool) {
-            return INBOUND.take(pool, POOLED_READ_BYTES);
+            ByteBuf own = preferred.get();
+            return own != null ? own : INBOUND.take(pool, POOLED_READ_BYTES);
           }
         };
       }

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * work, so an idle link adds no delay and a busy one batches by itself.
  */
 class NettyLink<M> extends FramedHandler implements Link<M> {
-  /** A batch of this size goes out at once, while its bytes are still in the processor's cache. */
-  private static final int EAGER_FLUSH_BYTES = 256 << 10;
+  /** A batch of this size goes out at once, before it outgrows the processor's cache. */
+  private static final int EAGER_FLUSH_BYTES = 768 << 10;
 
   private static final long MAX_BACKLOG_BYTES = 256L << 20;
 
@@ -149,6 +149,7 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     if (flushQueued) {
       flushUnlessBehind();
     }
+    sleepThroughUnfinished();
   }
 
   /** Behind a backlog, small messages go on sharing one buffer instead of pinning one each. */

@@ -21,7 +21,7 @@ class FrameReaderTest implements FrameReader.Sink {
   private static final int BUDGET_BYTES = 100_000;
   private static final Bytes DROPPED = Bytes.utf8("dropped");
 
-  private final FrameBudget budget = new FrameBudget.Pool(BUDGET_BYTES);
+  private FrameBudget budget = new FrameBudget.Pool(BUDGET_BYTES);
   private final UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
   private final FrameReader reader = new FrameReader(this);
   private final List<Bytes> frames = new ArrayList<>();
@@ -69,6 +69,32 @@ class FrameReaderTest implements FrameReader.Sink {
     assertThat(memory.metric().usedDirectMemory()).isZero();
     assertThat(budget.tryTake(BUDGET_BYTES)).isTrue();
     budget.release(BUDGET_BYTES);
+  }
+
+  @Example
+  void aBelievedPeersFramesAreFinishedInTheirOwnBuffers() {
+    budget = FrameBudget.UNLIMITED;
+    Random random = new Random(1);
+    List<Bytes> bodies = new ArrayList<>();
+    ByteBuf stream = memory.heapBuffer();
+    for (int i = 0; i < 200; i++) {
+      byte[] body = new byte[random.nextInt(1 << i % 19)];
+      random.nextBytes(body);
+      bodies.add(Bytes.wrap(body));
+      stream.writeInt(body.length).writeLong(i).writeBytes(body);
+    }
+    int loans = 0;
+    while (stream.isReadable()) {
+      ByteBuf lent = reader.lendUnfinished();
+      loans += lent == null ? 0 : 1;
+      ByteBuf into = lent == null ? memory.directBuffer(1 << 16) : lent;
+      int most = Math.min(stream.readableBytes(), into.writableBytes());
+      reader.read(into.writeBytes(stream, Math.min(most, 1 + random.nextInt(1 << 17))));
+      into.release();
+    }
+    assertThat(frames).isEqualTo(bodies);
+    assertThat(loans).isPositive();
+    assertThat(memory.metric().usedDirectMemory()).isZero();
   }
 
   @Property

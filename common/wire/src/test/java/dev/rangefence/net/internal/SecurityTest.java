@@ -63,6 +63,11 @@ class SecurityTest {
   }
 
   @Test
+  void aLargeReplyWithNothingBehindItWakesItsReader() throws InterruptedException {
+    echoes.assertLargeRepliesArrive(server, CLIENT, Security.client(trusted, READER));
+  }
+
+  @Test
   void aWrongSecretIsRejected() {
     assertThatThrownBy(() -> call(CLIENT, Security.client(trusted, new Login("reader", "guess"))))
         .hasMessageContaining("wrong user or secret");

@@ -51,6 +51,11 @@ class TransportTest {
   }
 
   @Test
+  void aLargeReplyWithNothingBehindItWakesItsReader() throws InterruptedException {
+    echoes.assertLargeRepliesArrive(echoes.start(NODE, Security.none()), CLIENT, Security.none());
+  }
+
+  @Test
   void aSlowReplyDoesNotDelayTheOneBehindIt() {
     NettyServer server = echoes.bind(NODE, Security.none());
     CompletableFuture<Echo> slow = new CompletableFuture<>();

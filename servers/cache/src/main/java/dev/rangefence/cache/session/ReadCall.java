@@ -35,7 +35,7 @@ import java.util.Objects;
  * the link has room.
  */
 final class ReadCall {
-  private static final int FRAME_BYTES = 256 << 10;
+  private static final int FRAME_BYTES = 768 << 10;
   private static final int SAMPLE_ONE_IN = 64;
 
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
