@@ -21,6 +21,24 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No controller leads, so a cache server that fails is not replaced"}
 
+      - alert: AwaitingOperator
+        expr: max by (cluster) (rangefence_controller_awaits_operator) == 1
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.cluster }} cannot go on until somebody acts: see the controllers' /health"}
+
+      - alert: GroupWithoutLeader
+        expr: max by (cluster) (rangefence_controller_groups_leaderless) > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} have no leader"}
+
+      - alert: GroupWithoutSpare
+        expr: max by (cluster) (rangefence_controller_groups_degraded) > 0
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} cannot lose another node"}
+
       - alert: RangesWithoutOwner
         expr: rangefence_controller_ranges_unsettled > 0.01 * rangefence_controller_ranges + 4
         for: 1m
@@ -33,10 +51,16 @@ groups:
         annotations: {summary: "Cache servers of {{ $labels.cluster }} keep losing their leases"}
 
       - alert: WritesInDoubt
-        expr: sum by (cluster) (rate(rangefence_cache_unknown_writes_total[2m])) > 0.01 * sum by (cluster) (rate(rangefence_cache_writes_total[2m]))
+        expr: sum by (cluster) (rate(rangefence_cache_unknown_writes_total[2m]) + rate(rangefence_cache_stalled_writes_total[2m])) > 0.01 * sum by (cluster) (rate(rangefence_cache_writes_total[2m]))
         for: 2m
         labels: {severity: page}
         annotations: {summary: "Over 1% of the writes to {{ $labels.cluster }} end with an unknown outcome"}
+
+      - alert: WritesRefused
+        expr: sum by (cluster) (rate(rangefence_cache_refused_writes_total[2m])) > 0.01 * sum by (cluster) (rate(rangefence_cache_writes_total[2m]))
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of the writes to {{ $labels.cluster }} are refused"}
 
       - alert: SheddingLoad
         expr: rate(rangefence_cache_shed_total[2m]) > 1 or rate(rangefence_storage_shed_total[2m]) > 1
@@ -66,3 +90,9 @@ groups:
         expr: rangefence_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: ticket}
         annotations: {summary: "The certificate of {{ $labels.node }} runs out within 30 days"}
+
+      - alert: BackupOld
+        expr: time() - max by (cluster) (max_over_time(rangefence_storage_backup_timestamp_seconds[2d])) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.cluster }} has had no whole backup for over a day"}

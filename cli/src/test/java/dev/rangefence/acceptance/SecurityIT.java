@@ -3,6 +3,8 @@ package dev.rangefence.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
@@ -32,6 +34,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -58,6 +61,9 @@ class SecurityIT {
         .with("RANGEFENCE_DIR", CLUSTER.folder())
         .ok("user", "add", "reader", "--rights", "read");
     ADMIN.ok("user", "add", "writer", "--rights", "write", "--keyring", KEYRING.path());
+    ADMIN.ok("user", "add", "watcher", "--rights", "monitor");
+    ADMIN.ok("user", "add", "shop", "--rights", "read,write,admin", "--prefix", "{shop} é");
+    ADMIN.ok("user", "add", "turner", "--rights", "read");
     ADMIN.ok("user", "add", "leaver", "--rights", "read,write", "--keyring", KEYRING.path());
     try (ClusterAccess last = CLUSTER.accessWith(KEYRING.ofUser("leaver").forClient())) {
       for (LocalNode node : CLUSTER.nodes(Role.CONTROLLER, Role.STORAGE, Role.CACHE)) {
@@ -174,12 +180,95 @@ class SecurityIT {
   }
 
   @Test
-  void renewedCertificatesWorkBesideTheOldOnes() {
+  void aMonitorSeesMetricsAndStatusButNoKey() throws GeneralSecurityException, IOException {
+    as("watcher").ok("status");
+    as("watcher").run("get", KEY).fails(3, "credentials");
+    as("watcher").run("export").fails(3, "credentials");
+    LocalNode controller = CLUSTER.node("controller-2");
+    assertThat(Web.getAs(KEYRING.ofUser("watcher"), controller.http("/status.json")).statusCode())
+        .isEqualTo(401);
+  }
+
+  @Test
+  void aUserWithAPrefixReachesNoOtherKey() throws GeneralSecurityException, IOException {
+    Cli shop = as("shop");
+    shop.ok("put", "{shop} é/1", "mine");
+    assertThat(shop.ok("list", "{shop} é").out()).contains("{shop} é/1");
+    shop.run("get", KEY).fails(3, "credentials");
+    shop.run("get-all", "{shop} é/1", "{shop}x").fails(3, "credentials");
+    shop.run("put", "{shop}x", "v").fails(3, "credentials");
+    shop.run("list", "{shop}").fails(3, "credentials");
+    shop.run("export").fails(3, "credentials");
+    shop.run("backup", CLUSTER.folder().resolve("backups")).fails(3, "every key");
+    LocalNode controller = CLUSTER.node("controller-2");
+    assertThat(Web.getAs(KEYRING.ofUser("shop"), controller.http("/status.json")).statusCode())
+        .isEqualTo(401);
+
+    Security login = KEYRING.ofUser("shop").forClient();
+    try (RangefenceClient client = CLUSTER.clientBuilder().security(login).build()) {
+      Batch peek =
+          new Batch()
+              .check(Key.of("{shop}x"), Condition.ifAbsent())
+              .put(Key.of("{shop} é/2"), Bytes.EMPTY);
+      assertThat(client.write(peek).join()).isInstanceOf(BatchOutcome.Refused.class);
+    }
+  }
+
+  @Test
+  void bothSecretsWorkDuringARotation(@TempDir Path old) throws IOException {
+    Files.copy(KEYRING.ofUser("turner").authority(), old.resolve("ca.pem"));
+    Files.copy(KEYRING.ofUser("turner").loginFile(), old.resolve("login"));
+    ADMIN.ok("user", "rotate", "turner");
+    ADMIN.run("user", "rotate", "turner").fails(3, "--finish");
+    assertThat(Waiting.until(PATIENCE, () -> as("turner").run("get", KEY).exit() == 0)).isTrue();
+    as("turner").ok("get", KEY, "--credentials", old);
+
+    ADMIN.ok("user", "rotate", "turner", "--finish");
+    assertThat(
+            Waiting.until(
+                PATIENCE, () -> as("turner").run("get", KEY, "--credentials", old).exit() == 3))
+        .isTrue();
+    as("turner").ok("get", KEY);
+  }
+
+  @Test
+  void actsAndDenialsAreInTheAuditLog() throws IOException {
+    as("admin").ok("sharder", "on");
+    as("reader").run("sharder", "off").exits(3);
+    as("reader").run("put", KEY, "changed").exits(3);
+    StringBuilder logs = new StringBuilder();
+    for (LocalNode node : CLUSTER.nodes()) {
+      logs.append(Files.readString(node.log()));
+    }
+    assertThat(logs)
+        .containsPattern("Audit - act by user admin .*SetSharder\\[on=true]: Done")
+        .containsPattern("Audit - denied to user reader .*SetSharder")
+        .containsPattern("Audit - denied to user reader .*: Write");
+  }
+
+  @Test
+  void renewedCertificatesAreTakenUpWithoutARestart() throws IOException {
+    LocalNode cache = CLUSTER.node("cache-1");
+    Path key = KEYRING.of(Role.CACHE).key();
+    Files.writeString(key, Files.readString(KEYRING.of(Role.STORAGE).key()));
+    assertThat(Waiting.until(PATIENCE, () -> contentOf(cache.log()).contains("do not fit")))
+        .isTrue();
+    Cli.on(CLUSTER).ok("get", KEY, "--timeout", "30s");
+
+    ADMIN.ok("certs", KEYRING.path(), "--valid-for", "48h");
+    assertThat(
+            Waiting.until(
+                PATIENCE, () -> Web.get(cache.http("/health")).body().contains("runs out at")))
+        .isTrue();
     ADMIN.ok("certs", KEYRING.path());
     CLUSTER.node("cache-3").stop();
     CLUSTER.up();
     as("admin").ok("move", "renewed", "--to", "cache-3");
     as("writer").ok("put", "renewed", "yes");
+  }
+
+  private static String contentOf(Path file) {
+    return Assertions.contentOf(file.toFile());
   }
 
   @Test

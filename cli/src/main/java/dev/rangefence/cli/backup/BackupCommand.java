@@ -95,6 +95,7 @@ public final class BackupCommand extends TargetedCommand {
     PartCopier.Source source = new PacedSource(view, bytesPerSecond);
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
+    Manifest manifest = null;
     try {
       Parts.forEach(
           Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),
@@ -103,10 +104,11 @@ public final class BackupCommand extends TargetedCommand {
             draft.replace(index, copier.copyOver(draft.part(index)));
             progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
           });
+      progress.report();
+      manifest = draft.finish(instant);
+      return manifest;
     } finally {
-      view.close().join();
+      view.close(manifest != null).join();
     }
-    progress.report();
-    return draft.finish(instant);
   }
 }

@@ -7,8 +7,10 @@ import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.UsersFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +21,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "user",
     description = "Add, remove and list the users of a cluster with TLS.",
-    subcommands = {UserCommand.Add.class, UserCommand.Remove.class, UserCommand.Show.class})
+    subcommands = {
+      UserCommand.Add.class,
+      UserCommand.Rotate.class,
+      UserCommand.Remove.class,
+      UserCommand.Show.class
+    })
 public final class UserCommand {
   abstract static class OnKeyring extends TargetedCommand {
     @Option(
@@ -48,8 +55,14 @@ public final class UserCommand {
         required = true,
         split = ",",
         paramLabel = "RIGHT",
-        description = "Any of read, write and admin.")
+        description = "Any of read, write, admin and monitor.")
     private Set<Right> rights;
+
+    @Option(
+        names = "--prefix",
+        paramLabel = "TEXT",
+        description = "Read and write only keys that start with this. It can be repeated.")
+    private List<String> prefixes = List.of();
 
     @Option(names = "--replace", description = "Replace the user, ending its old secret.")
     private boolean replace;
@@ -59,8 +72,37 @@ public final class UserCommand {
       if (!replace && keyring().users().containsKey(name)) {
         throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
       }
-      TlsFolder credentials = keyring().setUser(name, rights);
+      if (prefixes.contains("")) {
+        throw new IllegalArgumentException("an empty --prefix would allow every key");
+      }
+      TlsFolder credentials = keyring().setUser(name, rights, prefixes);
       System.out.println("--credentials for " + name + ": " + credentials.path());
+      remind();
+    }
+  }
+
+  @Command(name = "rotate", description = "Give a user a second secret, or end its first.")
+  static final class Rotate extends OnKeyring {
+    @Parameters(paramLabel = "NAME", description = "The user's name.")
+    private String name;
+
+    @Option(names = "--finish", description = "End the old secret, once nobody uses it.")
+    private boolean finish;
+
+    @Override
+    protected void run() throws IOException {
+      UsersFile.User user = keyring().users().get(name);
+      if (user == null) {
+        throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
+      } else if (finish) {
+        keyring().finishRotation(name);
+      } else if (user.isRotating()) {
+        throw new CommandFailure(
+            Exit.REFUSED, "'" + name + "' has two secrets already; see --finish");
+      } else {
+        System.out.println(
+            "--credentials for " + name + ": " + keyring().beginRotation(name, user).path());
+      }
       remind();
     }
   }
@@ -85,8 +127,15 @@ public final class UserCommand {
   static final class Show extends OnKeyring {
     @Override
     protected void run() throws IOException {
-      Output.Table table = new Output.Table("USER", "RIGHTS");
-      keyring().users().forEach((name, user) -> table.row(name, user.rightsText()));
+      Output.Table table = new Output.Table("USER", "RIGHTS", "SECRETS", "PREFIXES");
+      keyring()
+          .users()
+          .forEach((name, user) ->
+              table.row(
+                  name,
+                  user.rightsText(),
+                  user.secretHashes().size(),
+                  String.join(" ", user.prefixes())));
       table.print();
     }
   }

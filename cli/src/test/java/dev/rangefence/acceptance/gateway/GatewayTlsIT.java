@@ -20,7 +20,12 @@ import io.lettuce.core.SslOptions;
 import io.lettuce.core.api.sync.RedisCommands;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class GatewayTlsIT {
@@ -32,7 +37,9 @@ class GatewayTlsIT {
         RedisClient lettuce = RedisClient.create()) {
       Keyring keyring = cluster.keyring();
       Login admin = keyring.ofUser(Keyring.ADMIN).login();
-      Login reader = keyring.setUser("reader", Set.of(Right.READ)).login();
+      Login shop =
+          keyring.setUser("shop", Set.of(Right.READ, Right.WRITE), List.of("{s}a")).login();
+      Login reader = keyring.setUser("reader", Set.of(Right.READ), List.of()).login();
       Address gateway = cluster.node("gateway-1").address();
       SslOptions trust =
           SslOptions.builder().trustManager(keyring.ofUser("reader").authority().toFile()).build();
@@ -47,6 +54,17 @@ class GatewayTlsIT {
       assertThat(getsIn(lettuce, gateway, new Login(admin.user(), reader.secret()))).isFalse();
       assertThatThrownBy(() -> lettuce.connect(RedisURI.create(gateway.host(), gateway.port())))
           .isInstanceOf(RedisConnectionException.class);
+
+      RedisCommands<String, String> limited = connect(lettuce, gateway, shop);
+      assertThat(limited.mset(Map.of("{s}a1", "key", "{s}a2", "key"))).isEqualTo("OK");
+      Stream.<ThrowingCallable>of(
+              () -> limited.get("key"),
+              () -> limited.mget("{s}a1", "key"),
+              () -> limited.exists("{s}a1", "key"),
+              () -> limited.watch("{s}a1", "{s}b"),
+              () -> limited.del("{s}a1", "{s}b"),
+              () -> limited.mset(new TreeMap<>(Map.of("{s}a1", "v", "{s}b", "v"))))
+          .forEach(call -> assertThatThrownBy(call).hasMessageStartingWith("NOPERM"));
 
       keyring.removeUser("reader");
       assertThat(Waiting.until(Duration.ofSeconds(30), () -> !mayRead(reading))).isTrue();

@@ -1,7 +1,10 @@
 package dev.rangefence.net;
 
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Knows the clients of a cluster. It is asked on event loops, so it must not block. */
 @FunctionalInterface
@@ -11,4 +14,9 @@ public interface Accounts {
 
   /** Returns the user's rights, or none if the user is unknown or the secret is wrong. */
   Set<Right> rightsOf(Login login);
+
+  /** The keys that those rights apply to. With a key, it must accept all that start with it. */
+  default Predicate<Key> keysOf(Login login) {
+    return Peer.ALL_KEYS;
+  }
 }

@@ -127,4 +127,9 @@ public record Transaction(
       throw new IllegalArgumentException(rule);
     }
   }
+
+  /** Every key that it checks or changes, and every prefix that it checks. */
+  public List<Key> keysAndPrefixes() {
+    return keys(keyChecks, prefixChecks, changes);
+  }
 }

@@ -23,6 +23,7 @@ import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
@@ -271,11 +272,15 @@ public final class Controller {
 
   private CompletableFuture<AdminMessage> answerAdmin(Peer caller, AdminMessage request) {
     boolean looks = request.onlyLooks();
-    if (!caller.may(Right.ADMIN) && !(looks && caller.may(Right.READ))) {
+    if (!(looks ? caller.mayLook() : caller.may(Right.ADMIN))) {
+      Audit.denial(caller.describe(), request);
       return completedFuture(
-          new Refused("that needs the " + (looks ? "read" : "admin") + " right"));
+          new Refused("that needs the " + (looks ? "monitor or the read" : "admin") + " right"));
     }
     CompletableFuture<AdminMessage> reply = carryOut(request);
+    if (!looks && caller.user() != null) {
+      reply.thenAccept(outcome -> Audit.act(caller.describe(), request, outcome));
+    }
     Timer timeout =
         loop.schedule(
             MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));

@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
@@ -25,7 +26,6 @@ import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -50,12 +50,20 @@ final class StorageAdminRequests {
   }
 
   CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
-    Right needed =
-        request instanceof GetOverview && !caller.may(Right.ADMIN) ? Right.READ : Right.ADMIN;
-    if (!caller.may(needed)) {
+    boolean looks = request instanceof GetOverview;
+    if (!(looks ? caller.mayLook() : caller.may(Right.ADMIN))) {
+      Audit.denial(caller.describe(), request);
       return fail(
-          Kind.REFUSED, "that needs the " + needed.name().toLowerCase(Locale.ROOT) + " right");
+          Kind.REFUSED, "that needs the " + (looks ? "monitor or the read" : "admin") + " right");
     }
+    CompletableFuture<PlacementMessage> reply = carryOut(request);
+    if (!looks && caller.user() != null) {
+      reply.thenAccept(outcome -> Audit.act(caller.describe(), request, outcome));
+    }
+    return reply;
+  }
+
+  private CompletableFuture<PlacementMessage> carryOut(PlacementMessage request) {
     reports.readClock();
     return switch (request) {
       case GetOverview _ ->

@@ -1,11 +1,15 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What one Redis client has set up on its connection, and the commands that change that. */
@@ -19,6 +23,9 @@ final class Conversation {
   private final Transaction transaction;
   private final long id;
   private Set<Right> rights;
+  private Predicate<Key> keys = Peer.ALL_KEYS;
+  private String user = "";
+  private boolean denied;
   private @Nullable Bytes name;
   private int failedLogins;
   private boolean resp3;
@@ -49,6 +56,23 @@ final class Conversation {
 
   boolean may(Right right) {
     return rights.contains(right);
+  }
+
+  boolean mayUse(Key key) {
+    return keys.test(key);
+  }
+
+  boolean mayUseEveryKey() {
+    return Peer.coversAll(keys);
+  }
+
+  /** Only a login's first denial is logged, so that a loop cannot fill the disk. */
+  BadCommand deny(String right) {
+    if (!denied) {
+      denied = true;
+      Audit.denial("user " + user + " (Redis)", right);
+    }
+    return new BadCommand("NOPERM this user has no right to " + right);
   }
 
   boolean resp3() {
@@ -155,10 +179,14 @@ final class Conversation {
     }
     Set<Right> granted = accounts.rightsOf(login);
     if (granted.isEmpty()) {
+      Audit.denial("user " + login.user() + " (Redis)", "a login");
       over = ++failedLogins >= MAX_FAILED_LOGINS;
       throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
     }
     rights = granted;
+    keys = accounts.keysOf(login);
+    user = login.user();
+    denied = false;
     memory.assignTo(login.user());
   }
 

@@ -28,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A running gateway. Each thread has its own client and its own Redis connections, so a command
@@ -37,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class GatewayNode implements RunningNode {
   private static final int MAX_CONNECTIONS = 10_000;
 
-  private final @Nullable SslContext tls;
+  private final Tls security;
   private final Map<EventLoop, LoopContext> shards = new HashMap<>();
   private final List<RangefenceClient> clients;
   private final ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -49,7 +48,7 @@ public final class GatewayNode implements RunningNode {
 
   private GatewayNode(Host host, GatewaySettings settings) {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
-    tls = Tls.of(host.security()).accepting();
+    security = Tls.of(host.security());
     clients = loops.stream().map(loop -> newClient(host, settings, loop)).toList();
     MemoryPool memory = new MemoryPool(Runtime.getRuntime().maxMemory() / 4);
     GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections, memory);
@@ -69,7 +68,8 @@ public final class GatewayNode implements RunningNode {
     joined = join();
     EventLoopGroup threads = NettyLoop.unwrap(loops.getFirst()).parent();
     try {
-      listener = Sockets.listen(host.listenAddress(), tls != null, threads, this::accept);
+      listener =
+          Sockets.listen(host.listenAddress(), security.accepting() != null, threads, this::accept);
     } catch (IllegalArgumentException | UncheckedIOException e) {
       clients.forEach(RangefenceClient::close);
       throw new StartupException(String.valueOf(e.getMessage()), e);
@@ -113,6 +113,7 @@ public final class GatewayNode implements RunningNode {
         .config()
         .setAllocator(buffers)
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(1 << 10, 2 << 10, 64 << 10));
+    SslContext tls = security.accepting();
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }

@@ -15,7 +15,19 @@ import java.util.function.Function;
  *
  * @param minWords the fewest words that it takes, counting its name
  */
-record Verb(Kind kind, int minWords, int maxWords, Action action) {
+record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action) {
+  /** Which of a command's arguments are keys, or prefixes of keys. */
+  enum KeyWords {
+    NONE,
+    FIRST,
+    ALL,
+    EVERY_OTHER;
+
+    boolean include(int word) {
+      return this == ALL || (this == EVERY_OTHER && word % 2 == 1) || (this == FIRST && word == 1);
+    }
+  }
+
   /** Decides who may run a command, and whether it must wait for those before it. */
   enum Kind {
     /** Needs no login. */
@@ -44,26 +56,38 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
   private static final Verb UNKNOWN = lacking("see docs/gateway.md");
 
   static {
-    add("GET", data(Kind.READ, 2, 2, DataCommands::get));
-    add("MGET", data(Kind.READ, 2, MANY, DataCommands::getAll));
-    add("EXISTS", data(Kind.READ, 2, MANY, DataCommands::exists));
-    add("RF.GET", data(Kind.READ, 2, 2, DataCommands::getWithVersion));
-    add("RF.LIST", data(Kind.READ, 2, 6, DataCommands::list));
-    add("SET", data(Kind.WRITE, 3, MANY, DataCommands::set));
-    add("SETNX", data(Kind.WRITE, 3, 3, DataCommands::setAllIfAbsent));
-    add("MSET", data(Kind.WRITE, 3, MANY, DataCommands::setAll));
-    add("MSETNX", data(Kind.WRITE, 3, MANY, DataCommands::setAllIfAbsent));
-    add("DEL UNLINK", data(Kind.WRITE, 2, MANY, DataCommands::delete));
-    add("RF.CAS", data(Kind.WRITE, 4, 4, DataCommands::compareAndSet));
-    add("RF.CAD", data(Kind.WRITE, 3, 3, DataCommands::compareAndDelete));
+    add("GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::get));
+    add("MGET", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::getAll));
+    add("EXISTS", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::exists));
+    add("RF.GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::getWithVersion));
+    add("RF.LIST", data(Kind.READ, 2, 6, KeyWords.FIRST, DataCommands::list));
+    add("SET", data(Kind.WRITE, 3, MANY, KeyWords.FIRST, DataCommands::set));
+    add("SETNX", data(Kind.WRITE, 3, 3, KeyWords.FIRST, DataCommands::setAllIfAbsent));
+    add("MSET", data(Kind.WRITE, 3, MANY, KeyWords.EVERY_OTHER, DataCommands::setAll));
+    add("MSETNX", data(Kind.WRITE, 3, MANY, KeyWords.EVERY_OTHER, DataCommands::setAllIfAbsent));
+    add("DEL UNLINK", data(Kind.WRITE, 2, MANY, KeyWords.ALL, DataCommands::delete));
+    add("RF.CAS", data(Kind.WRITE, 4, 4, KeyWords.FIRST, DataCommands::compareAndSet));
+    add("RF.CAD", data(Kind.WRITE, 3, 3, KeyWords.FIRST, DataCommands::compareAndDelete));
 
     add(
         "WATCH",
-        new Verb(Kind.WATCH, 2, MANY, (from, it, time) -> from.transaction().watch(it, time)));
+        new Verb(
+            Kind.WATCH,
+            2,
+            MANY,
+            KeyWords.ALL,
+            (from, it, time) -> from.transaction().watch(it, time)));
     add(
         "RF.WATCH",
-        new Verb(Kind.WATCH, 2, 2, (from, it, time) -> from.transaction().watchPrefix(it, time)));
-    add("EXEC", new Verb(Kind.EXEC, 1, 1, (from, _, time) -> from.transaction().exec(time)));
+        new Verb(
+            Kind.WATCH,
+            2,
+            2,
+            KeyWords.FIRST,
+            (from, it, time) -> from.transaction().watchPrefix(it, time)));
+    add(
+        "EXEC",
+        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(time)));
     add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
@@ -111,11 +135,12 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
 
   /** A command that a transaction queues, and that runs alone otherwise. */
   private static Verb data(
-      Kind kind, int minWords, int maxWords, Function<Command, DataCommand> parser) {
+      Kind kind, int minWords, int maxWords, KeyWords keys, Function<Command, DataCommand> parser) {
     return new Verb(
         kind,
         minWords,
         maxWords,
+        keys,
         (from, command, timeout) ->
             from.transaction().isOpen()
                 ? completedFuture(
@@ -147,6 +172,7 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
         kind,
         minWords,
         maxWords,
+        KeyWords.NONE,
         (from, command, _) -> completedFuture(answer.apply(from, command)));
   }
 
@@ -185,9 +211,9 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     if (kind != Kind.OPEN && !from.loggedIn()) {
       throw new BadCommand("NOAUTH Authentication required.");
     } else if (reads && !from.may(Right.READ)) {
-      throw new BadCommand("NOPERM this user has no right to read");
+      throw from.deny("read");
     } else if (kind == Kind.WRITE && !from.may(Right.WRITE)) {
-      throw new BadCommand("NOPERM this user has no right to write");
+      throw from.deny("write");
     } else if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
@@ -195,6 +221,12 @@ record Verb(Kind kind, int minWords, int maxWords, Action action) {
     } else if ((reads || kind == Kind.WRITE) && from.wantsOtherDatabase()) {
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
+    } else if (!from.mayUseEveryKey()) {
+      for (int word = 1; word < command.size(); word++) {
+        if (keys.include(word) && !from.mayUse(command.key(word))) {
+          throw from.deny("keys outside its prefixes");
+        }
+      }
     }
   }
 

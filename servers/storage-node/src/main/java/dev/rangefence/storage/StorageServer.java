@@ -3,6 +3,7 @@ package dev.rangefence.storage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Server;
@@ -26,11 +27,13 @@ import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.directory.WitnessReporter;
 import dev.rangefence.store.replicated.StorageMessage;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +58,7 @@ public final class StorageServer {
   private final PlacementCaller queries;
   private final WitnessReporter witnessReporter;
   private final Reporter reporter;
+  private volatile long backedUpMillis;
 
   private StorageServer(
       GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
@@ -89,12 +93,7 @@ public final class StorageServer {
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));
     server.answer(BackupMessage.PROTOCOL, threads.links().getLast(), node::backUp);
-    meters.gauge("rangefence.storage.replicas", node, n -> n.groups.all().size());
-    meters.gauge("rangefence.storage.leaders", node, n -> n.led().count());
-    meters.gauge(
-        "rangefence.storage.tablets",
-        node,
-        n -> n.led().mapToInt(led -> led.tablets().size()).sum());
+    node.showIn(meters);
     node.loop.execute(node.reporter::report);
     return node;
   }
@@ -125,6 +124,25 @@ public final class StorageServer {
     reporter.close();
     witnessReporter.close();
     queries.close();
+  }
+
+  private void showIn(MeterRegistry meters) {
+    gauge("replicas", "Groups that have a replica here", () -> groups.all().size(), meters);
+    gauge("leaders", "Groups that this node leads", () -> led().count(), meters);
+    gauge(
+        "tablets",
+        "Tablets of the groups that this node leads",
+        () -> led().mapToInt(led -> led.tablets().size()).sum(),
+        meters);
+    gauge(
+        "backup.timestamp.seconds",
+        "When a backup that this process took part in last ended whole, since 1970",
+        () -> backedUpMillis / 1000,
+        meters);
+  }
+
+  private static void gauge(String name, String help, Supplier<Number> value, MeterRegistry to) {
+    Gauge.builder("rangefence.storage." + name, value).description(help).register(to);
   }
 
   private Stream<NodeReport.LeaderReport> led() {
@@ -165,12 +183,19 @@ public final class StorageServer {
   }
 
   private CompletableFuture<BackupMessage> backUp(Peer caller, BackupMessage request) {
-    if (!caller.may(Right.READ) || !caller.may(Right.ADMIN)) {
+    if (!caller.mayReadEveryKey() || !caller.may(Right.ADMIN)) {
+      Audit.denial(caller.describe(), "a backup");
       return completedFuture(
-          new BackupMessage.Failed(Kind.REFUSED, "a backup needs the rights 'read' and 'admin'"));
+          new BackupMessage.Failed(
+              Kind.REFUSED, "a backup needs the rights 'admin', and 'read' for every key"));
     }
     if (!(request instanceof BackupMessage.ToGroup asked)) {
       return completedFuture(new BackupMessage.Failed(Kind.REFUSED, "not a request"));
+    }
+    if (asked.step() instanceof BackupMessage.Confirm) {
+      Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
+    } else if (asked.step() instanceof BackupMessage.Close(boolean saved) && saved) {
+      backedUpMillis = loop.clock().wallMillis();
     }
     Group group = groups.get(asked.group());
     return group == null

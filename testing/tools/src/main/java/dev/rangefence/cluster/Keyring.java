@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -59,7 +60,7 @@ public record Keyring(Path path) {
       save(users());
     } else {
       save(new TreeMap<>());
-      setUser(ADMIN, EnumSet.allOf(Right.class));
+      setUser(ADMIN, EnumSet.allOf(Right.class), List.of());
     }
   }
 
@@ -71,7 +72,23 @@ public record Keyring(Path path) {
   }
 
   /** Adds a user, or replaces one, with a new secret. Returns the folder that holds it. */
-  public TlsFolder setUser(String name, Set<Right> rights) throws IOException {
+  public TlsFolder setUser(String name, Set<Right> rights, List<String> prefixes)
+      throws IOException {
+    return giveSecret(name, secret -> User.of(rights, secret).within(prefixes));
+  }
+
+  /** Gives a user a second secret, which its folder then holds. The first stays valid. */
+  public TlsFolder beginRotation(String name, User user) throws IOException {
+    return giveSecret(name, user::withSecondSecret);
+  }
+
+  public void finishRotation(String name) throws IOException {
+    SortedMap<String, User> users = users();
+    users.computeIfPresent(name, (_, user) -> user.withNewestSecretOnly());
+    save(users);
+  }
+
+  private TlsFolder giveSecret(String name, Function<String, User> withSecret) throws IOException {
     SortedMap<String, User> users = users();
     byte[] random = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(random);
@@ -79,7 +96,7 @@ public record Keyring(Path path) {
     TlsFolder client = ofUser(name);
     PrivateFiles.replace(client.authority(), Files.readString(own().authority()));
     ConfigFile.write(client.loginFile(), new TreeMap<>(Map.of("user", name, "secret", secret)));
-    users.put(name, User.of(rights, secret));
+    users.put(name, withSecret.apply(secret));
     save(users);
     return client;
   }

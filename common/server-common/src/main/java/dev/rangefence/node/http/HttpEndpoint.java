@@ -11,7 +11,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.Security;
@@ -36,10 +39,12 @@ import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
 import java.util.Base64;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a few pages, one request a connection, on a thread that the data path never uses. A node
@@ -49,10 +54,12 @@ public final class HttpEndpoint implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 256;
   private static final int CONNECTION_SECONDS = 15;
 
-  /** Who may see a page, in a cluster that has users. A login needs the right to read. */
+  /** Who may see a page, in a cluster that has users. */
   public enum Audience {
     ANYONE,
+    /** The user must have the right to monitor or to read. */
     LOOPBACK_OR_LOGIN,
+    /** The page may name keys, so the user must have the right to read them all. */
     LOGIN
   }
 
@@ -119,26 +126,35 @@ public final class HttpEndpoint implements AutoCloseable {
         !security.enabled()
             || page.audience() == Audience.ANYONE
             || (page.audience() == Audience.LOOPBACK_OR_LOGIN && loopback);
-    if (!open && !mayRead(request.headers().get(AUTHORIZATION, ""))) {
-      return completedFuture(Response.text(401, "log in as a user with the right to read\n"));
+    Login login = open ? null : loginIn(request.headers().get(AUTHORIZATION, ""));
+    if (open || (login != null && maySee(login, page.audience()))) {
+      return page.content().get();
+    } else if (login != null) {
+      Audit.denial("user " + login.user(), "the page " + request.uri());
     }
-    return page.content().get();
+    String right = page.audience() == Audience.LOGIN ? "read every key" : "monitor";
+    return completedFuture(
+        Response.text(401, "log in as a user with the right to " + right + "\n"));
   }
 
-  private boolean mayRead(String authorization) {
+  private boolean maySee(Login login, Audience audience) {
+    Accounts accounts = Tls.of(security).accounts();
+    Set<Right> rights = accounts.rightsOf(login);
+    return audience == Audience.LOGIN
+        ? rights.contains(Right.READ) && Peer.coversAll(accounts.keysOf(login))
+        : rights.contains(Right.READ) || rights.contains(Right.MONITOR);
+  }
+
+  private static @Nullable Login loginIn(String authorization) {
     String[] words = authorization.split(" ", 2);
     if (words.length != 2 || !words[0].equalsIgnoreCase("Basic")) {
-      return false;
+      return null;
     }
     try {
       String[] login = new String(Base64.getDecoder().decode(words[1]), UTF_8).split(":", 2);
-      return login.length == 2
-          && Tls.of(security)
-              .accounts()
-              .rightsOf(new Login(login[0], login[1]))
-              .contains(Right.READ);
+      return login.length == 2 ? new Login(login[0], login[1]) : null;
     } catch (IllegalArgumentException notBase64) {
-      return false;
+      return null;
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.rangefence.node.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
@@ -8,10 +12,14 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The users of a {@link UsersFile}. The rights that it hands out are live: a user who is removed,
@@ -20,10 +28,33 @@ import java.util.concurrent.CopyOnWriteArraySet;
 public final class FileAccounts implements Accounts {
   private static final Logger LOG = System.getLogger(FileAccounts.class.getName());
 
-  private record Account(User user, Set<Right> liveRights) {}
+  /** Only the hash is looked up, so the time that it takes tells nothing of a secret. */
+  private record Credentials(String user, String secretHash) {}
+
+  private static final class Account {
+    final Set<Right> liveRights = new CopyOnWriteArraySet<>();
+    private volatile List<byte[]> prefixes = List.of();
+
+    void follow(User user) {
+      liveRights.retainAll(user.rights());
+      List<String> texts = user.prefixes().isEmpty() ? List.of("") : user.prefixes();
+      prefixes = texts.stream().map(text -> text.getBytes(UTF_8)).toList();
+      liveRights.addAll(user.rights());
+    }
+
+    boolean covers(Key key) {
+      for (byte[] prefix : prefixes) {
+        int length = prefix.length;
+        if (length <= key.length() && Arrays.equals(Raw.array(key), 0, length, prefix, 0, length)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   private final Path file;
-  private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+  private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
   private boolean unreadable;
 
   FileAccounts(Path file) throws IOException {
@@ -33,10 +64,18 @@ public final class FileAccounts implements Accounts {
 
   @Override
   public Set<Right> rightsOf(Login login) {
-    Account account = accounts.get(login.user());
-    return account != null && account.user().hasSecret(login.secret())
-        ? account.liveRights()
-        : Set.of();
+    Account account = accountOf(login);
+    return account == null ? Set.of() : account.liveRights;
+  }
+
+  @Override
+  public Predicate<Key> keysOf(Login login) {
+    Account account = accountOf(login);
+    return account == null ? _ -> false : account::covers;
+  }
+
+  private @Nullable Account accountOf(Login login) {
+    return accounts.get(new Credentials(login.user(), UsersFile.hash(login.secret())));
   }
 
   /** Reads the file again. If that fails, as it may in the middle of a copy, nothing changes. */
@@ -53,20 +92,17 @@ public final class FileAccounts implements Accounts {
   }
 
   private void adopt(Map<String, User> users) {
-    accounts.forEach((name, account) -> {
-      User now = users.get(name);
-      if (now == null || !now.secretHash().equals(account.user().secretHash())) {
-        accounts.remove(name);
-        account.liveRights().clear();
+    accounts.forEach((credentials, account) -> {
+      User now = users.get(credentials.user());
+      if (now == null || !now.secretHashes().contains(credentials.secretHash())) {
+        accounts.remove(credentials);
+        account.liveRights.clear();
       }
     });
     users.forEach((name, user) -> {
-      Set<Right> rights =
-          accounts
-              .computeIfAbsent(name, _ -> new Account(user, new CopyOnWriteArraySet<>()))
-              .liveRights();
-      rights.retainAll(user.rights());
-      rights.addAll(user.rights());
+      for (String hash : user.secretHashes()) {
+        accounts.computeIfAbsent(new Credentials(name, hash), _ -> new Account()).follow(user);
+      }
     });
   }
 }

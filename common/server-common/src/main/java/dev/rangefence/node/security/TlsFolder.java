@@ -41,20 +41,24 @@ public record TlsFolder(Path path) {
     return path.resolve("login");
   }
 
-  /** Loads a node's files. Call {@link FileAccounts#reload} on its accounts from time to time. */
+  /** Loads a node's files. A {@link TlsReloader} keeps them current. */
   public Security forNode(Role role) {
     require("a " + role.label() + " node", authority(), certificate(), key(), users());
+    checkCertificate(role);
+    try {
+      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users()));
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  void checkCertificate(Role role) {
     if (!Certified.as(role, readCertificate(certificate()))) {
       throw new IllegalArgumentException(certificate() + " is not for the role " + role.label());
     }
     if (expiry().isBefore(Instant.now())) {
       throw new IllegalArgumentException(
           certificate() + " expired at " + expiry() + ": run 'rangefence certs' again");
-    }
-    try {
-      return Tls.forNode(authority(), certificate(), key(), new FileAccounts(users()));
-    } catch (IOException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
     }
   }
 

@@ -6,6 +6,8 @@ import static java.util.stream.Collectors.joining;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.node.PrivateFiles;
 import java.io.IOException;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -19,10 +21,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
- * The list of a cluster's users: a line for each, with its name, rights and the hash of its secret.
- * Secrets are 256 random bits and never chosen by people, so a plain SHA-256 cannot be reversed.
+ * The list of a cluster's users: a line for each, with its name, its rights, the hashes of its
+ * secrets, and any prefixes of keys, URL-encoded. Secrets are 256 random bits and never chosen by
+ * people, so a plain SHA-256 cannot be reversed.
  */
 public final class UsersFile {
   private static final String HEADER = "rangefence-users 1";
@@ -32,14 +36,31 @@ public final class UsersFile {
 
   private static final Pattern BLANKS = Pattern.compile("\\h+");
 
-  /** What is known of one user. */
-  public record User(Set<Right> rights, String secretHash) {
+  /**
+   * What is known of one user.
+   *
+   * @param secretHashes newest first; two during a rotation
+   * @param prefixes of the keys that its rights apply to; none stands for every key
+   */
+  public record User(Set<Right> rights, List<String> secretHashes, List<String> prefixes) {
     public static User of(Set<Right> rights, String secret) {
-      return new User(EnumSet.copyOf(rights), hash(secret));
+      return new User(EnumSet.copyOf(rights), List.of(hash(secret)), List.of());
     }
 
-    boolean hasSecret(String secret) {
-      return MessageDigest.isEqual(secretHash.getBytes(UTF_8), hash(secret).getBytes(UTF_8));
+    public User within(List<String> newPrefixes) {
+      return new User(rights, secretHashes, List.copyOf(newPrefixes));
+    }
+
+    public boolean isRotating() {
+      return secretHashes.size() > 1;
+    }
+
+    public User withSecondSecret(String secret) {
+      return new User(rights, List.of(hash(secret), secretHashes.getFirst()), prefixes);
+    }
+
+    public User withNewestSecretOnly() {
+      return new User(rights, List.of(secretHashes.getFirst()), prefixes);
     }
 
     /** The rights as users write them, such as {@code read,write}. */
@@ -63,24 +84,34 @@ public final class UsersFile {
       String[] words = BLANKS.split(line, -1);
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
-      } else if (words.length != 3 || !words[1].matches("(?i)(,?(read|write|admin)\\b)+")) {
-        throw new IOException(file + ", line " + number + ": expected NAME RIGHTS HASH");
+      } else if (words.length < 3 || !words[1].matches("(?i)(,?(read|write|admin|monitor)\\b)+")) {
+        throw new IOException(
+            file + ", line " + number + ": expected NAME RIGHTS HASH[,HASH] [PREFIX...]");
       }
       Set<Right> rights = EnumSet.allOf(Right.class);
       rights.removeIf(right -> !words[1].toUpperCase(Locale.ROOT).contains(right.name()));
-      users.put(words[0], new User(rights, words[2]));
+      try {
+        List<String> prefixes =
+            Stream.of(words).skip(3).map(word -> URLDecoder.decode(word, UTF_8)).toList();
+        users.put(words[0], new User(rights, List.of(words[2].split(",", -1)), prefixes));
+      } catch (IllegalArgumentException e) {
+        throw new IOException(file + ", line " + number + ": a prefix is not URL-encoded", e);
+      }
     }
     return users;
   }
 
   public static void write(Path file, Map<String, User> users) throws IOException {
     StringBuilder text = new StringBuilder(HEADER).append('\n');
-    users.forEach((name, user) ->
-        text.append(name + " " + user.rightsText() + " " + user.secretHash() + "\n"));
+    users.forEach((name, user) -> {
+      text.append(name + " " + user.rightsText() + " " + String.join(",", user.secretHashes()));
+      user.prefixes().forEach(prefix -> text.append(' ').append(URLEncoder.encode(prefix, UTF_8)));
+      text.append('\n');
+    });
     PrivateFiles.replace(file, text + END + "\n");
   }
 
-  private static String hash(String secret) {
+  static String hash(String secret) {
     try {
       return HexFormat.of()
           .formatHex(MessageDigest.getInstance("SHA-256").digest(secret.getBytes(UTF_8)));

@@ -1,6 +1,8 @@
 package dev.rangefence.core.link;
 
+import dev.rangefence.core.Key;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,15 +10,28 @@ import org.jspecify.annotations.Nullable;
  * allowed on loopback, a peer is what it says it is and has every right.
  *
  * @param clusterId null if it belonged to no cluster when the link opened
+ * @param user whom a client has logged in as, if anybody
+ * @param keys those that its rights to read and to write apply to, chosen by their prefixes
  */
 public record Peer(
-    String cluster, @Nullable ClusterId clusterId, String name, Role role, Set<Right> rights) {
+    String cluster,
+    @Nullable ClusterId clusterId,
+    String name,
+    Role role,
+    Set<Right> rights,
+    @Nullable String user,
+    Predicate<Key> keys) {
+  public static final Predicate<Key> ALL_KEYS = key -> true;
+
+  /** Only the empty prefix covers it, and that covers every key. */
+  private static final Key EMPTY = Key.of("");
+
   public Peer(String cluster, String name, Role role, Set<Right> rights) {
-    this(cluster, null, name, role, rights);
+    this(cluster, null, name, role, rights, null, ALL_KEYS);
   }
 
   public Peer in(@Nullable ClusterId id) {
-    return new Peer(cluster, id, name, role, rights);
+    return new Peer(cluster, id, name, role, rights, user, keys);
   }
 
   /** A peer with every right. */
@@ -24,7 +39,25 @@ public record Peer(
     return new Peer(cluster, name, role, Set.of(Right.values()));
   }
 
+  public static boolean coversAll(Predicate<Key> keys) {
+    return keys.test(EMPTY);
+  }
+
   public boolean may(Right right) {
     return rights.contains(right);
+  }
+
+  public boolean mayReadEveryKey() {
+    return may(Right.READ) && coversAll(keys);
+  }
+
+  /** Whether it may see the state of nodes and ranges. */
+  public boolean mayLook() {
+    return may(Right.MONITOR) || may(Right.READ) || may(Right.ADMIN);
+  }
+
+  /** For a log: the proven user, and then the name that the peer chose for itself. */
+  public String describe() {
+    return (user == null ? role.label() : "user " + user) + " (" + name + ")";
   }
 }

@@ -4,5 +4,7 @@ package dev.rangefence.core.link;
 public enum Right {
   READ,
   WRITE,
-  ADMIN
+  ADMIN,
+  /** Metrics and status, which name no key. */
+  MONITOR
 }

@@ -1,6 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Peer;
@@ -8,6 +9,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
+import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,14 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
   Verdict judge(Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified) {
     Identity caller = hello.caller();
     Set<Right> rights = rightsOf(hello, certified);
+    Login login = caller.role() == Role.CLIENT && security.enabled() ? hello.login() : null;
     if (rights.isEmpty()) {
+      Audit.denial(
+          (login == null ? caller.role().label() : "user " + login.user())
+              + " ("
+              + caller.name()
+              + ")",
+          "a login");
       return rejected(
           caller.role() == Role.CLIENT
               ? "wrong user or secret"
@@ -60,7 +69,15 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
       return new TurnedAway(mismatch);
     }
     ClusterId callers = hello.cluster() == null && hello.adopts() ? cluster : hello.cluster();
-    Peer peer = new Peer(node.cluster(), callers, caller.name(), caller.role(), rights);
+    Peer peer =
+        new Peer(
+            node.cluster(),
+            callers,
+            caller.name(),
+            caller.role(),
+            rights,
+            login == null ? null : login.user(),
+            login == null ? Peer.ALL_KEYS : Tls.of(security).accounts().keysOf(login));
     return new Admitted(peer, budgetOf(hello), cluster);
   }
 

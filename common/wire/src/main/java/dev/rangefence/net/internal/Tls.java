@@ -1,9 +1,14 @@
 package dev.rangefence.net.internal;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -17,8 +22,8 @@ public final class Tls extends Security {
   private static final String TLS_VERSION = "TLSv1.3";
   public static final Tls OFF = new Tls(null, null, null, Accounts.NONE);
 
-  private final @Nullable SslContext dialing;
-  private final @Nullable SslContext accepting;
+  private volatile @Nullable SslContext dialing;
+  private volatile @Nullable SslContext accepting;
   private final @Nullable Login login;
   private final Accounts accounts;
 
@@ -47,6 +52,41 @@ public final class Tls extends Security {
                 .clientAuth(ClientAuth.OPTIONAL)),
         null,
         accounts);
+  }
+
+  /**
+   * Has new links use these files. Open links go on as they are.
+   *
+   * @throws IllegalArgumentException and changes nothing, unless the files work together
+   */
+  public void renew(Path authority, Path certificate, Path key) {
+    Tls renewed = forNode(authority, certificate, key, accounts);
+    shakeHands(requireNonNull(renewed.dialing), requireNonNull(renewed.accepting));
+    dialing = renewed.dialing;
+    accepting = renewed.accepting;
+  }
+
+  /** In the middle of a copy each file can be sound, and yet the key not be the certificate's. */
+  private static void shakeHands(SslContext dialer, SslContext server) {
+    SslHandler client = dialer.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel near = new EmbeddedChannel(client);
+    EmbeddedChannel far = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!near.outboundMessages().isEmpty() || !far.outboundMessages().isEmpty()) {
+        EmbeddedChannel from = near.outboundMessages().isEmpty() ? far : near;
+        (from.equals(near) ? far : near).writeInbound((Object) from.readOutbound());
+      }
+    } catch (DecoderException e) {
+      throw new IllegalArgumentException("the authority, certificate and key do not fit", e);
+    } finally {
+      near.close();
+      far.close();
+      near.releaseOutbound();
+      far.releaseOutbound();
+    }
+    if (!client.handshakeFuture().isSuccess()) {
+      throw new IllegalArgumentException("the authority, certificate and key do not fit");
+    }
   }
 
   /** A client, which checks nodes against {@code authority} and then logs in. */

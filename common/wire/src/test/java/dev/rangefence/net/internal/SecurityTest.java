@@ -54,7 +54,7 @@ class SecurityTest {
             .caller(CACHE, node(authority, Role.CACHE))
             .call(server, new Echo("", body), Echoes.PATIENCE)
             .join();
-    assertThat(reply).isEqualTo(new Echo("[READ, WRITE, ADMIN]", body));
+    assertThat(reply).isEqualTo(new Echo("[READ, WRITE, ADMIN, MONITOR]", body));
   }
 
   @Test

@@ -38,6 +38,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final Supplier<CacheStats> stats;
   private final ReadLeaseHolder holder;
   private final ClientPauses pauses;
+  private final Permission permission = new Permission();
   private final RelayedPauses relayedPauses;
   private final LateAnswers lateAnswers = new LateAnswers(this);
 
@@ -72,9 +73,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   public void onMessage(long call, CacheMessage message) {
     if (!(message instanceof Request request)) {
       link.close();
-    } else if (isAllowed(request)) {
+    } else if (isAllowed(request) && Permission.coversKeys(link.peer(), request)) {
       serve(call, request);
     } else {
+      permission.noteDenial(link.peer(), request);
       refuse(call, Refusal.FORBIDDEN);
     }
   }
@@ -98,7 +100,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           Request.RelayPause _ ->
           link.peer().may(Right.READ);
       case Request.Write _ -> link.peer().may(Right.WRITE);
-      case Request.Stats _ -> link.peer().may(Right.READ) || link.peer().may(Right.ADMIN);
+      case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,
           Request.Recalled _,
           Request.AwaitMap _,
@@ -134,7 +136,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ ->
-          link.send(call, link.peer().may(Right.READ) ? stats.get() : stats.get().withoutKeys());
+          link.send(call, link.peer().mayReadEveryKey() ? stats.get() : stats.get().withoutKeys());
     }
   }
 

@@ -6,7 +6,7 @@ import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.http.HttpEndpoint;
 import dev.rangefence.node.http.HttpEndpoint.Audience;
 import dev.rangefence.node.http.Response;
-import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.TlsReloader;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -29,7 +29,7 @@ final class Monitoring {
   private final PrometheusMeterRegistry meters =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
-  Monitoring(Identity node, @Nullable TlsFolder certificates) {
+  Monitoring(Identity node, @Nullable TlsReloader certificates) {
     meters
         .config()
         .commonTags("cluster", node.cluster(), "node", node.name(), "role", node.role().label());
@@ -41,8 +41,8 @@ final class Monitoring {
             new UptimeMetrics())
         .forEach(binder -> binder.bindTo(meters));
     if (certificates != null) {
-      long expiry = certificates.expiry().getEpochSecond();
-      Gauge.builder("rangefence.certificate.expiry.seconds", () -> expiry)
+      Gauge.builder(
+              "rangefence.certificate.expiry.seconds", () -> certificates.expiry().getEpochSecond())
           .description("When the certificate in use runs out, since 1970")
           .register(meters);
     }

@@ -6,19 +6,21 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
-import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.DataFolder;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.node.http.HttpEndpoint;
-import dev.rangefence.node.security.FileAccounts;
 import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.TlsReloader;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
@@ -33,7 +35,9 @@ final class NodeProcess {
   private static final Logger LOG = System.getLogger(NodeProcess.class.getName());
   private static final int DRAIN_SECONDS = 30;
   private static final int CLOSE_SECONDS = 15;
+  private static final Duration CERTIFICATE_NOTICE = Duration.ofDays(30);
 
+  private final @Nullable TlsReloader reloader;
   private final Monitoring monitoring;
   private final NodeHost host;
   private final HttpEndpoint http;
@@ -42,7 +46,11 @@ final class NodeProcess {
   private final List<DataFolder> folders = new ArrayList<>();
 
   NodeProcess(HostSettings settings, @Nullable TlsFolder certificates) {
-    monitoring = new Monitoring(settings.identity(), certificates);
+    reloader =
+        certificates == null
+            ? null
+            : new TlsReloader(certificates, settings.identity().role(), settings.security());
+    monitoring = new Monitoring(settings.identity(), reloader);
     host = new NodeHost(settings, monitoring.meters());
     http = new HttpEndpoint(settings.security());
   }
@@ -72,10 +80,18 @@ final class NodeProcess {
 
     monitoring.serve(http, host);
     http.listen(httpAddress);
-    if (Tls.of(host.security()).accounts() instanceof FileAccounts users) {
+    if (reloader != null) {
       Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name("users").daemon().factory())
-          .scheduleWithFixedDelay(users::reload, 1, 1, SECONDS);
+              Thread.ofPlatform().name("tls-files").daemon().factory())
+          .scheduleWithFixedDelay(reloader::reload, 1, 1, SECONDS);
+    }
+    if (reloader != null) {
+      host.addHealthNote(
+          "certificate",
+          () ->
+              Optional.of(reloader.expiry())
+                  .filter(end -> end.isBefore(Instant.now().plus(CERTIFICATE_NOTICE)))
+                  .map(end -> "it runs out at " + end + ": run 'rangefence certs' again"));
     }
     RunningNode node = role.start(this);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));

@@ -1,0 +1,137 @@
+package dev.rangefence.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.link.Role;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The shipped rules and dashboard on a real Prometheus, through real faults. Only the time for
+ * which a condition must hold is taken out, and the rates' windows are cut to seconds.
+ */
+final class AlertsIT {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @AutoClose private final PortClaim ports = PortClaim.any(1);
+  @TempDir Path folder;
+
+  @Test
+  void eachOutagePagesAndASoundClusterDoesNot() throws IOException {
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(bin -> new File(bin, "prometheus").canExecute()),
+        "Prometheus is not installed");
+    ClusterSpec spec =
+        ClusterSpec.defaults().withCount(Role.CONTROLLER, 1).withCount(Role.GATEWAY, 0);
+    try (LocalCluster cluster = LocalCluster.temporary(spec)) {
+      Process prometheus = startPrometheus(cluster);
+      try {
+        try (CheckedLoad _ = new CheckedLoad(cluster)) {
+          awaitFiring(List.of("BackupOld")::equals);
+          Cli.on(cluster).ok("backup", folder.resolve("backups"));
+          awaitFiring(List::isEmpty);
+          everyPanelHasData(cluster);
+
+          cluster.node("storage-1").kill();
+          awaitFiring(names -> names.containsAll(List.of("NodeDown", "GroupWithoutSpare")));
+          cluster.node("storage-2").kill();
+          awaitFiring(names ->
+              names.contains("GroupWithoutLeader")
+                  && (names.contains("WritesRefused") || names.contains("WritesInDoubt")));
+          assertThat(Cli.on(cluster).run("status").out()).contains("has no leader");
+          cluster.up();
+          awaitFiring(List::isEmpty);
+        }
+        LocalNode controller = cluster.node("controller-1");
+        controller.kill();
+        awaitFiring(names -> names.contains("NoLeadingController"));
+        controller.wipe();
+        controller.start();
+        awaitFiring(names -> names.contains("AwaitingOperator"));
+      } finally {
+        prometheus.destroyForcibly().onExit().join();
+      }
+    }
+  }
+
+  private void everyPanelHasData(LocalCluster cluster) throws IOException {
+    JsonNode dashboard = JSON.readTree(Cli.CHECKOUT.resolve("conf/dashboard.json").toFile());
+    assertThat(dashboard.findValuesAsText("expr"))
+        .isNotEmpty()
+        .map(text -> text.replace("$cluster", cluster.name()).replace("$__rate_interval", "1m"))
+        .allMatch(text -> Waiting.until(PATIENCE, () -> !query(text).isEmpty()));
+    assertThat(cluster.nodes())
+        .flatMap(node -> Web.get(node.http("/metrics")).body().lines().toList())
+        .noneMatch(line -> line.matches("# HELP rangefence\\w+\\s*"));
+  }
+
+  private Process startPrometheus(LocalCluster cluster) throws IOException {
+    Files.writeString(
+        folder.resolve("alerts.yml"),
+        Files.readString(Cli.CHECKOUT.resolve("conf/alerts.yml"))
+            .replaceAll(" +for: .*\n", "")
+            .replaceAll("\\[\\d+m]", "[5s]"));
+    Files.writeString(
+        folder.resolve("prometheus.yml"),
+        """
+        global: {scrape_interval: 1s, evaluation_interval: 1s}
+        rule_files: [alerts.yml]
+        scrape_configs: [{job_name: rangefence, static_configs: [{targets: [%s]}]}]
+        """
+            .formatted(
+                cluster.nodes().stream()
+                    .map(node -> '"' + node.http("/").getAuthority() + '"')
+                    .collect(joining(", "))));
+    return new ProcessBuilder("prometheus", "--web.listen-address=127.0.0.1:" + ports.port(0))
+        .directory(folder.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(folder.resolve("log").toFile())
+        .start();
+  }
+
+  /**
+   * A cold cache misses, and the disk is whatever the machine has, so those two may fire or not.
+   */
+  private void awaitFiring(Predicate<List<String>> wanted) {
+    String firing = "ALERTS{alertstate='firing', alertname!~'HitRateLow|DiskFilling'}";
+    assertThat(
+            Waiting.until(PATIENCE, () -> wanted.test(query(firing).findValuesAsText("alertname"))))
+        .as(() -> "firing: " + query(firing))
+        .isTrue();
+  }
+
+  /** Empty while Prometheus starts. */
+  private JsonNode query(String text) {
+    String address = "http://127.0.0.1:" + ports.port(0) + "/api/v1/query?query=";
+    try {
+      return JSON.readTree(Web.get(URI.create(address + URLEncoder.encode(text, UTF_8))).body())
+          .at("/data/result");
+    } catch (IOException | CompletionException notYet) {
+      return JSON.missingNode();
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package dev.rangefence.node.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.rangefence.core.link.Role;
+import dev.rangefence.net.Security;
+import dev.rangefence.net.internal.Tls;
+import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Follows the changes to a running node's {@link TlsFolder}. Files that do not work are ignored.
+ */
+public final class TlsReloader {
+  private static final Logger LOG = System.getLogger(TlsReloader.class.getName());
+
+  private final TlsFolder folder;
+  private final Role role;
+  private final Tls tls;
+  private List<String> lastSeen = List.of();
+  private volatile Instant expiry;
+
+  public TlsReloader(TlsFolder folder, Role role, Security security) {
+    this.folder = folder;
+    this.role = role;
+    this.tls = Tls.of(security);
+    this.expiry = folder.expiry();
+  }
+
+  /** When the certificate in use runs out. Any thread may ask. */
+  public Instant expiry() {
+    return expiry;
+  }
+
+  /** It blocks. Call it from one thread. */
+  public void reload() {
+    if (tls.accounts() instanceof FileAccounts users) {
+      users.reload();
+    }
+    List<String> seen = new ArrayList<>();
+    try {
+      for (Path file : List.of(folder.authority(), folder.certificate(), folder.key())) {
+        seen.add(Files.readString(file, ISO_8859_1));
+      }
+      if (!seen.equals(lastSeen)) {
+        renew();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      if (!seen.equals(lastSeen)) {
+        LOG.log(Level.WARNING, "keeping the present certificate: " + e.getMessage());
+      }
+    }
+    lastSeen = seen;
+  }
+
+  private void renew() {
+    folder.checkCertificate(role);
+    tls.renew(folder.authority(), folder.certificate(), folder.key());
+    expiry = folder.expiry();
+    LOG.log(Level.INFO, "using a certificate that runs out at " + expiry);
+  }
+}

@@ -1,0 +1,26 @@
+package dev.rangefence.core.link;
+
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+
+/** The audit log: who steered the cluster, and who was turned away. It never names a key. */
+public final class Audit {
+  private static final Logger LOG = System.getLogger("dev.rangefence.Audit");
+  private static final int MAX_CHARS = 300;
+
+  private Audit() {}
+
+  public static void act(String who, Object what, Object outcome) {
+    LOG.log(Level.INFO, () -> "act by " + plain(who) + ": " + plain(what) + ": " + plain(outcome));
+  }
+
+  public static void denial(String who, Object what) {
+    LOG.log(Level.WARNING, () -> "denied to " + plain(who) + ": " + plain(what));
+  }
+
+  /** A stranger's text must not pass for a line of its own. */
+  private static String plain(Object value) {
+    String text = String.valueOf(value);
+    return text.substring(0, Math.min(text.length(), MAX_CHARS)).replaceAll("[^ -~]", "?");
+  }
+}
