@@ -87,9 +87,11 @@ public record StorageOverview(
     return groups.stream().filter(group -> group.leader() == null && hasTablets(group)).toList();
   }
 
-  /** The groups that serve, but would stop with the loss of one more node. */
+  /** The groups that were given a spare copy, but would now stop with the loss of one more node. */
   public List<Group> degraded() {
-    return groups.stream().filter(group -> group.leader() != null && !group.hasSpare()).toList();
+    return groups.stream()
+        .filter(group -> group.leader() != null && group.members().size() > 2 && !group.hasSpare())
+        .toList();
   }
 
   /** What is amiss, in an operator's words. */
