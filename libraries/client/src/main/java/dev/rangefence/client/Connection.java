@@ -156,7 +156,7 @@ final class Connection implements Receiver<CacheMessage> {
   void startWrite(WriteLine.Attempt write) {
     enqueue(write, writes.waiting());
     if (state == State.OPEN && write.equals(writes.waiting().peekLast())) {
-      write.onHeld();
+      write.onHeld(clock.nanos());
     }
   }
 

@@ -8,6 +8,7 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch, from its start to its outcome. A write of one key is a batch too.
@@ -29,8 +30,10 @@ final class PendingWrite<T> extends Operation<T> {
   private boolean inDoubt;
   private int refusals;
 
-  /** Whether it waits for room at its owner, as opposed to waiting for an owner, and since when. */
-  private boolean held;
+  /**
+   * Where it has had to wait for room, and since when. Waiting for a new owner is another matter.
+   */
+  private @Nullable Connection heldAt;
 
   private long heldSinceNanos;
 
@@ -55,7 +58,6 @@ final class PendingWrite<T> extends Operation<T> {
     if (owner != null && owner.problem() == null) {
       owner.startWrite(new Attempt(owner));
     } else {
-      held = false;
       context.router.awaitRoute(this, owner, this::start);
       if (owner != null) {
         context.onOwnerOut.accept(key);
@@ -89,17 +91,19 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     @Override
-    void onHeld() {
+    void onHeld(long sinceNanos) {
       obstacle = Failure.of(connection.address(), Refusal.OVERLOADED);
-      if (!held) {
-        held = true;
-        heldSinceNanos = context.clock.nanos();
+      if (!connection.equals(heldAt)) {
+        heldAt = connection;
+        heldSinceNanos = sinceNanos;
       }
     }
 
     @Override
     void onTurn() {
-      if (held && !done() && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
+      if (connection.equals(heldAt)
+          && !done()
+          && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       }
     }
@@ -135,14 +139,14 @@ final class PendingWrite<T> extends Operation<T> {
       Failure failure = Failure.of(connection.address(), refused.why()).causedBy(refused.cause());
       inDoubt = false;
       obstacle = failure;
-      held &= refused.why() == Refusal.OVERLOADED;
+      heldAt = refused.why() == Refusal.OVERLOADED ? heldAt : null;
       switch (refused.why()) {
         case WRONG_OWNER -> {
           context.counters.redirects.increment();
           context.router.awaitMapAfter(mapEpoch, PendingWrite.this::start);
         }
         case OVERLOADED -> {
-          onHeld();
+          onHeld(sentNanos);
           start();
         }
         case UNAVAILABLE -> context.retries.backOff(refusals++, PendingWrite.this::start);

@@ -112,7 +112,7 @@ final class Query<T> extends Operation<T> {
     }
     if (openCount == 0) {
       endRound(reads.clock().nanos(), reads.clock().wallMillis());
-    } else {
+    } else if (reads.retryWindow().admits(this)) {
       ask();
     }
   }

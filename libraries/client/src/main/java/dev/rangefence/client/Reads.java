@@ -93,6 +93,10 @@ final class Reads {
     return router;
   }
 
+  RetryWindow retryWindow() {
+    return retryWindow;
+  }
+
   CopyTable copies() {
     return copies;
   }
@@ -260,7 +264,7 @@ final class Reads {
       }
       wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), copy != null));
       asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
-      if (query.ticket != null && refusals > 0) {
+      if (query.ticket != null && query.ticket.isPlaced()) {
         asks.markRetried();
       }
     }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * places while such reads are quick, and fewer while they are slow. With no place free it waits in
  * line, which gets a burst through. Once a read has waited for half of its time, the overload is no
  * burst, and until it is over those that find no place are refused at once.
+ *
+ * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
+ * too. So while next to none are, a new read needs a place before it is sent at all, and only a
+ * sample of the others goes to find out whether that is still so.
  */
 final class RetryWindow {
   /** Long enough to keep a queue at the server, and well short of the wait at which it sheds. */
@@ -29,6 +33,15 @@ final class RetryWindow {
   private static final int QUICK_GROWTH_DIVISOR = 4;
   private static final int GROWTH_DIVISOR = 32;
 
+  /** Reads are screened while under one in so many is all hits, and one in so many is sampled. */
+  private static final int FEW = 16;
+
+  private static final int MIN_SAMPLE = 64;
+  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final Failure SURPLUS =
+      new Failure(Reason.OVERLOADED, "the servers are shedding load, and this client's reads miss");
+
   private final Loop loop;
   private final Retries retries;
   private final Queue<Ticket> line = new ArrayDeque<>();
@@ -36,7 +49,13 @@ final class RetryWindow {
   private long placedBytes;
   private long shrunkNanos;
   private long refusingUntilNanos;
+  private boolean refusing;
   private boolean callDue;
+
+  private boolean screening;
+  private long sampleSinceNanos;
+  private int sampled;
+  private int turnedAway;
 
   RetryWindow(Loop loop, Retries retries) {
     this.loop = loop;
@@ -45,11 +64,47 @@ final class RetryWindow {
     this.refusingUntilNanos = shrunkNanos;
   }
 
+  /** Says whether a new read may be sent, and fails it if not. */
+  boolean admits(Operation<?> read) {
+    return !refusing || screen(read, loop.clock().nanos());
+  }
+
+  private boolean screen(Operation<?> read, long nowNanos) {
+    if (nowNanos - refusingUntilNanos >= 0) {
+      refusing = false;
+      return true;
+    }
+    if (sampled >= MIN_SAMPLE && nowNanos - sampleSinceNanos >= MIN_SAMPLE_NANOS) {
+      screening = sampled - turnedAway < sampled / FEW;
+      beginSample(nowNanos);
+    }
+    if (!screening || (!hasPlace() && loop.random().nextInt(FEW) == 0)) {
+      sampled++;
+      return true;
+    }
+    if (hasPlace()) {
+      return issueTicket(read, SURPLUS) != null;
+    }
+    refuse(read, SURPLUS, nowNanos);
+    return false;
+  }
+
+  private void beginSample(long nowNanos) {
+    sampleSinceNanos = nowNanos;
+    sampled = 0;
+    turnedAway = 0;
+  }
+
+  private boolean hasPlace() {
+    return line.isEmpty() && placedBytes < limitBytes;
+  }
+
   /** Makes {@code attempt} now or later, or fails the read with {@code why}. */
   void retry(Operation<?> read, Failure why, int earlierRefusals, Runnable attempt) {
     Ticket ticket = read.ticket;
     if (ticket == null) {
-      ticket = admit(read, why);
+      turnedAway++;
+      ticket = issueTicket(read, why);
     }
     if (ticket == null) {
       return;
@@ -63,10 +118,10 @@ final class RetryWindow {
     }
   }
 
-  private @Nullable Ticket admit(Operation<?> read, Failure why) {
+  private @Nullable Ticket issueTicket(Operation<?> read, Failure why) {
     long nowNanos = loop.clock().nanos();
     refuseOverdue(nowNanos);
-    boolean free = line.isEmpty() && placedBytes < limitBytes;
+    boolean free = hasPlace();
     if (!free && refusingUntilNanos - nowNanos > 0) {
       refuse(read, why, nowNanos);
       return null;
@@ -82,6 +137,11 @@ final class RetryWindow {
   }
 
   private void refuse(Operation<?> read, Failure why, long nowNanos) {
+    if (!refusing) {
+      refusing = true;
+      screening = false;
+      beginSample(nowNanos);
+    }
     refusingUntilNanos = nowNanos + CALM_NANOS;
     read.fail(why);
   }
@@ -129,6 +189,10 @@ final class RetryWindow {
       placedBytes += read.weightBytes;
       attempts.forEach(Runnable::run);
       attempts.clear();
+    }
+
+    boolean isPlaced() {
+      return placed;
     }
 
     /** The read has ended, in whatever way. */

@@ -22,15 +22,15 @@ final class WriteLine {
 
   private static final long STEP_BYTES = 4 << 10;
 
-  /** Half a second for the largest value, whose refusal costs both ends the most. */
-  private static final int REST_NANOS_PER_BYTE = 32;
+  /** A large write is followed by a longer rest, since its refusal costs both ends more. */
+  private static final int BYTES_PER_REST = 256 << 10;
 
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
     abstract long weightBytes();
 
-    /** It cannot leave yet. */
-    abstract void onHeld();
+    /** The server has had no room for it since {@code sinceNanos}. */
+    abstract void onHeld(long sinceNanos);
 
     /** Its turn has come. It may end its write, and be abandoned, if that is too late. */
     abstract void onTurn();
@@ -104,7 +104,7 @@ final class WriteLine {
     if (openBytes == 0 && !resting) {
       resting = true;
       loop.schedule(
-          rests.nextNanos(loop.random()) + write.weightBytes() * REST_NANOS_PER_BYTE,
+          rests.nextNanos(loop.random()) * (1 + write.weightBytes() / BYTES_PER_REST),
           () -> {
             resting = false;
             onRested.run();

@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Every read is turned away once, by a server that answers 2,000 a second of those sent again. */
+/** The server turns away each miss that has no place, and answers 2,000 others a second. */
 class RetryWindowTest {
   private static final int CAPACITY = 2000;
   private static final Failure SHED = new Failure(Reason.OVERLOADED, "shed");
@@ -23,6 +23,11 @@ class RetryWindowTest {
   private final List<Long> answerWaits = new ArrayList<>();
   private final List<Long> refusalWaits = new ArrayList<>();
   private long busyUntilNanos = loop.clock().nanos();
+
+  private int hitsEvery;
+  private int begun;
+  private int hits;
+  private int turnedAway;
 
   private void read() {
     long beganNanos = loop.clock().nanos();
@@ -41,10 +46,22 @@ class RetryWindowTest {
         read.ticket.end();
       }
     });
-    window.retry(read, SHED, 0, read::start);
+    if (!window.admits(read)) {
+      return;
+    }
+    if (read.ticket != null) {
+      read.start();
+    } else if (hitsEvery > 0 && ++begun % hitsEvery == 0) {
+      hits++;
+    } else {
+      turnedAway++;
+      window.retry(read, SHED, 0, read::start);
+    }
   }
 
   private void offer(int perSecond, Duration time) {
+    hits = 0;
+    turnedAway = 0;
     answerWaits.clear();
     refusalWaits.clear();
     for (long i = 0; i < time.toMillis() * perSecond / 1000; i++) {
@@ -76,5 +93,17 @@ class RetryWindowTest {
     offer(CAPACITY / 2, ofSeconds(1));
     offer(CAPACITY / 2, ofSeconds(1));
     assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  void theSurplusStaysInTheClientOnlyWhileNextToNoReadIsAHit() {
+    offer(4 * CAPACITY, ofSeconds(5));
+    offer(4 * CAPACITY, ofSeconds(1));
+    assertThat(turnedAway).isLessThan(CAPACITY / 2);
+
+    hitsEvery = 8;
+    offer(4 * CAPACITY, ofSeconds(2));
+    offer(4 * CAPACITY, ofSeconds(1));
+    assertThat(hits).isEqualTo(4 * CAPACITY / hitsEvery);
   }
 }

@@ -17,5 +17,10 @@ public interface Receiver<M> {
   interface Shedding<M> extends Receiver<M> {
     /** Stands for a large message that was dropped unread, since the process had no room for it. */
     void onDropped(long call);
+
+    /** False if a message of this size would be refused anyway, and so is not worth gathering. */
+    default boolean wants(int bytes) {
+      return true;
+    }
   }
 }

@@ -39,6 +39,11 @@ final class FrameReader {
     /** The body is valid during this call only. */
     void onFrame(long call, ByteBuf body);
 
+    /** Asked whenever an unfinished frame of this size needs more of the budget. */
+    default boolean wants(int bytes) {
+      return true;
+    }
+
     /** Stands for a frame that did not fit the budget. */
     default void onDropped(long call) {
       throw new FrameBudget.Exhausted();
@@ -163,7 +168,7 @@ final class FrameReader {
     }
     int capacity = Math.min(whole, Math.max(ALLOWANCE_BYTES, GROWTH_FACTOR * arrivedBytes));
     if (capacity > ALLOWANCE_BYTES) {
-      if (!sink.budget().tryTake(capacity - chargedBytes)) {
+      if (!sink.wants(whole) || !sink.budget().tryTake(capacity - chargedBytes)) {
         return NO_ROOM;
       }
       chargedBytes = capacity;

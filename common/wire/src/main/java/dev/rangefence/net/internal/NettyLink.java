@@ -172,6 +172,11 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
   }
 
   @Override
+  public final boolean wants(int bytes) {
+    return !(receiver instanceof Receiver.Shedding<M> shedding) || shedding.wants(bytes);
+  }
+
+  @Override
   public final void onDropped(long call) {
     if (call == 0 || call == Control.CALL || !(receiver instanceof Receiver.Shedding<M> shedding)) {
       throw new FrameBudget.Exhausted();

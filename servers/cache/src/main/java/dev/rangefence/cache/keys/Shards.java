@@ -146,6 +146,10 @@ public final class Shards {
     return lateValues;
   }
 
+  public WriteGate writeGate() {
+    return writeGate;
+  }
+
   public MissGate gate() {
     return gate;
   }

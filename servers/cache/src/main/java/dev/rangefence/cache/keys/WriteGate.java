@@ -39,13 +39,15 @@ public final class WriteGate {
     shrunkNanos = nowNanos;
   }
 
+  public synchronized boolean hasMemoryFor(Sender sender, long bytes) {
+    return FairShare.allows(sender.bytes + bytes, MAX_BYTES - all.bytes - bytes);
+  }
+
   /** A write that enters must {@link #leave}. */
   synchronized boolean tryEnter(Sender sender, long bytes) {
     long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
     boolean light = sender.weightBytes <= limitBytes / (2L * (senders + 1));
-    boolean fits =
-        FairShare.allows(sender.bytes + bytes, MAX_BYTES - all.bytes - bytes)
-            && (light || all.weightBytes + weight <= limitBytes);
+    boolean fits = hasMemoryFor(sender, bytes) && (light || all.weightBytes + weight <= limitBytes);
     if (fits) {
       count(sender, bytes, weight);
     }

@@ -8,6 +8,7 @@ import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves one client's link, on that link's loop. */
 public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final int MAX_OPEN_SCANS = 4;
+  private static final int MAX_READ_BYTES = Limits.MAX_KEYS_PER_READ * (Limits.MAX_KEY_BYTES + 64);
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
   private final Link<CacheMessage> link;
@@ -84,6 +86,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   @Override
   public void onDropped(long call) {
     shed(call);
+  }
+
+  /** A frame that is larger than any read is a write. */
+  @Override
+  public boolean wants(int bytes) {
+    return bytes <= MAX_READ_BYTES || shards.writeGate().hasMemoryFor(writer, bytes);
   }
 
   private void shed(long call) {

@@ -82,15 +82,15 @@ final class Surplus implements Scenario {
         Crowd light = new Crowd(run, "light", 1, 1)) {
       Outcomes reads = crowd.flood(1, NONE, NONE, read);
       run.expect("200 readers are answered or refused", reads.doneOr(OVERLOADED), reads.toString());
+      List<Key> keys = run.newKeys("large").limit(8).toList();
+      Outcomes writes = crowd.flood(1, NONE, NONE, Crowd.put(() -> anyOf(keys), value));
+      run.expect(
+          "200 writers are answered or refused", writes.doneOr(OVERLOADED), writes.toString());
       Timer stall = crowd.stallAfter(read);
       Outcomes beside = light.flood(1, NONE, phase(run), read);
       stall.cancel();
       run.expect("200 stalled readers block nobody", beside.doneOr(), beside.toString());
       run.figure("large_read_beside_stalled_max_ms", beside.doneMillisAt(100));
-      List<Key> keys = run.newKeys("large").limit(8).toList();
-      Outcomes writes = crowd.flood(1, NONE, NONE, Crowd.put(() -> anyOf(keys), value));
-      run.expect(
-          "200 writers are answered or refused", writes.doneOr(OVERLOADED), writes.toString());
     }
   }
 
