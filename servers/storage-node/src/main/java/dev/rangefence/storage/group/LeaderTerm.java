@@ -67,12 +67,22 @@ final class LeaderTerm {
 
   /** Like {@link Replica#submit}, but an applied outcome comes only once it may be acted on. */
   CompletableFuture<Outcome<Result>> submit(Command command) {
-    return replica
-        .submit(command)
-        .thenCompose(outcome ->
-            outcome instanceof Outcome.Applied
-                ? gate.pass().thenApply(_ -> outcome)
-                : CompletableFuture.completedFuture(outcome));
+    CompletableFuture<Outcome<Result>> submitted = replica.submit(command);
+    loop.execute(() -> prepare(command));
+    return submitted.thenCompose(outcome ->
+        outcome instanceof Outcome.Applied
+            ? gate.pass().thenApply(_ -> outcome)
+            : CompletableFuture.completedFuture(outcome));
+  }
+
+  private void prepare(Command command) {
+    try {
+      if (!over) {
+        machine.prepare(command);
+      }
+    } catch (UncheckedIOException | MalformedException damage) {
+      replica.reportDamage(damage);
+    }
   }
 
   /** Fails with a {@link StorageAdminException} unless the command is applied and accepted. */

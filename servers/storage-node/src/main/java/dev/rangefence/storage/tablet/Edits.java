@@ -19,20 +19,19 @@ import org.jspecify.annotations.Nullable;
 /** The changes to rows that some log entries make, which reach the engine as one atomic write. */
 final class Edits {
   private final Engine engine;
+  private final Heads stored;
   private final List<Engine.Edit> edits = new ArrayList<>();
   private final Map<Key, Optional<Head>> heads = new HashMap<>();
   private final Map<Key, Bytes> values = new HashMap<>();
 
-  Edits(Engine engine) {
+  Edits(Engine engine, Heads stored) {
+    this.stored = stored;
     this.engine = engine;
   }
 
   /** Sees these edits' own changes to single records. */
   @Nullable Head head(Key key) {
-    return heads
-        .computeIfAbsent(
-            key, _ -> Optional.ofNullable(Head.decodeOrNull(engine.get(Rows.row(Rows.HEAD, key)))))
-        .orElse(null);
+    return heads.computeIfAbsent(key, stored::take).orElse(null);
   }
 
   /** Whether the record is just what {@code change} makes it. Only then is its value read. */
@@ -70,6 +69,7 @@ final class Edits {
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
 
+  /** The caller has looked at its {@link #head}. */
   void forgetTombstone(Key key) {
     heads.put(key, Optional.empty());
     delete(Rows.row(Rows.HEAD, key));
@@ -77,6 +77,7 @@ final class Edits {
   }
 
   void deleteRecords(Interval interval) {
+    stored.clear();
     for (byte kind : new byte[] {Rows.HEAD, Rows.VALUE, Rows.TOMBSTONE}) {
       edits.add(new Engine.DeleteRange(Rows.start(kind, interval), Rows.end(kind, interval)));
     }

@@ -7,6 +7,7 @@ import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Command.Result;
+import dev.rangefence.store.Write;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   private final List<KeptRecords> kept = new ArrayList<>();
   private Tablets tablets = new Tablets();
   private @Nullable Engine engine;
+  private @Nullable Heads heads;
 
   public TabletMachine(int group, Engine.Opener engines, Consumer<Boolean> onLeading) {
     this.group = group;
@@ -60,6 +62,17 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     kept.remove(records);
   }
 
+  /**
+   * Does ahead of time the reading that {@code command} will need, since it may soon be applied.
+   */
+  public void prepare(Command command) {
+    if (command instanceof Command.Changes changes) {
+      for (Write write : changes.writes()) {
+        write.changes().forEach(change -> heads().lookUpEarly(change.key()));
+      }
+    }
+  }
+
   @Override
   public Codec<Command> codec() {
     return CODEC;
@@ -84,7 +97,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   @Override
   public List<Result> apply(List<Entry<Command>> entries) {
     List<Result> results = new ArrayList<>(entries.size());
-    Edits edits = new Edits(engine());
+    Edits edits = new Edits(engine(), heads());
     for (Entry<Command> entry : entries) {
       results.add(Rules.apply(entry.command(), group, tablets, edits));
       tablets.noteApplied(entry.index());
@@ -92,7 +105,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
       if (!(entry.command() instanceof Command.Changes) || results.size() == entries.size()) {
         tablets.store(edits);
         edits.commit();
-        edits = new Edits(engine());
+        edits = new Edits(engine(), heads());
       }
     }
     return results;
@@ -126,17 +139,23 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     if (engine != null) {
       engine.close();
       engine = null;
+      heads = null;
     }
     tablets = new Tablets();
   }
 
   private void load() throws IOException {
+    heads = new Heads(engine());
     try (Engine.View view = engine().view()) {
       tablets = Tablets.load(view);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
     }
+  }
+
+  private Heads heads() {
+    return requireNonNull(heads, "the machine is closed");
   }
 
   private Engine engine() {

@@ -121,6 +121,22 @@ final class TabletMachineTest {
   }
 
   @Test
+  void aHeadThatWasLookedUpEarlyDoesNotOutliveAChange() throws IOException {
+    Command late =
+        new Changes(List.of(Write.of(KEY, Version.of(new Token(5), 2), LARGE)), List.of());
+    Reply overtaken = new Written(new WriteResult.Fenced(new Token(5)));
+    one.prepare(late);
+    write(one, 5, 3, null);
+    assertThat(apply(one, late).replies()).containsExactly(overtaken);
+
+    Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+    one.snapshot().writeTo(snapshot);
+    two.prepare(late);
+    two.restore(snapshot);
+    assertThat(apply(two, late).replies()).containsExactly(overtaken);
+  }
+
+  @Test
   void anUnknownFormatIsRefused() throws IOException {
     one.close();
     try (Engine engine = engines.open(folder.resolve("one"))) {
