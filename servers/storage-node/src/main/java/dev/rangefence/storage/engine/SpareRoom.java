@@ -23,8 +23,12 @@ final class SpareRoom {
   private static final int LEAST_BYTES = 8 << 20;
   private static final int STEP_BYTES = 2 << 20;
 
+  /** A program that is still writing would take the room, so it is left to fail first. */
+  static final int PATIENT_STEPS = 5;
+
   private final Path file;
   private final DiskSpace disk;
+  private long stepsWithoutRoom;
 
   SpareRoom(Path folder, DiskSpace disk) {
     this.file = folder.resolve("spare-room");
@@ -34,10 +38,12 @@ final class SpareRoom {
   /** Takes one step towards the right size. Call it often, on a thread that may wait. */
   void tend(long unflushedBytes) {
     long wanted = Math.min(LEAST_BYTES + 2 * unflushedBytes, disk.reserveBytes() / 2);
+    long quarter = disk.reserveBytes() / 4;
+    stepsWithoutRoom = disk.freeBytes() < quarter ? stepsWithoutRoom + 1 : 0;
     try {
-      if (disk.exhausted()) {
+      if (stepsWithoutRoom > PATIENT_STEPS) {
         Files.deleteIfExists(file);
-      } else if (disk.freeBytes() / 2 > disk.reserveBytes() && file.toFile().length() < wanted) {
+      } else if (disk.freeBytes() > 3 * quarter && file.toFile().length() < wanted) {
         grow();
       }
     } catch (IOException e) {

@@ -140,6 +140,10 @@ final class RocksEngineTest {
     assertThat(folder.resolve("spare-room")).isNotEmptyFile();
     freeBytes = 0;
     disk.measure();
+    for (int i = 0; i < SpareRoom.PATIENT_STEPS; i++) {
+      spare.tend(0);
+    }
+    assertThat(folder.resolve("spare-room")).exists();
     spare.tend(0);
     assertThat(folder.resolve("spare-room")).doesNotExist();
   }
