@@ -22,7 +22,6 @@ import dev.rangefence.verify.history.Recorder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,7 +58,10 @@ public final class Load implements AutoCloseable {
   private final Loop loop = loops.next();
   private final List<RecordedClient> clients = new CopyOnWriteArrayList<>();
   private final List<Timer> streams = new CopyOnWriteArrayList<>();
-  private final Set<Retry> failing = ConcurrentHashMap.newKeySet();
+
+  /** What is being retried, each with the time of its latest failure. */
+  private final Map<Retry, Long> failing = new ConcurrentHashMap<>();
+
   private final Map<Reason, String> readFailures = new ConcurrentSkipListMap<>();
   private final AtomicInteger open = new AtomicInteger();
   private final Recorder recorder;
@@ -310,10 +312,15 @@ public final class Load implements AutoCloseable {
 
   private void end(List<Key> touched, boolean write, boolean answered, long startNanos) {
     if (!isPrompt(answered, startNanos)) {
-      touched.stream()
-          .map(key -> new Retry(key, write))
-          .filter(failing::add)
-          .forEach(this::retryLater);
+      touched.forEach(key ->
+          failing.compute(
+              new Retry(key, write),
+              (retry, latest) -> {
+                if (latest == null) {
+                  retryLater(retry);
+                }
+                return recorder.nanos();
+              }));
     }
     open.decrementAndGet();
   }
@@ -332,9 +339,10 @@ public final class Load implements AutoCloseable {
                   ? put(anyClient(), retry.key).thenApply(Load::wasAnswered)
                   : read(anyClient(), List.of(retry.key)).handle((_, failure) -> failure == null);
           answered.thenAccept(ok -> {
-            if (isPrompt(ok, startNanos)) {
-              failing.remove(retry);
-            } else {
+            // An outage ends only with an operation that began after its last failure.
+            boolean prompt = isPrompt(ok, startNanos);
+            if (failing.computeIfPresent(retry, (_, at) -> prompt && at < startNanos ? null : at)
+                != null) {
               retryLater(retry);
             }
           });
