@@ -19,6 +19,7 @@ import dev.rangefence.cache.session.MapWatchers;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.ReadSamples;
+import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -105,12 +106,12 @@ public final class Cache {
         loops.size() == settings.loops(), "a cache has the loops that its settings name");
     Cache cache = new Cache(settings, ownership, stores, loops, network, meters);
     CacheMeters.register(cache, settings, meters);
+    StatsGatherer stats = new StatsGatherer(ownership::runAside, cache::stats);
     server.serve(
         CacheMessage.PROTOCOL,
         loops,
         link ->
-            new ClientSession(
-                link, network, cache.shared, cache.shards, cache.watchers, cache::stats));
+            new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
     server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;

@@ -166,6 +166,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public void runAside(Runnable task) {
+    loop.execute(task);
+  }
+
+  @Override
   public RangeMap map() {
     return maps.map();
   }

@@ -31,6 +31,11 @@ public interface Ownership extends AutoCloseable {
    */
   @Nullable Version nextVersion(Tenure tenure, long position);
 
+  /** Runs a short task on a thread that serves no reads, if the server has one. */
+  default void runAside(Runnable task) {
+    task.run();
+  }
+
   /** The latest map that this server knows. */
   RangeMap map();
 

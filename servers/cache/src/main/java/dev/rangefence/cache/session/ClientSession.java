@@ -6,6 +6,7 @@ import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.cache.stats.StatsGatherer;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
@@ -24,7 +25,6 @@ import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
@@ -37,7 +37,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final Shared shared;
   private final Shards shards;
   private final MapWatchers watchers;
-  private final Supplier<CacheStats> stats;
+  private final StatsGatherer stats;
   private final ReadLeaseHolder holder;
   private final ClientPauses pauses;
   private final Permission permission = new Permission();
@@ -60,7 +60,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       Shared shared,
       Shards shards,
       MapWatchers watchers,
-      Supplier<CacheStats> stats) {
+      StatsGatherer stats) {
     this.link = link;
     this.shared = shared;
     this.shards = shards;
@@ -144,8 +144,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ ->
-          link.send(call, link.peer().mayReadEveryKey() ? stats.get() : stats.get().withoutKeys());
+          stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
     }
+  }
+
+  private void sendStats(long call, CacheStats all) {
+    link.send(call, link.peer().mayReadEveryKey() ? all : all.withoutKeys());
   }
 
   private void awaitMap(long call, Request.AwaitMap await) {
