@@ -1,5 +1,5 @@
 /*
- * One key, its owner and a client that reads its own copy with no message: rules R1 to R3 of
+ * One key, its owner and a client that reads its own copy with no message: rules R1 to R4 of
  * docs/protocol.md, and the recall in a move (L6). That the owner's value is storage's latest is
  * the result of ownership.pml, and is taken for granted here.
  *
@@ -26,6 +26,7 @@ byte stored;                  /* the number of the last write committed */
 /* ---- Owner ---- */
 mtype phase = Serving;
 byte ownLeaseLeft = OWNER_TERM;
+byte formerLeaseLeft;         /* of a lease that was given up, which the next owner outwaits */
 bool holder;                  /* the client may hold a lease on the key */
 byte holderLeft;              /* how long the client's leases can still last */
 bool writing;                 /* a write has arrived and is not resolved */
@@ -44,6 +45,7 @@ end:
   do
   :: d_step {
        runDown(ownLeaseLeft); runDown(holderLeft); runDown(recallLeft); runDown(leaseLeft);
+       runDown(formerLeaseLeft);
        askedAgo = (asking -> min(askedAgo + 1, TERM) : 0) }
   od
 }
@@ -88,7 +90,7 @@ active proctype Owner() {
   byte n;
 end:
   do
-  :: d_step { ownLeaseLeft < OWNER_TERM && phase != Gone -> ownLeaseLeft = OWNER_TERM }
+  :: d_step { ownLeaseLeft < OWNER_TERM -> ownLeaseLeft = OWNER_TERM }
   :: d_step { toOwner ? [Read, _] && nfull(toClient) -> toOwner ? _, _;
        if
        :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant)   /* R3: one step */
@@ -108,11 +110,16 @@ end:
        writing = true; recall() }
   :: d_step { writing && recallLeft == 0 && phase != Gone -> stored++; writing = false }
 
-  /* The range leaves, by a move (L6) or because the owner's lease ran out. */
+  /* The range leaves, by a move (L6) or with the owner's lease. The server may then get another. */
   :: d_step { phase == Serving && !writing && nfull(toClient) -> phase = Releasing; recall() }
   :: d_step { phase == Releasing && recallLeft == 0 -> phase = Gone }
-  :: d_step { phase != Gone && ownLeaseLeft == 0 -> phase = Gone }
-  :: d_step { phase == Gone && stored < WRITES -> stored++ }      /* The next owner writes. */
+  :: d_step { phase != Gone && nfull(toClient) ->
+       phase = Gone; formerLeaseLeft = ownLeaseLeft; ownLeaseLeft = 0;
+#ifndef BUG_ENDED_TENURE_KEEPS_LEASES
+       recall();                                                  /* R4 */
+#endif
+       recallLeft = 0 }
+  :: d_step { phase == Gone && formerLeaseLeft == 0 && stored < WRITES -> stored++ }  /* The next owner. */
   od
 }
 

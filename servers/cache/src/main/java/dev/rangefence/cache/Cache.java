@@ -211,6 +211,7 @@ public final class Cache {
 
     @Override
     public void ended(Interval interval) {
+      shared.leases().tenureEnded(interval);
       shards.tenureEnded(interval);
       donor.ended(interval);
     }

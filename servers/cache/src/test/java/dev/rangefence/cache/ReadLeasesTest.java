@@ -136,6 +136,18 @@ final class ReadLeasesTest extends Story {
   }
 
   @Test
+  void aTenureThatEndsWithNoReleaseRecallsItsKeysBeforeAnyExtension() {
+    await(holder.lease("k"));
+
+    a.owner().endTenure();
+
+    assertThat(((Reply.Pong) await(holder.call(new Request.Ping()))).leaseNanos()).isPositive();
+    assertThat(holder.recalls)
+        .singleElement()
+        .satisfies(recall -> assertThat(recall.keyHashes()).contains(Key.of("k").hashCode()));
+  }
+
+  @Test
   void aClientThatHasLostItsRightToReadCannotKeepItsLeasesAliveByPinging() {
     await(holder.lease("k"));
     assertThat(((Reply.Pong) await(holder.call(new Request.Ping()))).leaseNanos()).isPositive();

@@ -58,7 +58,7 @@ public final class ReadLeaseHolder {
 
   // The next recall, guarded by this object's lock.
   private final LongQueue unsent = new LongQueue();
-  private @Nullable CompletableFuture<Void> unsentDone;
+  private volatile @Nullable CompletableFuture<Void> unsentDone;
 
   private long lastNumber;
   private long expiryNanos;
@@ -98,9 +98,12 @@ public final class ReadLeaseHolder {
     return true;
   }
 
-  /** Moves the expiry forward for a reply that is about to be sent, and returns its lease time. */
+  /**
+   * Moves the expiry forward for a reply that is about to be sent, and returns its lease time. That
+   * is none while a recall has yet to be sent, which may be from an earlier lease's end (R4).
+   */
   public long extend(long ownerNanosLeft) {
-    if (!active || ownerNanosLeft <= 0) {
+    if (!active || ownerNanosLeft <= 0 || unsentDone != null) {
       return 0;
     }
     long nowNanos = loop.clock().nanos();

@@ -80,6 +80,15 @@ public final class ReadLeases {
             .toArray(CompletableFuture[]::new));
   }
 
+  /**
+   * A tenure may end with no release, while its read leases still run. Nobody waits for this
+   * recall, as the next owner outwaits them, but without it this server's next lease would extend
+   * them (R4).
+   */
+  public void tenureEnded(Interval interval) {
+    recall(interval);
+  }
+
   /** The number of pairs of key and holder. */
   public long count() {
     return count.sum();

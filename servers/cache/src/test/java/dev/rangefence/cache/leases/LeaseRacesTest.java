@@ -1,8 +1,10 @@
 package dev.rangefence.cache.leases;
 
 import static dev.rangefence.testkit.Races.require;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.stats.Counters;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
@@ -27,6 +29,20 @@ final class LeaseRacesTest {
           () -> outcomes[1] = !table.block(KEY).isDone());
       require(!outcomes[0] || outcomes[1], "the write waits for the holder");
     });
+  }
+
+  @Test
+  void noReplyExtendsLeasesAheadOfARecallThatWaitsForTheLoop() {
+    ReadLeases table = new ReadLeases(1 << 20);
+    Races.HeldLoop loop = new Races.HeldLoop();
+    ReadLeaseHolder holder = new ReadLeaseHolder(table, new IdleLink(loop), new Counters());
+    holder.register(KEY);
+
+    table.tenureEnded(Interval.ALL);
+
+    assertThat(holder.extend(ReadLeaseHolder.TERM_NANOS)).isZero();
+    loop.drain();
+    assertThat(holder.extend(ReadLeaseHolder.TERM_NANOS)).isPositive();
   }
 
   @Test
