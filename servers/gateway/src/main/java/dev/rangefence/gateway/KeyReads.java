@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read whose values do not fit drops them and only adds up their sizes. It then waits for that
  * much memory, within its time limit, and reads again. No later read may take memory meanwhile,
- * since its reply could not leave before this one's.
+ * since its reply could not leave before this one's. A read that is likely to be large gets its
+ * memory, and its turn among the {@link LargeReads}, before it fetches anything.
  */
 final class KeyReads {
   /** Smaller values cost less to copy twice than to give a buffer of their own. */
   private static final int OWN_BUFFER_BYTES = 1024;
 
-  private static final int LARGE_REPLY_BYTES = 1 << 20;
   private static final long ROOM_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final String NO_ROOM = "the gateway has no memory left for replies";
   private static final Resp NULL = new Resp.Null();
@@ -37,6 +37,7 @@ final class KeyReads {
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final Queue<Reading> waiting = new PriorityQueue<>(comparingLong(read -> read.number));
+  private final Runnable startWaiting = this::startWaiting;
   private boolean willPoll;
   private long lastNumber;
   private int running;
@@ -51,19 +52,40 @@ final class KeyReads {
   /** The future fails only for a bug. */
   CompletableFuture<Resp> start(DataCommand.Read read, Duration timeout) {
     Reading reading = new Reading(read, context.clock().nanos() + timeout.toNanos());
-    boolean isFirst = running++ == 0;
-    // A pipeline of large values would otherwise fetch far more than it is allowed to keep.
-    boolean looksLarge = read.showsValues() && lastReplyBytes > LARGE_REPLY_BYTES;
-    if (!looksLarge || reading.hold(lastReplyBytes) || isFirst) {
+    long likelyBytes = context.largeReads().knownBytes(read.keys());
+    if (running++ > 0 && read.showsValues()) {
+      likelyBytes = Math.max(likelyBytes, lastReplyBytes); // It is part of a pipeline.
+    }
+    if (likelyBytes < LargeReads.LARGE_BYTES) {
+      reading.ask(timeout);
+    } else if (!read.showsValues() && context.largeReads().admits(startWaiting)) {
+      reading.awaitedBytes = likelyBytes;
       reading.ask(timeout);
     } else {
-      reading.awaitRoom(lastReplyBytes);
+      // A guess may be out of date, so it must not ask for more than the read could get.
+      long bytes = Math.min(likelyBytes, LargeReads.MAX_FETCHING_BYTES);
+      reading.awaitRoom(memory.couldEverTake(bytes) ? bytes : 0);
     }
     return reading.reply;
   }
 
+  private void startWaiting() {
+    while (!waiting.isEmpty()) {
+      Reading first = waiting.element();
+      long leftNanos = first.deadlineNanos - context.clock().nanos();
+      if (leftNanos <= 0 || !channel.isActive()) {
+        waiting.remove().finish(Failures.unavailable(NO_ROOM));
+      } else if (context.largeReads().admits(startWaiting) && first.hold(first.awaitedBytes)) {
+        waiting.remove().ask(Duration.ofNanos(leftNanos));
+      } else {
+        pollSoon();
+        return;
+      }
+    }
+  }
+
   private void pollSoon() {
-    if (!willPoll && !waiting.isEmpty()) {
+    if (!willPoll) {
       willPoll = true;
       Future<?> _ = channel.eventLoop().schedule(this::poll, ROOM_POLL_NANOS, TimeUnit.NANOSECONDS);
     }
@@ -71,18 +93,7 @@ final class KeyReads {
 
   private void poll() {
     willPoll = false;
-    while (!waiting.isEmpty()) {
-      Reading first = waiting.element();
-      long leftNanos = first.deadlineNanos - context.clock().nanos();
-      if (leftNanos <= 0 || !channel.isActive()) {
-        waiting.remove().finish(Failures.unavailable(NO_ROOM));
-      } else if (first.hold(first.awaitedBytes)) {
-        waiting.remove().ask(Duration.ofNanos(leftNanos));
-      } else {
-        break;
-      }
-    }
-    pollSoon();
+    startWaiting();
   }
 
   private final class Reading implements ProvisionalReader, Answers {
@@ -110,6 +121,7 @@ final class KeyReads {
     }
 
     void ask(Duration timeout) {
+      context.largeReads().started(awaitedBytes);
       Future<?> _ =
           context
               .client()
@@ -121,6 +133,7 @@ final class KeyReads {
     @Override
     public void found(int index, Version version, ByteBuffer value) {
       versions[index] = version.value();
+      context.largeReads().note(read.keys().get(index), value.remaining());
       if (!read.showsValues()) {
         return;
       }
@@ -146,7 +159,7 @@ final class KeyReads {
     }
 
     boolean hold(long bytes) {
-      if (bytes <= heldBytes) {
+      if (bytes <= heldBytes || !read.showsValues()) {
         return true;
       }
       boolean inTurn = waiting.isEmpty() || waiting.element().number >= number;
@@ -158,6 +171,7 @@ final class KeyReads {
     @Override
     public void missing(int index) {
       versions[index] = 0;
+      context.largeReads().note(read.keys().get(index), 0);
     }
 
     @Override
@@ -183,11 +197,12 @@ final class KeyReads {
     }
 
     private boolean onEnd(@Nullable Throwable failure) {
+      context.largeReads().ended(awaitedBytes);
       if (failure != null) {
         dropValues();
         return finish(Failures.ofRead(failure));
       }
-      lastReplyBytes = read.showsValues() ? neededBytes : lastReplyBytes;
+      lastReplyBytes = neededBytes;
       if (!lacksRoom) {
         Resp found = read.reply().apply(this);
         return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes));
@@ -204,7 +219,7 @@ final class KeyReads {
     void awaitRoom(long bytes) {
       awaitedBytes = bytes;
       waiting.add(this);
-      pollSoon();
+      startWaiting();
     }
 
     boolean finish(Resp answer) {

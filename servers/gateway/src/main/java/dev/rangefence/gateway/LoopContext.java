@@ -16,4 +16,5 @@ record LoopContext(
     Clock clock,
     @Nullable Accounts accounts,
     MemoryPool memory,
+    LargeReads largeReads,
     GatewayMeters meters) {}

@@ -1,0 +1,69 @@
+package dev.rangefence.gateway;
+
+import dev.rangefence.core.Key;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+
+/**
+ * Lets one thread fetch only a few large values at a time, and has its connections take turns. They
+ * share one link to each server, on which a small answer waits behind all that was asked for
+ * earlier. A value is known to be large only if it was when last seen.
+ */
+final class LargeReads {
+  static final int LARGE_BYTES = 1 << 20;
+  static final long MAX_FETCHING_BYTES = 32 << 20;
+
+  private static final int MAX_KEYS = 1024;
+
+  private final SequencedMap<Key, Integer> sizes = new LinkedHashMap<>();
+  private final SequencedSet<Runnable> line = new LinkedHashSet<>();
+  private long fetchingBytes;
+  private boolean calling;
+
+  void note(Key key, int valueBytes) {
+    if (valueBytes >= LARGE_BYTES) {
+      sizes.putLast(key, valueBytes);
+      if (sizes.size() > MAX_KEYS) {
+        sizes.pollFirstEntry();
+      }
+    } else if (!sizes.isEmpty()) {
+      sizes.remove(key);
+    }
+  }
+
+  /** The sum of those values that are known to be large. */
+  long knownBytes(List<Key> keys) {
+    long bytes = 0;
+    for (int i = 0; i < keys.size() && !sizes.isEmpty(); i++) {
+      bytes += sizes.getOrDefault(keys.get(i), 0);
+    }
+    return bytes;
+  }
+
+  /** Whether a large read may start now. If not, {@code askAgain} is run in its turn. */
+  boolean admits(Runnable askAgain) {
+    if (fetchingBytes < MAX_FETCHING_BYTES) {
+      return true;
+    }
+    line.add(askAgain);
+    return false;
+  }
+
+  void started(long bytes) {
+    fetchingBytes += bytes;
+  }
+
+  void ended(long bytes) {
+    fetchingBytes -= bytes;
+    if (!calling) {
+      calling = true; // A read of leased copies ends inside the call that starts it.
+      while (fetchingBytes < MAX_FETCHING_BYTES && !line.isEmpty()) {
+        line.removeFirst().run();
+      }
+      calling = false;
+    }
+  }
+}
