@@ -21,6 +21,9 @@ abstract class Call {
   long queuedNanos;
   long fastestNanos;
 
+  /** Its connection's count of ticks when it began to wait. */
+  int queuedTick;
+
   /** Called once, at the moment of sending. */
   abstract Request send();
 

@@ -169,6 +169,7 @@ final class Connection implements Receiver<CacheMessage> {
       call.onLost(problem);
       return;
     }
+    call.queuedTick = ticks;
     queue.add(call);
     onWritable();
     beBusy();
@@ -322,6 +323,7 @@ final class Connection implements Receiver<CacheMessage> {
       writes.waiting().removeIf(Call::abandoned);
       sent.values().removeIf(Connection::purge);
     }
+    window.backlogIs(waitingReads.isEmpty() ? 0 : ticks - waitingReads.element().queuedTick);
     boolean leasesInUse = leases.tick();
     boolean expecting =
         state == State.CONNECTING

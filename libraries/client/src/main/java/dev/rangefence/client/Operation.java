@@ -18,7 +18,7 @@ abstract class Operation<T> {
   /** The bytes of the values that have arrived for it so far. */
   long gatheredBytes;
 
-  /** Null unless it is a read that a server has turned away for overload. */
+  /** Null unless it is a read that has been held back for overload. */
   RetryWindow.@Nullable Ticket ticket;
 
   // The links of OpenOperations' list.
@@ -59,6 +59,10 @@ abstract class Operation<T> {
     if (owner != null) {
       owner.gather(this, bytes);
     }
+  }
+
+  final boolean hasPlace() {
+    return ticket != null && ticket.isPlaced();
   }
 
   /**

@@ -17,6 +17,9 @@ import java.util.Queue;
  *   <li>A full request leaves if few enough are unanswered. That number grows while replies are on
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
+ *
+ * <p>If requests wait here for half a second, the link is <em>swamped</em>. Further reads are then
+ * paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
  */
 final class ReadWindow {
   /**
@@ -37,6 +40,8 @@ final class ReadWindow {
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
+  private static final int SWAMPED_TICKS = 25;
+
   private record Read(long call, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
@@ -44,6 +49,8 @@ final class ReadWindow {
   private long fastestReplyNanos = -1;
   private long usualWaitNanos;
   private int meanAnswerBytes;
+  private int backlogTicks;
+  private boolean swamped;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
   int keysPerRequest() {
@@ -92,6 +99,21 @@ final class ReadWindow {
   /** A moving mean of the waits for the first replies to reads. */
   long usualWaitNanos() {
     return usualWaitNanos;
+  }
+
+  /** Takes how many ticks the oldest request that has not left has waited. */
+  void backlogIs(int ticks) {
+    backlogTicks = ticks;
+    swamped |= ticks >= SWAMPED_TICKS;
+  }
+
+  boolean isSwamped() {
+    return swamped;
+  }
+
+  /** Nothing is held back elsewhere, so it is swamped only for as long as its backlog stands. */
+  void calmDown() {
+    swamped = backlogTicks > 0;
   }
 
   void answered(int valueBytes) {

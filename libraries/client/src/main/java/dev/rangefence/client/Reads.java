@@ -34,6 +34,9 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
+  private static final Failure BACKUPS_FULL =
+      new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
+
   /**
    * One attempt at one key or page, for one round of a query.
    *
@@ -129,6 +132,11 @@ final class Reads {
     Key key = query.set().key(slot);
     Connection owner = router.owner(key);
     if (owner != null && owner.problem() == null && !avoidOwner) {
+      if (owner.window().isSwamped() && mustWait(owner, query)) {
+        Failure behind = new Failure(Reason.OVERLOADED, owner.address() + " is far behind");
+        holdBack(query, slot, refusals, behind);
+        return;
+      }
       ask(owner, false, query, slot, refusals);
       if (owner.isSlow()) {
         askSecond(owner, query, slot);
@@ -139,10 +147,23 @@ final class Reads {
     if (backup == null) {
       router.awaitRoute(query, owner, () -> route(query, slot, refusals, false));
     } else if (keysAtBackups >= MAX_KEYS_AT_BACKUPS) {
-      retries.backOff(refusals, () -> route(query, slot, refusals + 1, false));
+      holdBack(query, slot, refusals, BACKUPS_FULL);
     } else {
       ask(backup, true, query, slot, refusals);
     }
+  }
+
+  /** A swamped link takes only reads with a place, until none has to wait for one. */
+  private boolean mustWait(Connection swamped, Query<?> query) {
+    if (retryWindow.isCalm()) {
+      swamped.window().calmDown();
+    }
+    return swamped.window().isSwamped() && !query.hasPlace();
+  }
+
+  private void holdBack(Query<?> query, int slot, int refusals, Failure overload) {
+    query.obstacle = overload;
+    retryWindow.retry(query, overload, refusals, () -> route(query, slot, refusals + 1, false));
   }
 
   private void ask(Connection server, boolean backup, Query<?> query, int slot, int refusals) {
@@ -183,12 +204,7 @@ final class Reads {
         counters.redirects.increment();
         router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
       }
-      case OVERLOADED ->
-          retryWindow.retry(
-              want.query,
-              failure,
-              want.refusals,
-              () -> route(want.query, want.slot, want.refusals + 1, false));
+      case OVERLOADED -> holdBack(want.query, want.slot, want.refusals, failure);
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
         boolean avoidOwner = !backup;
@@ -264,7 +280,7 @@ final class Reads {
       }
       wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), copy != null));
       asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
-      if (query.ticket != null && query.ticket.isPlaced()) {
+      if (query.hasPlace()) {
         asks.markRetried();
       }
     }

@@ -95,6 +95,11 @@ final class RetryWindow {
     turnedAway = 0;
   }
 
+  /** Whether no read waits for a place, or has lately been refused one. */
+  boolean isCalm() {
+    return line.isEmpty() && loop.clock().nanos() - refusingUntilNanos >= 0;
+  }
+
   private boolean hasPlace() {
     return line.isEmpty() && placedBytes < limitBytes;
   }

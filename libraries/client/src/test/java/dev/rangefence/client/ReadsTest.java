@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -374,5 +375,24 @@ class ReadsTest {
         .flatMap(Page::items)
         .map(item -> item.value().toUtf8())
         .containsExactlyInAnyOrder("ex", "why", "zed");
+  }
+
+  @Test
+  void readsThatOutrunTheirServerAreRefusedAndNotLeftToTimeOut() {
+    world.wires().delay("*", "app", ofMillis(60));
+    List<Key> keys = IntStream.range(0, 64).mapToObj(i -> Key.of("k" + i)).toList();
+    List<CompletableFuture<String>> outcomes = new ArrayList<>();
+    for (int i = 0; i < 2500; i++) {
+      outcomes.add(
+          client
+              .getAllAsync(keys, ofSeconds(3))
+              .handle((answers, failure) ->
+                  failure instanceof ReadException refusal ? refusal.reason().name() : "done"));
+      world.runFor(ofMillis(3));
+    }
+    world.runFor(ofSeconds(4));
+
+    assertThat(outcomes.stream().map(CompletableFuture::join).distinct())
+        .containsExactlyInAnyOrder("done", "OVERLOADED");
   }
 }

@@ -98,7 +98,7 @@ final class Surplus implements Scenario {
     Action put = writing(run);
     try (Crowd crowd = new Crowd(run, "crowd", 16, CROWD_THREADS)) {
       Duration time = phase(run);
-      double capacity = crowd.flood(32, time.dividedBy(2), time, put).donePerSecond();
+      double capacity = crowd.flood(32, time, time.dividedBy(2), put).donePerSecond();
       // The first refusals take a while, since a write may wait out a burst.
       Outcomes writes =
           besideHits(
@@ -135,12 +135,13 @@ final class Surplus implements Scenario {
     Action read = reading(() -> Stream.generate(() -> anyOf(keys)).limit(8).toList(), value);
     try (Crowd crowd = new Crowd(run, "crowd", 16, CROWD_THREADS)) {
       Duration time = phase(run);
-      double capacity = crowd.flood(8, time, time, read).donePerSecond();
-      report(
-          run,
-          "misses",
-          capacity,
-          crowd.await(crowd.offer(TIMES_CAPACITY * capacity, time.dividedBy(2), time, read)));
+      Duration half = time.dividedBy(2);
+      double capacity = crowd.flood(16, time.plus(half), half, read).donePerSecond();
+      Outcomes reads = crowd.await(crowd.offer(TIMES_CAPACITY * capacity, half, half, read));
+      // The servers' code may still have been compiling the first time.
+      double afterwards = crowd.flood(16, half.dividedBy(2), half, read).donePerSecond();
+      run.figure("misses_capacity_afterwards_per_second", afterwards);
+      report(run, "misses", capacity, reads);
     }
   }
 
