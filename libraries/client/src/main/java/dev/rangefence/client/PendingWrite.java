@@ -6,6 +6,7 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Transaction;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It is either <em>unsent</em> or <em>in doubt</em>. Sending puts it in doubt, and only the
  * server's refusal of that very attempt makes it unsent again. It is sent only while unsent, so at
  * most one attempt can ever be applied (C8). If it ends with no answer, it is refused if unsent and
- * unknown if in doubt. It is never sent to a silent owner: it waits for the next one instead.
+ * unknown if in doubt. It is never sent to a silent owner: it waits for the next one instead. Nor
+ * is it sent to a busy one with so little time left that its outcome would likely be unknown.
  */
 final class PendingWrite<T> extends Operation<T> {
   /** What all of a client's writes work with. */
@@ -36,6 +38,11 @@ final class PendingWrite<T> extends Operation<T> {
   private @Nullable Connection heldAt;
 
   private long heldSinceNanos;
+
+  /** The server that has kept it waiting and then refused it, and the time that may take again. */
+  private @Nullable Connection keptAt;
+
+  private long neededNanos;
 
   PendingWrite(
       Context context,
@@ -105,6 +112,10 @@ final class PendingWrite<T> extends Operation<T> {
           && !done()
           && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
+      } else if (connection.equals(keptAt)
+          && !done()
+          && deadlineNanos - context.clock.nanos() < neededNanos) {
+        fail(Objects.requireNonNull(obstacle));
       }
     }
 
@@ -149,7 +160,11 @@ final class PendingWrite<T> extends Operation<T> {
           onHeld(sentNanos);
           start();
         }
-        case UNAVAILABLE -> context.retries.backOff(refusals++, PendingWrite.this::start);
+        case UNAVAILABLE -> {
+          keptAt = connection;
+          neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
+          context.retries.backOff(refusals++, PendingWrite.this::start);
+        }
         case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> fail(failure);
       }
     }

@@ -47,6 +47,7 @@ final class FakeCluster {
   final SimProcess app = world.process("app", Role.CLIENT);
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
+  Duration refusalsTake = Duration.ZERO;
 
   private final List<CacheServer> servers = new ArrayList<>();
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
@@ -148,7 +149,12 @@ final class FakeCluster {
       } else if (message instanceof Request.Ping) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
       } else if (refusing.containsKey(name)) {
-        link.send(call, new Reply.Refused(refusing.get(name), map.epoch()));
+        Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
+        if (refusalsTake.isZero()) {
+          link.send(call, refusal);
+        } else {
+          link.loop().schedule(refusalsTake, () -> link.send(call, refusal));
+        }
       } else if (message instanceof Request.Read read) {
         // One reply a key, last key first: the client must put them in order.
         for (int i = read.asks().size() - 1; i >= 0; i--) {

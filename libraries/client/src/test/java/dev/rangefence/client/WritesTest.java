@@ -140,6 +140,17 @@ class WritesTest {
   }
 
   @Test
+  void aWriteThatIsKeptWaitingAndRefusedAgainAndAgainEndsAsRefused() {
+    cluster.refusing.put("a", Refusal.UNAVAILABLE);
+    cluster.refusalsTake = ofSeconds(1);
+
+    List<CompletableFuture<WriteOutcome>> outcomes =
+        Stream.generate(this::write).limit(50).toList();
+
+    assertThat(outcomes).allMatch(outcome -> world.await(outcome) instanceof Refused);
+  }
+
+  @Test
   void anOversizedValueIsRefusedAtOnce() {
     Bytes huge = Bytes.wrap(new byte[Limits.MAX_VALUE_BYTES + 1]);
 

@@ -80,7 +80,14 @@ final class Commit {
   }
 
   private void attempt() {
-    Futures.whenDone(shard.store().write(write), shard.loop(), (result, _) -> decide(result));
+    long sentNanos = shard.loop().clock().nanos();
+    Futures.whenDone(
+        shard.store().write(write),
+        shard.loop(),
+        (result, _) -> {
+          shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
+          decide(result);
+        });
   }
 
   private void decide(@Nullable WriteResult result) {

@@ -42,6 +42,7 @@ final class Shard {
   private final Claims claims = new Claims();
   private final Writes writes = new Writes(this);
   private final Listings listings;
+  private final WriteGate writeGate;
   private boolean closed;
 
   Shard(
@@ -50,7 +51,9 @@ final class Shard {
       Store store,
       Partition partition,
       long keySetBytes,
-      ListingMemory listingMemory) {
+      ListingMemory listingMemory,
+      WriteGate writeGate) {
+    this.writeGate = writeGate;
     this.shared = shared;
     this.loop = loop;
     this.store = store;
@@ -195,6 +198,10 @@ final class Shard {
 
   Writes writes() {
     return writes;
+  }
+
+  WriteGate writeGate() {
+    return writeGate;
   }
 
   Listings listings() {

@@ -64,7 +64,8 @@ public final class Shards {
               stores.open(loop),
               shared.entries().partition(shards.size()),
               keySetBytes / loops.size(),
-              listingMemory));
+              listingMemory,
+              writeGate));
     }
   }
 
@@ -169,7 +170,7 @@ public final class Shards {
     Consumer<Reply> counted =
         reply -> {
           shared.writeLatencies().stop(startNanos);
-          writeGate.leave(sender, bytes, startNanos, shared.clock().nanos());
+          writeGate.leave(sender, bytes);
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));

@@ -54,13 +54,18 @@ public final class WriteGate {
     return fits;
   }
 
-  synchronized void leave(Sender sender, long bytes, long enteredNanos, long nowNanos) {
-    long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
-    count(sender, -bytes, -weight);
-    if (nowNanos - enteredNanos <= SLOW_NANOS) {
-      limitBytes = Math.min(MAX_BYTES, limitBytes + weight / GROWTH_DIVISOR);
-    } else if (enteredNanos - shrunkNanos >= 0) {
-      // Once a round: the writes that entered before the last change say nothing about it.
+  synchronized void leave(Sender sender, long bytes) {
+    count(sender, -bytes, -Math.min(bytes, MAX_WEIGHT_BYTES));
+  }
+
+  /**
+   * Only the wait for storage counts. Writes that queue for one hot key say nothing of the rest.
+   */
+  synchronized void storageAnswered(long bytes, long sentNanos, long nowNanos) {
+    if (nowNanos - sentNanos <= SLOW_NANOS) {
+      limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / GROWTH_DIVISOR);
+    } else if (sentNanos - shrunkNanos >= 0) {
+      // Once a round: the writes that were sent before the last change say nothing about it.
       shrunkNanos = nowNanos;
       limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - limitBytes / 4);
     }

@@ -25,7 +25,8 @@ class WriteGateTest {
   private int round(long tookNanos) {
     int entered = flood();
     for (int i = 0; i < entered; i++) {
-      gate.leave(heavy, BYTES, nowNanos, nowNanos + tookNanos);
+      gate.storageAnswered(BYTES, nowNanos, nowNanos + tookNanos);
+      gate.leave(heavy, BYTES);
     }
     nowNanos += tookNanos;
     return entered;
