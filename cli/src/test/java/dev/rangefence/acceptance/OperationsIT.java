@@ -64,7 +64,7 @@ class OperationsIT {
     LocalNode cache = CLUSTER.node("cache-1");
     CLUSTER
         .nodes()
-        .forEach(node -> assertThat(Web.get(node.http("/health")).body()).startsWith("up\n"));
+        .forEach(node -> assertThat(Web.get(node.http("/health")).body()).isEqualTo("up\n"));
 
     CLUSTER.node("controller-1").kill();
     Waiting.sleep(Duration.ofSeconds(3)); // Its term is over, and storage renews its lease (L10).

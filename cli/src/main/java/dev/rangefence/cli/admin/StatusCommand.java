@@ -1,6 +1,8 @@
 package dev.rangefence.cli.admin;
 
 import static dev.rangefence.launcher.Output.label;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
@@ -69,9 +71,11 @@ public final class StatusCommand extends TargetedCommand {
     List<Node> nodes = status == null || target.isLocal() ? localNodes() : remoteNodes(status);
     Integer tablets = storage == null ? null : storage.tablets().size();
     String clusterId = target.access().clusterId().orElse(null);
+    List<String> problems =
+        status == null || storage == null ? List.of(problem) : problemsOf(status, storage);
     Report report =
         status == null
-            ? new Report(nodes, null, tablets, null, null, null, clusterId, List.of(problem))
+            ? new Report(nodes, null, tablets, null, null, null, clusterId, problems)
             : new Report(
                 nodes,
                 status.ranges(),
@@ -80,18 +84,41 @@ public final class StatusCommand extends TargetedCommand {
                 status.unsettledRanges(),
                 status.sharderOn(),
                 clusterId,
-                storage == null ? List.of(problem) : storage.problems());
+                problems);
     if (json) {
       Output.json(report);
     } else {
       print(report);
       if (storage != null) {
-        storage.problems().forEach(each -> System.out.println("problem: " + each));
+        problems.forEach(each -> System.out.println("problem: " + each));
       }
     }
     if (status == null || storage == null) {
       throw new CommandFailure(Exit.NO, problem);
     }
+  }
+
+  /** Storage puts its own zones right. Where controllers run is the operator's choice. */
+  private List<String> problemsOf(ClusterStatus status, StorageOverview overview) {
+    List<String> problems = new ArrayList<>(overview.problems());
+    List<CompletableFuture<String>> zones =
+        status.controllers().stream()
+            .map(at ->
+                target.access().about(at).handle((about, _) -> about == null ? "" : about.zone()))
+            .toList();
+    zones.stream()
+        .map(zone -> zone.completeOnTimeout("", 1, TimeUnit.SECONDS).join())
+        .collect(groupingBy(zone -> zone, counting()))
+        .forEach((zone, count) -> {
+          if (!zone.isEmpty() && 2 * count >= zones.size()) {
+            problems.add(
+                "without zone "
+                    + zone
+                    + " the controllers have no majority: replace some of its "
+                    + count);
+          }
+        });
+    return problems;
   }
 
   private void askControllers() {

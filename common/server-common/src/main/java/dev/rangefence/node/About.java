@@ -29,6 +29,7 @@ public sealed interface About {
       String cluster,
       String name,
       Role role,
+      String zone,
       long pid,
       State state,
       @AtMost(MOST_LISTED) List<String> problems,

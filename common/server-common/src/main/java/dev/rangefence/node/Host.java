@@ -25,6 +25,9 @@ public interface Host {
     return identity().cluster();
   }
 
+  /** Empty unless the operator has named one. */
+  String zone();
+
   /** Where others reach this node. Behind a proxy it is not where the node listens. */
   Address address();
 

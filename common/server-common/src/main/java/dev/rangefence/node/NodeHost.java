@@ -59,6 +59,11 @@ public final class NodeHost implements Host, AutoCloseable {
   }
 
   @Override
+  public String zone() {
+    return settings.zone();
+  }
+
+  @Override
   public Address address() {
     return settings.advertise();
   }
@@ -156,6 +161,7 @@ public final class NodeHost implements Host, AutoCloseable {
         clusterName(),
         name(),
         identity().role(),
+        zone(),
         ProcessHandle.current().pid(),
         state(checksAreIn && problems.isEmpty()),
         some(Stream.concat(problems.stream(), lines(notes)).toList()),

@@ -36,6 +36,7 @@ public final class LinkedBuilder {
   private Address advertise;
   private long memoryBytes = CacheSettings.defaults().memoryBytes();
   private int threads = Math.min(2, CacheSettings.defaults().loops());
+  private String zone = "";
   private Security security = Security.none();
   private MeterRegistry meters = new CompositeMeterRegistry();
   private Consumer<ClientBuilder> clientOptions = _ -> {};
@@ -56,6 +57,12 @@ public final class LinkedBuilder {
   /** The {@code HOST:PORT} at which peers reach this server, if not the one that it listens on. */
   public LinkedBuilder advertise(String address) {
     advertise = Address.parse(address);
+    return this;
+  }
+
+  /** The rack or data centre, so that this server's keys get their backup in another. */
+  public LinkedBuilder zone(String zone) {
+    this.zone = zone;
     return this;
   }
 
@@ -119,7 +126,8 @@ public final class LinkedBuilder {
 
     NodeHost host =
         new NodeHost(
-            new HostSettings(identity, security, listen, advertise, cluster.controllers()), meters);
+            new HostSettings(identity, security, listen, advertise, cluster.controllers(), zone),
+            meters);
     try {
       host.server();
       CacheNode node =

@@ -74,6 +74,7 @@ public final class CacheNode implements RunningNode {
         new OwnerAgent(
             host.name(),
             host.address(),
+            host.zone(),
             host.controllers(),
             host.network(),
             host.server(),

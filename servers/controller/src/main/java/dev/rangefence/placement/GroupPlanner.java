@@ -20,8 +20,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps as many groups as there are nodes, each with three replicas, spread evenly. A replica is
- * replaced by adding the new one first, so a group never has fewer copies for placement's sake.
+ * Keeps as many groups as there are nodes, each with three replicas, in as many zones as possible
+ * and otherwise spread evenly. A replica is replaced by adding the new one first, so a group never
+ * has fewer copies for placement's sake.
  */
 final class GroupPlanner {
   private static final int FIRST_TABLETS_PER_GROUP = 8;
@@ -109,7 +110,7 @@ final class GroupPlanner {
     for (List<Interval> seed : seeds) {
       List<String> members = new ArrayList<>();
       while (members.size() < Math.min(GroupPlan.COPIES, load.size())) {
-        members.add(recruit(members).orElseThrow());
+        members.add(recruit(members, null).orElseThrow());
       }
       // The first member tends to win the first election.
       Collections.rotate(members, -groups.size());
@@ -206,26 +207,39 @@ final class GroupPlanner {
       String leaving = unwanted.orElse(group.members().getFirst());
       decide(new GroupPlan(group.id(), group.stage(), group.members(), leaving, List.of()));
     } else if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
-      recruit(group.members()).ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));
+      recruit(group.members(), unwanted.orElse(null))
+          .ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));
     }
   }
 
-  /** Moves replicas from nodes with many to nodes with few, but never while anything is amiss. */
+  /** Moves replicas to further zones, or to nodes with few, but never while anything is amiss. */
   private void spread() {
     if (!allUp()) {
       return;
     }
     for (GroupPlan group : idleGroups()) {
       if (group.stage() == Stage.ACTIVE && reports.isWhole(group)) {
-        String fullest = Collections.max(group.members(), Comparator.comparingInt(this::loadOf));
-        if (emptiest(group.members())
-            .filter(node -> loadOf(node) + 1 < loadOf(fullest))
-            .isPresent()) {
-          load.merge(fullest, -1, Integer::sum);
-          decide(group.with(recruit(group.members()).orElseThrow(), fullest));
-        }
+        group.members().stream()
+            .sorted(Comparator.comparingInt(this::loadOf).reversed())
+            .filter(member -> isBetterElsewhere(member, group.members()))
+            .findFirst()
+            .ifPresent(leaving -> {
+              String recruit = recruit(group.members(), leaving).orElseThrow();
+              load.merge(leaving, -1, Integer::sum);
+              decide(group.with(recruit, leaving));
+            });
       }
     }
+  }
+
+  private boolean isBetterElsewhere(String member, List<String> members) {
+    return bestFor(members, member)
+        .filter(node -> {
+          long now = neighbours(member, members, member);
+          long then = neighbours(node, members, member);
+          return then < now || (then == now && loadOf(node) + 1 < loadOf(member));
+        })
+        .isPresent();
   }
 
   private void forgetNodes() {
@@ -236,16 +250,26 @@ final class GroupPlanner {
     }
   }
 
-  private Optional<String> recruit(List<String> members) {
-    Optional<String> recruit = emptiest(members);
+  private Optional<String> recruit(List<String> members, @Nullable String leaving) {
+    Optional<String> recruit = bestFor(members, leaving);
     recruit.ifPresent(node -> load.merge(node, 1, Integer::sum));
     return recruit;
   }
 
-  private Optional<String> emptiest(List<String> except) {
+  /** The emptiest node among those whose zone has the fewest of the members that stay. */
+  private Optional<String> bestFor(List<String> members, @Nullable String leaving) {
     return load.keySet().stream()
-        .filter(node -> !except.contains(node) && reports.isUp(node))
-        .min(Comparator.comparingInt(this::loadOf));
+        .filter(node -> !members.contains(node) && reports.isUp(node))
+        .min(
+            Comparator.<String>comparingLong(node -> neighbours(node, members, leaving))
+                .thenComparingInt(this::loadOf));
+  }
+
+  private long neighbours(String node, List<String> members, @Nullable String leaving) {
+    return members.stream()
+        .filter(member ->
+            !member.equals(leaving) && reports.zoneOf(member).equals(reports.zoneOf(node)))
+        .count();
   }
 
   private int loadOf(String node) {

@@ -127,6 +127,11 @@ final class NodeReports {
     return Optional.ofNullable(heard.get(node)).map(Heard::report);
   }
 
+  /** A node that this leader has never heard is taken to be in no zone. */
+  String zoneOf(String node) {
+    return lastReport(node).map(NodeReport::zone).orElse("");
+  }
+
   boolean isReporting(String node) {
     return silenceNanos(node) < SILENT_AFTER.toNanos();
   }

@@ -54,6 +54,7 @@ final class Overviews {
     return new Node(
         node.name(),
         node.address(),
+        reports.zoneOf(node.name()),
         reports.state(node.name()),
         held.size(),
         (int) held.stream().filter(group -> node.name().equals(group.leader())).count(),

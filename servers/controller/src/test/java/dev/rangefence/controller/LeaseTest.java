@@ -209,6 +209,7 @@ class LeaseTest extends Story {
         new OwnerAgent(
             a.name(),
             twin.address(),
+            "",
             List.of(SimWorld.addressOf(cluster.leader())),
             twin,
             twin,

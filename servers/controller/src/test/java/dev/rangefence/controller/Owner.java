@@ -27,6 +27,7 @@ final class Owner implements DataPath {
         new OwnerAgent(
             process.name(),
             process.address(),
+            "",
             controllers,
             process,
             process,

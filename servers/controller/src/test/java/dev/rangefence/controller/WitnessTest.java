@@ -178,7 +178,12 @@ class WitnessTest extends Story {
       StorageNodeSurvey survey, String name, List<NodeReport.ReplicaReport> replicas) {
     NodeReport report =
         new NodeReport(
-            name, SimWorld.addressOf(name), false, replicas, new StorageCounters(0, 0, 0, 0, 0, 0));
+            name,
+            SimWorld.addressOf(name),
+            "",
+            false,
+            replicas,
+            new StorageCounters(0, 0, 0, 0, 0, 0));
     assertThat(
             survey.admits(
                 Peer.trusted("simulated", name, Role.STORAGE), new PlacementMessage.Report(report)))

@@ -183,6 +183,7 @@ final class PlannersTest {
               new NodeReport(
                   name,
                   addressOf(name),
+                  "",
                   false,
                   List.copyOf(replicas.values()),
                   StorageCounters.ZERO)));

@@ -29,6 +29,7 @@ final class Reporter {
   private static final Duration LONGEST_STAY = Duration.ofSeconds(10);
 
   private final Member self;
+  private final String zone;
   private final Loop loop;
   private final PlacementCaller placement;
   private final Groups groups;
@@ -40,8 +41,15 @@ final class Reporter {
   private volatile boolean stopping;
   private volatile boolean closed;
 
-  Reporter(Member self, Loop loop, PlacementCaller placement, Groups groups, RequestCounts counts) {
+  Reporter(
+      Member self,
+      String zone,
+      Loop loop,
+      PlacementCaller placement,
+      Groups groups,
+      RequestCounts counts) {
     this.self = self;
+    this.zone = zone;
     this.loop = loop;
     this.placement = placement;
     this.groups = groups;
@@ -73,7 +81,7 @@ final class Reporter {
   void report() {
     List<NodeReport.ReplicaReport> replicas = groups.all().stream().map(Group::report).toList();
     NodeReport report =
-        new NodeReport(self.name(), self.address(), stopping, replicas, counts.counters());
+        new NodeReport(self.name(), self.address(), zone, stopping, replicas, counts.counters());
     placement
         .call(new Report(report), TIMEOUT)
         .whenComplete((reply, _) -> {

@@ -74,7 +74,7 @@ public final class StorageServer {
         new Groups(
             context, new Outside(witness, new PlacementQueries(queries, loop)), threads.groups());
     counts = new RequestCounts(self.name(), loop.clock(), meters);
-    reporter = new Reporter(self, loop, placement, groups, counts);
+    reporter = new Reporter(self, context.zone(), loop, placement, groups, counts);
   }
 
   public static StorageServer start(

@@ -53,6 +53,7 @@ final class SimStorage {
   final Map<String, SimProcess> processes = new TreeMap<>();
   final Map<String, StorageServer> servers = new TreeMap<>();
   final Map<String, Consensus> disks = new TreeMap<>();
+  final Map<String, String> zones = new TreeMap<>();
   long splitBytes = 1 << 30;
   boolean faultTesting = true;
   boolean floorsAvailable = true;
@@ -109,7 +110,8 @@ final class SimStorage {
                     process.newLoop(),
                     this::floor,
                     splitBytes,
-                    faultTesting),
+                    faultTesting,
+                    zones.getOrDefault(name, "")),
                 process,
                 new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
                 controllers,

@@ -265,7 +265,8 @@ final class SimCluster {
             process.newLoop(),
             new AdminClient(process, process.loop(), controllerAddresses())::takeFloor,
             64 << 10,
-            true);
+            true,
+            "");
     StorageServer.start(
         context,
         process,
@@ -296,6 +297,7 @@ final class SimCluster {
         new OwnerAgent(
             process.name(),
             process.address(),
+            "",
             controllerAddresses(),
             process,
             process,

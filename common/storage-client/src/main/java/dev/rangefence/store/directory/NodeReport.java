@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeReport(
     String name,
     Address address,
+    String zone,
     boolean stopping,
     List<ReplicaReport> replicas,
     StorageCounters counters) {

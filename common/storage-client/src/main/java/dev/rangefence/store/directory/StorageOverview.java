@@ -30,6 +30,7 @@ public record StorageOverview(
   public record Node(
       String name,
       Address address,
+      String zone,
       NodeState state,
       int replicas,
       int leads,

@@ -60,15 +60,18 @@ public final class RangeMap {
    * if there is no other server. It is chosen by rendezvous hashing, so that it seldom changes when
    * servers come and go. That takes time in proportion to the number of servers. Neighbouring
    * positions share a backup, so that a dead server's range can go to the one that has its entries.
+   * It is in another zone than the owner, if any server is.
    */
   public @Nullable CacheServer backupAt(long position) {
     CacheServer owner = ownerAt(position);
     CacheServer best = null;
     long bestScore = Long.MIN_VALUE;
     for (CacheServer server : roster.servers) {
-      long score =
+      long draw =
           new SplittableRandom((position & BACKUP_SLICE_MASK) ^ server.name().hashCode())
               .nextLong();
+      boolean besideOwner = owner != null && owner.zone().equals(server.zone());
+      long score = besideOwner ? draw | Long.MIN_VALUE : draw & Long.MAX_VALUE;
       if (score >= bestScore && (owner == null || !owner.name().equals(server.name()))) {
         best = server;
         bestScore = score;

@@ -60,4 +60,20 @@ class RangeMapTest {
     assertThat(counts).containsOnlyKeys(2L, 3L, 4L, 5L);
     assertThat(counts.values()).allMatch(count -> count > 850);
   }
+
+  @Test
+  void aBackupIsInAnotherZoneIfAnyServerIs() {
+    List<CacheServer> zoned =
+        LongStream.rangeClosed(1, 4)
+            .mapToObj(id -> new CacheServer(id, "c" + id, Address.loopback(1), id < 3 ? "a" : "b"))
+            .toList();
+    RangeMap both =
+        RangeMap.EMPTY.apply(
+            new MapUpdate(0, 1, zoned, List.of(new MapUpdate.Span(Interval.ALL, 1)), List.of()));
+    RangeMap one = both.apply(new MapUpdate(1, 2, List.of(), List.of(), List.of(3L, 4L)));
+
+    assertThat(new SplittableRandom(1).longs(100).mapToObj(at -> both.backupAt(at).id()).distinct())
+        .containsExactlyInAnyOrder(3L, 4L);
+    assertThat(one.backupAt(0).id()).isEqualTo(2);
+  }
 }

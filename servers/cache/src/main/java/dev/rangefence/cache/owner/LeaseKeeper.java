@@ -242,7 +242,7 @@ final class LeaseKeeper {
   private void forgetLease() {
     lease.end();
     noteValidity();
-    self = new CacheServer(CacheServer.NOBODY, self.name(), self.address());
+    self = self.under(CacheServer.NOBODY);
     nonce = loop.random().nextLong();
     seen = LeaseMessage.LogEntry.NONE;
     listener.onLeaseEnded();
@@ -293,7 +293,7 @@ final class LeaseKeeper {
             scout = null;
           }
           welcomed = true;
-          self = new CacheServer(welcome.lease(), self.name(), self.address());
+          self = self.under(welcome.lease());
           listener.onMessage(welcome);
           extend(answered, welcome.term(), welcome.controllers(), welcome.vouched());
           renewNow();

@@ -68,6 +68,7 @@ public final class OwnerAgent implements Ownership {
   public OwnerAgent(
       String name,
       Address address,
+      String zone,
       List<Address> controllers,
       Network network,
       Server server,
@@ -77,7 +78,7 @@ public final class OwnerAgent implements Ownership {
     this.relay = new MapRelay(maps, network, server, loop);
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
-    CacheServer self = new CacheServer(CacheServer.NOBODY, name, address);
+    CacheServer self = new CacheServer(CacheServer.NOBODY, name, address, zone);
     StorageRenewals renewals = new StorageRenewals(loop.clock(), store, this::served);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);

@@ -67,6 +67,7 @@ public final class Rehearsal {
           new OwnerAgent(
               address.host(),
               address,
+              "",
               List.of(ScriptedController.ADDRESS),
               links,
               server,

@@ -42,6 +42,7 @@ class OwnerAgentTest {
       new OwnerAgent(
           "cache-1",
           server.address(),
+          "",
           List.of(controller.address()),
           server,
           server,

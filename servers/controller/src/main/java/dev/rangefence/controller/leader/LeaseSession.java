@@ -95,7 +95,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     Duration term = leader.settings.leaseTerm();
     leader
         .leaderTerm
-        .commit(new Command.Join(self.name(), self.address(), hello.nonce(), term))
+        .commit(new Command.Join(self.name(), self.address(), self.zone(), hello.nonce(), term))
         .thenAccept(lease -> resume(call, lease, hello.nonce()));
   }
 

@@ -21,8 +21,14 @@ public sealed interface Command {
   record Begin(int ranges, boolean sharder) implements Command {}
 
   /** Yields the id of a lease: a new one, unless an unused one has this name and nonce. */
+  @Tag(17)
+  record Join(String name, Address address, String zone, long nonce, Duration term)
+      implements Command {}
+
+  /** A {@link Join} as logs of format 1 have it. */
   @Tag(2)
-  record Join(String name, Address address, long nonce, Duration term) implements Command {}
+  record JoinOfFormat1(String name, Address address, long nonce, Duration term)
+      implements Command {}
 
   /** Ends a lease that has run out by the leader's clock, and frees its ranges. */
   @Tag(3)

@@ -20,7 +20,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   sealed interface Stored {}
 
   @Tag(1)
-  record Version1(Image image) implements Stored {}
+  record Version1(ImageOfFormat1 image) implements Stored {}
 
   @Tag(2)
   record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
@@ -81,7 +81,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     byte[] bytes = Files.readAllBytes(folder.resolve(SNAPSHOT_FILE));
     state =
         switch (STORED.decode(bytes)) {
-          case Version1(Image image) -> new ControllerState(image);
+          case Version1(ImageOfFormat1 image) -> new ControllerState(image.convert());
           case Version2(Image image, Instance database, WitnessState witnessState) ->
               new ControllerState(image, database, witnessState);
         };

@@ -6,6 +6,7 @@ import dev.rangefence.control.lease.LeaseMessage.Assigned;
 import dev.rangefence.control.lease.MapHistory;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command.Handover;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Invariant;
@@ -15,6 +16,7 @@ import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting.Instance;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -218,6 +220,8 @@ public final class ControllerState {
                   halt);
       case Command.Vouch vouch -> vouch(vouch);
       case Command.Join join -> effects.result = join(join);
+      case Command.JoinOfFormat1(String name, Address address, long nonce, Duration term) ->
+          effects.result = join(new Command.Join(name, address, "", nonce, term));
       case Command.Expire expire -> expire(expire.lease());
       case Command.Retire retire -> retire(retire.lease());
       case Command.Transfer transfer -> transfer.handovers().forEach(this::transfer);
@@ -294,7 +298,7 @@ public final class ControllerState {
         return holder.id();
       }
     }
-    CacheServer server = new CacheServer(++lastLease, join.name(), join.address());
+    CacheServer server = new CacheServer(++lastLease, join.name(), join.address(), join.zone());
     holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), false, false, 0));
     effects.joined.add(server);
     return server.id();

@@ -65,7 +65,8 @@ class ControllerStateTest {
     long lease = lastLease - random.nextInt(4);
     Claim claim = random.nextBoolean() ? claims.getLast() : anyOf(claims, random);
     return switch (random.nextInt(12)) {
-      case 0 -> new Command.Join("cache", Address.loopback(1), random.nextInt(3), Duration.ZERO);
+      case 0 ->
+          new Command.Join("cache", Address.loopback(1), "", random.nextInt(3), Duration.ZERO);
       case 1 -> new Command.Expire(lease);
       case 2 -> new Command.Retire(lease);
       case 3 -> new Command.Drain(lease, random.nextBoolean());

@@ -43,6 +43,12 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
   private @Nullable String name;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "The rack or data centre. Copies are spread over zones.")
+  private String zone = "";
+
+  @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       description = "Where to listen (default: ${DEFAULT-VALUE}). Beyond loopback it needs --tls.")
@@ -109,7 +115,7 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
     Security security = certificates == null ? Security.none() : certificates.forNode(role);
     Address address = advertised(listen);
     Identity identity = new Identity(cluster, name == null ? nameAt(address) : name, role);
-    HostSettings host = new HostSettings(identity, security, listen, address, controllers());
+    HostSettings host = new HostSettings(identity, security, listen, address, controllers(), zone);
     Starter starter = prepare();
     return new NodeProcess(host, certificates)
         .run(Objects.requireNonNullElseGet(http, this::defaultHttp), starter);

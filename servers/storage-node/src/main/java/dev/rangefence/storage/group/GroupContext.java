@@ -14,6 +14,7 @@ import java.util.function.Supplier;
  * @param readers runs reads, which may wait for the disk
  * @param floors asks the controller for a token at least as high as any that it has issued (G6)
  * @param splitBytes the size above which a tablet splits
+ * @param zone the machines that may fail together with this one, or empty
  * @param faultTesting whether to obey an order to drop guards
  */
 public record GroupContext(
@@ -23,4 +24,5 @@ public record GroupContext(
     Executor readers,
     Supplier<CompletableFuture<Token>> floors,
     long splitBytes,
-    boolean faultTesting) {}
+    boolean faultTesting,
+    String zone) {}

@@ -94,7 +94,7 @@ final class CacheServerBundle implements AutoCloseable {
     Loop loop = leaseLoops.next();
     List<Address> controllers = cluster.addresses(Role.CONTROLLER);
     Ownership agent =
-        new OwnerAgent(name, address, controllers, network, server, loop, stores.open(loop));
+        new OwnerAgent(name, address, "", controllers, network, server, loop, stores.open(loop));
     CacheSettings settings = CacheSettings.defaults().withLoops(1).withMemoryBytes(4 << 20);
     List<Loop> loops = List.of(cacheLoops.next());
     Cache.start(settings, agent, stores, loops, network, server, new CompositeMeterRegistry());
