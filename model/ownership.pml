@@ -70,6 +70,7 @@ typedef Server {
   byte hintTenure;            /* M1: the tenure whose entry the hint was, or 0 */
   byte leftEntry = NOTHING;   /* M1: what its last tenure left, */
   byte leftTenure;
+  bool leftAbsent;            /* whether its key set ruled the key out, */
   byte leftUnder;             /* and the guard under which that ended, or 0 */
   bool logged;                /* M1: it has sent a write since the copy began */
   byte mark;                  /* C4: the write in flight, or 0 */
@@ -442,6 +443,12 @@ inline settleWrite(w) {
 #define unwritten (!me.logged && !other.logged)                   /* M1 */
 #endif
 
+#ifdef BUG_INHERITED_SET_LACKS_OWN_WRITES
+#define ownWritesOfKey false
+#else
+#define ownWritesOfKey me.logged                                  /* M1, C9 */
+#endif
+
 #define ofLastTenure (me.hintTenure == other.leftTenure)          /* M1 */
 
 /* Hits, shared misses and reads that waited for a write all answer from `entry`. */
@@ -476,6 +483,7 @@ end:
   :: d_step { me.tenure != 0 ->
 #ifdef SUCCESSION
        me.leftEntry = me.entry; me.leftTenure = me.tenure;
+       me.leftAbsent = (me.listing == Complete && !me.inKeySet);
        me.leftUnder = (me.mayWrite -> me.token : 0);
 #endif
        add(releasesSent, me.tenure); endTenure() }
@@ -488,6 +496,8 @@ end:
        me.hint = other.leftEntry; me.hintTenure = other.leftTenure }
   :: d_step { me.mayWrite && me.hint != NOTHING && succeeds && ofLastTenure && unwritten ->
        me.entry = me.hint; me.hint = NOTHING; me.hintTenure = 0 }
+  :: d_step { copyTo == s && me.mayWrite && me.listing == 0 && succeeds && other.leftAbsent ->
+       me.listing = Complete; me.inKeySet = ownWritesOfKey }
 #endif
 #ifdef HAND_OVER
   :: d_step { me.tenure != 0 && !me.serving && me.hint == NOTHING ->  /* prefetched at any time */

@@ -44,6 +44,23 @@ final class HandoverTest extends Story {
   }
 
   @Test
+  void theSetOfExistingKeysMovesAlongWithNoScanOfStorage() {
+    seed("uncached", "v");
+    await(client.get("none"));
+    world.runFor(Duration.ofSeconds(1));
+    prefetch(a, b);
+    settle();
+    committed(client.put("late", "v"));
+    move(a, b);
+
+    RawClient ofB = clientOf(b);
+    assertThat(await(ofB.get("never asked for"))).isEqualTo("absent");
+    assertThat(b.cache().count(Count.STORAGE_READS)).isZero();
+    assertThat(ofB.getAll("uncached", "late").stream().map(this::await)).containsOnly("v");
+    assertThat(b.cache().count(Count.KEYS_LISTED)).isZero();
+  }
+
+  @Test
   void afterAnUncleanEndStorageChecksEveryHint() {
     fill(300);
     prefetch(a, b);

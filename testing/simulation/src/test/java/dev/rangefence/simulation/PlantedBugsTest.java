@@ -94,6 +94,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAHandedOverKeySetLeftEmptyAKeyThatExistsIsNotFound() {
+    assertCaught(
+        "HITS_ARE_FRESH", new Mutant("cache.keys.KeySet", "inherit", CodeBuilder::return_));
+  }
+
+  @Test
   void withABackupsCopyTakenAsConfirmedAClientReadsAStaleValue() {
     assertCaught(
         "HISTORY", new Mutant("cache.keys.BackupReads", "isConfirmed", Mutant::returnTrue));

@@ -32,6 +32,9 @@ public final class Donor {
   /** How long what is known of a range stays, once it has left and nobody copies it any more. */
   private static final Duration KEEP = Duration.ofSeconds(10);
 
+  /** Enough for 200,000 keys at least. The next owner scans storage for the sets that are left. */
+  private static final int KEY_SET_BYTES = 2 << 20;
+
   private static final int MAX_COPIES = 4096;
 
   private static final class Copy {
@@ -121,14 +124,13 @@ public final class Donor {
   private HandoverMessage.Changes changes(HandoverMessage.Succeeded succeeded) {
     Copy copy = copies.get(succeeded.copy());
     int[] written = copy == null ? null : copy.log.close();
-    return copy == null || written == null
-        ? new HandoverMessage.Changes(List.of(), new int[0])
-        : new HandoverMessage.Changes(
-            endedUnder(new Claim(copy.interval, succeeded.guard())), written);
-  }
-
-  private List<Tenure.Run> endedUnder(Claim claim) {
-    return released.getOrDefault(claim, List.of());
+    if (copy == null || written == null) {
+      return new HandoverMessage.Changes(List.of(), new int[0], List.of());
+    }
+    List<Tenure.Run> tenures =
+        released.getOrDefault(new Claim(copy.interval, succeeded.guard()), List.of());
+    return new HandoverMessage.Changes(
+        tenures, written, shared.keySets().export(tenures, KEY_SET_BYTES));
   }
 
   private void sendPage(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.handover;
 
 import dev.rangefence.cache.keys.Hint;
+import dev.rangefence.cache.keys.KnownHashes;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -36,8 +37,10 @@ public sealed interface HandoverMessage {
   /**
    * @param tenures those that ended under that guard; none if the server cannot vouch for the copy
    * @param written the hashes of the keys that it has sent writes for since the copy began
+   * @param keySets those tenures' sets of existing keys, or some of them
    */
   @Tag(4)
   @SuppressWarnings("ArrayRecordComponent") // Messages are not compared.
-  record Changes(List<Tenure.Run> tenures, int[] written) implements HandoverMessage {}
+  record Changes(List<Tenure.Run> tenures, int[] written, List<KnownHashes> keySets)
+      implements HandoverMessage {}
 }

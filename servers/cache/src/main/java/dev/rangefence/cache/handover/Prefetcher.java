@@ -129,7 +129,7 @@ public final class Prefetcher {
     Copy(Interval interval, Address from) {
       this.interval = interval;
       this.from = from;
-      this.arrival = new Arrival(shared.transfers(), interval);
+      this.arrival = shared.transfers().expect(interval);
     }
 
     void start() {
@@ -185,7 +185,7 @@ public final class Prefetcher {
           loop,
           (reply, _) -> {
             if (reply instanceof HandoverMessage.Changes changes) {
-              arrival.succeed(changes.tenures(), changes.written(), tenure);
+              arrival.succeed(changes.tenures(), changes.written(), changes.keySets(), tenure);
               shards.checkHints(interval);
             } else {
               close();

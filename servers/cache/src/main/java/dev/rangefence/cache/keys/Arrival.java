@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A hint was its sender's entry in some tenure, and only that sender could write while its guard
  * stood. If this server's install replaced that very guard, nobody came between the two. So a hint
  * of the tenure that ended under that guard is current unless one of the two has written its key,
- * and each has logged its writes from before the hint was read.
+ * and each has logged its writes from before the hint was read. So an arrival must be made before
+ * the install is answered.
  */
 public final class Arrival {
   /** {@code written} is sorted. */
@@ -23,7 +24,9 @@ public final class Arrival {
   private record Succession(List<Tenure.Run> from, int[] written, Tenure to) {}
 
   private final Transfers transfers;
+  private final Interval interval;
   private final WriteLog ownWrites;
+  private final Map<Interval, int[]> keySets = new HashMap<>();
 
   /** For each of the sender's tenures, what its hints have here in place of a tenure's id. */
   private final Map<Long, Long> labels = new HashMap<>();
@@ -31,9 +34,9 @@ public final class Arrival {
   private @Nullable Succession succession;
   private boolean closed;
 
-  /** Make it before the install of the tenure that it is to serve has been answered. */
-  public Arrival(Transfers transfers, Interval interval) {
+  Arrival(Transfers transfers, Interval interval) {
     this.transfers = transfers;
+    this.interval = interval;
     this.ownWrites = transfers.logWrites(interval);
   }
 
@@ -42,8 +45,11 @@ public final class Arrival {
    *
    * @param from the tenures that ended under the guard which the install of {@code to} replaced
    * @param written the hashes of the keys that they wrote after the copy began
+   * @param sets their sets of existing keys (C9)
    */
-  public synchronized void succeed(List<Tenure.Run> from, int[] written, Tenure to) {
+  public synchronized void succeed(
+      List<Tenure.Run> from, int[] written, List<KnownHashes> sets, Tenure to) {
+    sets.forEach(set -> keySets.put(set.part(), set.table()));
     int[] sorted = written.clone();
     Arrays.sort(sorted);
     succession = new Succession(from, sorted, to);
@@ -54,9 +60,32 @@ public final class Arrival {
     boolean waiting = !isSettled();
     closed = true;
     ownWrites.close();
-    labels.values().forEach(transfers::forget);
+    keySets.clear();
+    transfers.forget(this, labels.values());
     labels.clear();
     return waiting;
+  }
+
+  Interval interval() {
+    return interval;
+  }
+
+  /** Completes {@code set} with the last owner's keys and this server's writes, if it can. */
+  synchronized boolean bequeath(KeySet set) {
+    int[] table = keySets.remove(set.part());
+    int[] written = ownWrites.hashes();
+    if (table == null
+        || written == null
+        || succession == null
+        || succession.to().id() != set.tenure().id()) {
+      return false;
+    }
+    set.inherit(table);
+    for (int hash : written) {
+      set.add(hash);
+    }
+    set.complete();
+    return true;
   }
 
   synchronized long labelOf(long sendersTenureId) {

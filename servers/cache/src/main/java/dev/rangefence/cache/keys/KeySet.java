@@ -50,7 +50,7 @@ final class KeySet {
       return false;
     }
     int[] table = hashes;
-    int hash = hashOf(key);
+    int hash = hashOf(key.hashCode());
     int mask = table.length - 1;
     for (int at = hash & mask; ; at = (at + 1) & mask) {
       int found = (int) SLOT.getVolatile(table, at);
@@ -63,12 +63,17 @@ final class KeySet {
   /** Loads the slot at which the search for {@code key} would start. */
   int touch(Key key) {
     int[] table = hashes;
-    return table[hashOf(key) & (table.length - 1)];
+    return table[hashOf(key.hashCode()) & (table.length - 1)];
   }
 
   void add(Key key) {
+    add(key.hashCode());
+  }
+
+  /** Takes a key's {@link Key#hashCode}. */
+  void add(int keyHash) {
     int[] table = hashes;
-    if (insert(table, hashOf(key)) && ++size * 4L > table.length * 3L) {
+    if (insert(table, hashOf(keyHash)) && ++size * 4L > table.length * 3L) {
       int[] larger = new int[table.length * 2];
       for (int hash : table) {
         if (hash != 0) {
@@ -79,7 +84,41 @@ final class KeySet {
     }
   }
 
-  /** The scan of storage has ended. */
+  /** A copy of the table, for {@link #inherit}. Any thread. */
+  int[] export() {
+    int[] table = hashes;
+    VarHandle.acquireFence();
+    return table.clone();
+  }
+
+  /** Whether another server's {@link #export} is one in which every search ends. */
+  static boolean isTable(int[] table) {
+    return table.length >= MIN_SLOTS
+        && Integer.bitCount(table.length) == 1
+        && sizeOf(table) * 4L <= table.length * 3L;
+  }
+
+  /** Takes over {@code table}, which it will change, and adds its own keys to it. */
+  void inherit(int[] table) {
+    int[] own = hashes;
+    hashes = table;
+    size = sizeOf(table);
+    for (int hash : own) {
+      if (hash != 0) {
+        add(hash);
+      }
+    }
+  }
+
+  private static int sizeOf(int[] table) {
+    int count = 0;
+    for (int hash : table) {
+      count += hash == 0 ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** The scan of storage has ended, or the last owner's set has been inherited. */
   void complete() {
     complete = true;
   }
@@ -103,7 +142,7 @@ final class KeySet {
   }
 
   /** Never 0, which is an empty slot. */
-  private static int hashOf(Key key) {
-    return key.hashCode() | Integer.MIN_VALUE;
+  private static int hashOf(int keyHash) {
+    return keyHash | Integer.MIN_VALUE;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * then on each write adds its key before it is sent. Then storage's keys are scanned, and the set
  * is complete. Nobody else can write during the tenure, so a key that has a value either had it
  * before the set was made, and is scanned, or was added. The scan need not be a snapshot.
+ *
+ * <p>After a clean move, the last owner's complete set takes the place of the scan (M1).
  *
  * <p>No scan starts until a read has found nothing, and a set that does not fit is dropped. Both
  * cost only misses.
@@ -35,6 +38,7 @@ final class KeySetLoader {
   private final KeySets sets;
   private final long budgetBytes;
   private final SequencedSet<KeySet> unscanned = new LinkedHashSet<>();
+  private final Set<KeySet> awaitingLastOwner = new LinkedHashSet<>();
   private long usedBytes;
   private double scanWidth;
   private int openScans;
@@ -52,10 +56,28 @@ final class KeySetLoader {
       if (isOfUse(set)
           && Arrays.stream(sets.at(set.part().first())).noneMatch(old -> old.covers(set))) {
         sets.add(set, shard.loop().clock().nanos());
-        unscanned.add(set);
+        awaitingLastOwner.add(set);
       }
     }
     shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
+    inheritOrScan();
+  }
+
+  /** Call it whenever an {@link Arrival} has been settled. */
+  void inheritOrScan() {
+    for (KeySet set : List.copyOf(awaitingLastOwner)) {
+      Arrival arrival = shard.transfers().arrivalAt(set.part().first());
+      if (arrival == null || arrival.isSettled()) {
+        awaitingLastOwner.remove(set);
+        long bytesBefore = set.bytes();
+        if (arrival != null && arrival.bequeath(set)) {
+          charge(set.bytes() - bytesBefore);
+          dropIfOverBudget(set);
+        } else {
+          unscanned.add(set);
+        }
+      }
+    }
     startScans();
   }
 
@@ -79,7 +101,16 @@ final class KeySetLoader {
     startScans();
   }
 
+  /** Complete sets stay for the next owner, until {@link #purge}. */
   void tenureEnded(Interval part) {
+    for (KeySet set : sets.at(part.first())) {
+      if (!isOfUse(set) && !set.isComplete()) {
+        drop(set);
+      }
+    }
+  }
+
+  void purge(Interval part) {
     for (KeySet set : sets.at(part.first())) {
       if (!isOfUse(set)) {
         drop(set);
@@ -182,6 +213,7 @@ final class KeySetLoader {
   private void drop(KeySet set) {
     sets.remove(set);
     unscanned.remove(set);
+    awaitingLastOwner.remove(set);
     charge(-set.bytes());
   }
 }

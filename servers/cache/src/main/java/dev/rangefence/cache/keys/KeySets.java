@@ -2,8 +2,11 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
@@ -40,6 +43,26 @@ public final class KeySets {
    */
   long absentSinceNanos(Key key) {
     return newestNanos.get(Slices.of(key.position()));
+  }
+
+  /** The complete sets that {@code tenures} kept, as far as {@code maxBytes} go (M1). */
+  public List<KnownHashes> export(List<Tenure.Run> tenures, long maxBytes) {
+    List<KnownHashes> all = new ArrayList<>();
+    long room = maxBytes;
+    for (Tenure.Run run : tenures) {
+      for (Interval part : Slices.cut(run.interval())) {
+        for (KeySet set : at(part.first())) {
+          if (set.isComplete()
+              && set.tenure().id() == run.id()
+              && set.part().contains(part)
+              && set.bytes() <= room) {
+            room -= set.bytes();
+            all.add(new KnownHashes(part, set.export()));
+          }
+        }
+      }
+    }
+    return all;
   }
 
   /** The sets of the slice that {@code position} is in. The caller must not change the array. */

@@ -254,12 +254,22 @@ public final class Shards {
 
   /** Adopts the hints in {@code interval}, whose guard is in, or has storage check them. */
   public void checkHints(Interval interval) {
-    sweep(interval, (number, part) -> shards.get(number).hints().check(part));
+    sweep(
+        interval,
+        (number, part) -> {
+          shards.get(number).hints().check(part);
+          shards.get(number).keySetLoader().inheritOrScan();
+        });
   }
 
   /** Frees what an ended tenure left in {@code interval}. */
   public void purge(Interval interval) {
-    sweep(interval, (number, part) -> shards.get(number).hints().purge(part));
+    sweep(
+        interval,
+        (number, part) -> {
+          shards.get(number).hints().purge(part);
+          shards.get(number).keySetLoader().purge(part);
+        });
   }
 
   /** Runs {@code action} for each slice's part of {@code interval}, on that slice's loop. */

@@ -2,6 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,7 +18,8 @@ public final class Transfers {
 
   private final List<WriteLog> logs = new CopyOnWriteArrayList<>();
   private final AtomicInteger hashes = new AtomicInteger();
-  private final Map<Long, Arrival> arrivals = new ConcurrentHashMap<>();
+  private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+  private final Map<Long, Arrival> byLabel = new ConcurrentHashMap<>();
   private final AtomicLong lastLabel = new AtomicLong();
 
   /** The caller must close the log. */
@@ -45,15 +47,32 @@ public final class Transfers {
   /** A negative number, which no tenure has and no other arrival has had. */
   long newLabel(Arrival arrival) {
     long label = lastLabel.decrementAndGet();
-    arrivals.put(label, arrival);
+    byLabel.put(label, arrival);
     return label;
   }
 
   @Nullable Arrival arrivalLabelled(long label) {
-    return label < 0 ? arrivals.get(label) : null;
+    return label < 0 ? byLabel.get(label) : null;
   }
 
-  void forget(long label) {
-    arrivals.remove(label);
+  /** The caller must close it. See {@link Arrival} for when to call this. */
+  public Arrival expect(Interval interval) {
+    Arrival arrival = new Arrival(this, interval);
+    arrivals.add(arrival);
+    return arrival;
+  }
+
+  /** The latest one, if there are several. */
+  @Nullable Arrival arrivalAt(long position) {
+    Arrival latest = null;
+    for (Arrival arrival : arrivals) {
+      latest = arrival.interval().contains(position) ? arrival : latest;
+    }
+    return latest;
+  }
+
+  void forget(Arrival arrival, Collection<Long> labels) {
+    arrivals.remove(arrival);
+    labels.forEach(byLabel::remove);
   }
 }

@@ -36,20 +36,27 @@ public final class WriteLog {
     return hashes == null || hashes.contains(hash);
   }
 
-  /** Returns the hashes in no order, or null if the log was closed already. */
-  public synchronized int @Nullable [] close() {
-    Set<Integer> all = hashes;
-    if (all == null) {
+  /** The hashes in no order, or null if the log is closed. */
+  synchronized int @Nullable [] hashes() {
+    if (hashes == null) {
       return null;
     }
-    hashes = null;
-    transfers.forget(this);
-    transfers.chargeHashes(-all.size());
-    int[] array = new int[all.size()];
+    int[] array = new int[hashes.size()];
     int at = 0;
-    for (int hash : all) {
+    for (int hash : hashes) {
       array[at++] = hash;
     }
     return array;
+  }
+
+  /** Returns the last {@link #hashes}. */
+  public synchronized int @Nullable [] close() {
+    int[] last = hashes();
+    if (last != null) {
+      hashes = null;
+      transfers.forget(this);
+      transfers.chargeHashes(-last.length);
+    }
+    return last;
   }
 }
