@@ -39,7 +39,7 @@ With 150,000 objects, 3.0 GB, and no limit on speed, a first backup took 2.9 to 
 ## What it costs readers
 
 With the cluster, the load and the backup on the same 8 cores, a backup at full speed took query p99 from 1.4 to 5.8 ms. Hence the limit of 64 MiB a second
-for each group.
+for each group, with which it took 16 s, and p99 went from 1.35 to 2.8 ms. Each is one run.
 
 ## Restoring
 

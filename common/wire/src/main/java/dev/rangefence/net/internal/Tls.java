@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -74,7 +75,8 @@ public final class Tls extends Security {
     try {
       while (!near.outboundMessages().isEmpty() || !far.outboundMessages().isEmpty()) {
         EmbeddedChannel from = near.outboundMessages().isEmpty() ? far : near;
-        (from.equals(near) ? far : near).writeInbound((Object) from.readOutbound());
+        ByteBuf bytes = from.readOutbound();
+        (from.equals(near) ? far : near).writeInbound(bytes);
       }
     } catch (DecoderException e) {
       throw new IllegalArgumentException("the authority, certificate and key do not fit", e);
