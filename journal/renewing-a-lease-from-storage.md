@@ -1,0 +1,40 @@
+# Renewing a lease from storage
+
+## The problem
+
+With all controllers down, every lease lapsed after 6 s. From then on each read went to storage and each write was refused: at peak load that
+failed 50,000 queries. And since a lapse was that costly, the term had to be long, so a dead server's ranges took no writes for 7 s.
+
+## Options
+
+1. **Ask storage for each batch of hits** whether the token is still the guard. This was the plan, and it needs no clock. We dropped it before building it, for three reasons.
+   Read leases cannot rest on it, and they answer over half of all reads, so the load on the servers would double at the moment of the fault.
+   Every query would wait for a quorum round at each storage group that its keys touch. And linked reads, listings and conflicts would each need a second, waiting path.
+2. **Let cache servers vouch for each other.** That is a second consensus, with a membership that only the controllers know.
+3. **Let storage's answer renew the lease**, for 540 ms from the question (L10). The one who takes a range that nobody released waits 600 ms
+   after the fence. The hit path does not change at all: it asks the same lease the same question.
+
+We built the third. It rests on the drift bound, as every hit already does. It costs a takeover 0.6 s, and storage ten small reads a second
+for each server and group, only while no controller answers. A recovery (I6) already worked this way: fence first, then outwait the leases.
+
+MEASURED
+
+## What the first design missed
+
+- **A range that becomes ready during the outage.** Storage's word covers the ranges that were asked about, but there is one lease for all. So a
+  tenure begins only within the controllers' term. Spin finds the stale hit without that rule.
+- **Who must wait.** We first waited if the range's shown owner had lost its lease. Restored controllers can forget that a grant was fenced, and
+  then show the owner before it. Now every fence waits unless this very leader saw the range released.
+- **The leader's marker** (I4) guards the last position for nobody, so its owner was always told no. It now names that owner.
+- **Asking by token** fails while a fresh token is on its way. The question names the holder: a guard can leave a holder and come back only if the holder released it.
+
+Storage's witnesses and PostgreSQL's gate needed no change. The question is an ordinary read, so it fails on a leader that the witness has
+refused, or on another instance of the database. One assumption grew: a server that is cut off together with a former primary now goes on writing to it, where
+before it only went on reading.
+
+## What is left
+
+A range that has been released, and is not yet served, takes no writes until the controllers are back. Its reads go to storage. We looked at two cures and built neither:
+the old owner could resume under a spare token, and the new one could take writes without serving hits. Each covers half of the window, and the second needs a map that no controller wrote.
+
+One silent storage group lapses a server's whole lease while no controller answers. A lease for each group would put a lookup into every hit.
