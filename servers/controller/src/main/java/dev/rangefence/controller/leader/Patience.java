@@ -25,14 +25,14 @@ final class Patience {
   /**
    * In a large cluster something is always late. It is calm below one sign for this many servers.
    */
-  private static final int SERVERS_PER_SIGN = 8;
+  private static final int SERVERS_PER_SIGN = 32;
 
   private static final int MAX_SIGNS = 1024;
 
   private final AttentiveClock clock;
   private final BooleanSupplier databaseInDoubt;
 
-  /** When servers came back late, or lost their leases with their sessions open. Oldest first. */
+  /** When servers came back late or lost their leases, which busies the others. Oldest first. */
   private final Queue<Long> signs = new ArrayDeque<>();
 
   Patience(AttentiveClock clock, BooleanSupplier databaseInDoubt) {
@@ -56,12 +56,9 @@ final class Patience {
         clock.passed(LONGEST.minusNanos(server.termNanos), server.deadlineNanos);
     // A server that this leader has not heard lately may still be looking for it.
     boolean wasInTouch = server.renewing && !server.reprieved;
-    if (restarted || server.link == null) {
-      return restarted || wasInTouch || waitedLongest;
-    }
-    boolean over =
-        waitedLongest
-            || (wasInTouch && !databaseInDoubt.getAsBoolean() && isCalm(silent - 1, servers));
+    boolean evident =
+        server.link == null || (!databaseInDoubt.getAsBoolean() && isCalm(silent - 1, servers));
+    boolean over = restarted || waitedLongest || (wasInTouch && evident);
     if (over) {
       noteSign();
     }
