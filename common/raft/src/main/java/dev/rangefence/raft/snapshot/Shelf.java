@@ -8,6 +8,7 @@ import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
@@ -227,8 +228,9 @@ public final class Shelf {
 
   private static long checksum(Path file) throws IOException {
     CRC32C crc = new CRC32C();
-    ByteBuffer block = ByteBuffer.allocate(READ_BYTES);
-    try (FileChannel channel = FileChannel.open(file)) {
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = FileChannel.open(file)) {
+      ByteBuffer block = arena.allocate(READ_BYTES).asByteBuffer();
       while (channel.read(block.clear()) >= 0) {
         crc.update(block.flip());
       }

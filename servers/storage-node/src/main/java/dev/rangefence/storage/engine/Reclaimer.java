@@ -26,6 +26,9 @@ final class Reclaimer {
   /** Blob files stay within about 1.7 times their live values. */
   private static final double MAX_GARBAGE_SHARE = 0.4;
 
+  /** With this much, the collector is not keeping up. */
+  static final double URGENT_GARBAGE_SHARE = 0.55;
+
   private static final double STEP_BYTES = 256 << 20;
 
   /** Each step rewrites keys too, so the steps of a very large database must grow with it. */

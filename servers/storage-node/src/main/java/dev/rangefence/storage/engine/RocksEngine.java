@@ -1,7 +1,6 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.raft.Folders;
-import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -10,14 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiPredicate;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -26,7 +22,6 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /** An {@link Engine} on one RocksDB database. */
 final class RocksEngine implements Engine {
@@ -34,12 +29,14 @@ final class RocksEngine implements Engine {
 
   private static final Logger LOG = System.getLogger(RocksEngine.class.getName());
 
+  /** RocksDB slows writes down at 20 such files, and at 64 GiB. */
+  private static final int MAX_LEVEL_0_FILES = 10;
+
+  private static final long MAX_PENDING_COMPACTION_BYTES = 4L << 30;
+
   private final Path live;
   private final Path scratch;
-  private final Options options;
-  private final WriteOptions writes;
-  private final DiskSpace disk;
-  private final Consumer<RocksEngine> onClose;
+  private final EngineContext context;
 
   /** Read-locked by each open view, because RocksDB crashes if it is closed under a reader. */
   private final StampedLock inUse = new StampedLock();
@@ -47,25 +44,16 @@ final class RocksEngine implements Engine {
   private final Future<?> reclaiming;
   private RocksDB db;
   private Reclaimer reclaimer;
+  private volatile boolean closing;
 
-  RocksEngine(
-      Path folder,
-      Options options,
-      WriteOptions writes,
-      ScheduledExecutorService janitor,
-      DiskSpace disk,
-      Consumer<RocksEngine> onClose)
-      throws IOException {
-    this.disk = disk;
-    this.onClose = onClose;
+  RocksEngine(Path folder, EngineContext context) throws IOException {
+    this.context = context;
     this.live = folder.resolve(FOLDER);
     this.scratch = folder.resolve(FOLDER + ".scratch");
-    this.options = options;
-    this.writes = writes;
     Folders.delete(scratch);
     db = openDatabase();
-    reclaimer = new Reclaimer(db, disk);
-    reclaiming = janitor.scheduleWithFixedDelay(this::reclaim, 1, 1, TimeUnit.SECONDS);
+    reclaimer = new Reclaimer(db, context.disk());
+    reclaiming = context.janitor().scheduleWithFixedDelay(this::reclaim, 1, 1, TimeUnit.SECONDS);
   }
 
   @Override
@@ -87,7 +75,8 @@ final class RocksEngine implements Engine {
           case DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(from, to);
         }
       }
-      db.write(writes, batch);
+      db.write(context.writes(), batch);
+      context.pace().noteArrived(batch.getDataSize());
       for (Edit edit : edits) {
         if (edit instanceof DeleteRange range) {
           reclaimer.noteDeleted(range);
@@ -132,7 +121,7 @@ final class RocksEngine implements Engine {
     try {
       replaceFiles(checkpoint);
       db = openDatabase();
-      reclaimer = new Reclaimer(db, disk);
+      reclaimer = new Reclaimer(db, context.disk());
     } finally {
       inUse.unlockWrite(stamp);
     }
@@ -141,17 +130,35 @@ final class RocksEngine implements Engine {
   @Override
   public void close() {
     reclaiming.cancel(false);
-    onClose.accept(this);
     inUse.unlockWrite(closeDatabase());
+    context.open().remove(this);
   }
 
   /** What a flush would write now. Any thread. */
   long unflushedBytes() {
-    long stamp = inUse.readLock();
-    try {
-      return db.isOwningHandle() ? db.getLongProperty("rocksdb.cur-size-all-mem-tables") : 0;
-    } catch (RocksDBException closing) {
+    return property("cur-size-all-mem-tables");
+  }
+
+  /** Whether writes will soon be slowed, or a caller waits, unless RocksDB hurries. Any thread. */
+  boolean isBehind() {
+    return closing
+        || property("num-immutable-mem-table") > 1
+        || property("num-files-at-level0") > MAX_LEVEL_0_FILES
+        || property("estimate-pending-compaction-bytes") > MAX_PENDING_COMPACTION_BYTES
+        || property("live-blob-file-garbage-size")
+            > Reclaimer.URGENT_GARBAGE_SHARE * property("live-blob-file-size");
+  }
+
+  /** Zero while the database is closed. */
+  private long property(String name) {
+    long stamp = inUse.tryReadLock();
+    if (stamp == 0) {
       return 0;
+    }
+    try {
+      return db.isOwningHandle() ? Long.parseLong(db.getProperty("rocksdb." + name)) : 0;
+    } catch (RocksDBException e) {
+      return 0; // A fault of the disk, which the next write will report.
     } finally {
       inUse.unlockRead(stamp);
     }
@@ -159,12 +166,14 @@ final class RocksEngine implements Engine {
 
   /** Returns with the write lock held. */
   private long closeDatabase() {
+    closing = true;
     if (db.isOwningHandle()) {
       db.cancelAllBackgroundWork(
           false); // Flushes, and cuts short a compaction that holds the lock.
     }
     long stamp = inUse.writeLock();
     db.close();
+    closing = false;
     return stamp;
   }
 
@@ -202,7 +211,7 @@ final class RocksEngine implements Engine {
 
   private RocksDB openDatabase() throws IOException {
     try {
-      return RocksDB.open(options, live.toString());
+      return RocksDB.open(context.options(), live.toString());
     } catch (RocksDBException e) {
       throw fault(e).getCause();
     }

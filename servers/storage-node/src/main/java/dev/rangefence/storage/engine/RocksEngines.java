@@ -4,6 +4,7 @@ import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +31,8 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
   /** For each database. By default every file that was ever read stays open. */
   private static final int MAX_OPEN_FILES = 1024;
 
+  private static final Duration WATCH_PAUSE = Duration.ofMillis(100);
+
   static {
     RocksDB.loadLibrary();
   }
@@ -45,9 +48,10 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("reclaimer").daemon().factory());
 
-  private final ScheduledExecutorService spareKeeper =
+  private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("spare-room").daemon().factory());
+          Thread.ofPlatform().name("engine-watcher").daemon().factory());
+  private final BackgroundPace pace = new BackgroundPace();
   private final Set<RocksEngine> open = ConcurrentHashMap.newKeySet();
   private final DiskSpace disk;
 
@@ -71,7 +75,8 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             // The log shares the disk, and its syncs must not queue behind a whole file.
-            .setBytesPerSync(1 << 20)
+            .setRateLimiter(pace.limiter)
+            .setBytesPerSync(256 << 10)
             .setStrictBytesPerSync(true)
             // Every snapshot copies the manifest, which by default grows to 1 GiB. With this it is
             // rewritten at six times its least size.
@@ -83,6 +88,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
                     .setBlockCache(blocks)
                     .setCacheIndexAndFilterBlocks(true)
                     .setFilterPolicy(bloom));
+    watch(() -> pace.adjust(WATCH_PAUSE, open.stream().anyMatch(RocksEngine::isBehind)));
   }
 
   /** The folders below {@code root} that hold an engine. */
@@ -94,29 +100,31 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
 
   @Override
   public Engine open(Path folder) throws IOException {
-    RocksEngine engine = new RocksEngine(folder, options, writes, janitor, disk, open::remove);
+    RocksEngine engine =
+        new RocksEngine(folder, new EngineContext(options, writes, janitor, disk, pace, open));
     open.add(engine);
     return engine;
   }
 
   /** Keeps {@link SpareRoom} in {@code folder} from now on. */
-  @SuppressWarnings("FutureReturnValueIgnored") // It runs until the executor is closed.
   public void keepSpareRoomIn(Path folder) {
     SpareRoom spare = new SpareRoom(folder, disk);
-    spareKeeper.scheduleWithFixedDelay(
-        () -> spare.tend(open.stream().mapToLong(RocksEngine::unflushedBytes).sum()),
-        0,
-        100,
-        TimeUnit.MILLISECONDS);
+    watch(() -> spare.tend(open.stream().mapToLong(RocksEngine::unflushedBytes).sum()));
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs until the executor is closed.
+  private void watch(Runnable step) {
+    watcher.scheduleWithFixedDelay(step, 0, WATCH_PAUSE.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Every engine must be closed first. */
   @Override
   public void close() {
-    spareKeeper.close();
+    watcher.close();
     janitor.close();
     writes.close();
     options.close();
+    pace.close();
     bloom.close();
     blocks.close();
   }

@@ -10,6 +10,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -131,6 +132,22 @@ final class RocksEngineTest {
     }
     assertThat(engine.get(key(5))).isNull();
     assertThat(engine.get(key(6))).isEqualTo(value(6));
+  }
+
+  @Test
+  void backgroundWorkIsHurriedOnceItFallsBehind() {
+    RocksEngine rocks = (RocksEngine) engine;
+    write(1);
+    assertThat(rocks.unflushedBytes()).isGreaterThan(VALUE_BYTES);
+    assertThat(rocks.isBehind()).isFalse();
+    try (BackgroundPace pace = new BackgroundPace()) {
+      long idle = pace.limiter.getBytesPerSecond();
+      pace.noteArrived(idle);
+      pace.adjust(Duration.ofMillis(100), false);
+      long busy = pace.limiter.getBytesPerSecond();
+      pace.adjust(Duration.ofMillis(100), true);
+      assertThat(busy).isGreaterThan(idle).isLessThan(pace.limiter.getBytesPerSecond());
+    }
   }
 
   @Test
