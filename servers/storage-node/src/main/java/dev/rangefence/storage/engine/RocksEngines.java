@@ -26,7 +26,11 @@ import org.rocksdb.WriteOptions;
 public final class RocksEngines implements Engine.Opener, AutoCloseable {
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int SMALLEST_BLOB_BYTES = 2048;
-  private static final int MEMTABLE_BYTES = 32 << 20;
+  private static final int LEAST_MEMTABLE_BYTES = 2 << 20;
+  private static final int MOST_MEMTABLE_BYTES = 32 << 20;
+
+  /** A full disk's reserve must hold every replica's last flush, and then a few files more. */
+  private static final int MEMTABLES_IN_RESERVE = 16;
 
   /** For each database. By default every file that was ever read stays open. */
   private static final int MAX_OPEN_FILES = 1024;
@@ -58,6 +62,9 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
   /** The engines' folders must be on {@code disk}. */
   public RocksEngines(long cacheBytes, DiskSpace disk) {
     this.disk = disk;
+    int memtableBytes =
+        Math.clamp(
+            disk.reserveBytes() / MEMTABLES_IN_RESERVE, LEAST_MEMTABLE_BYTES, MOST_MEMTABLE_BYTES);
     blocks = new LRUCache(cacheBytes);
     options =
         new Options()
@@ -65,10 +72,10 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             // A large value is written once, to a blob file, and compactions move only its key.
             .setEnableBlobFiles(true)
             .setMinBlobSize(SMALLEST_BLOB_BYTES)
-            .setBlobFileSize(MEMTABLE_BYTES)
+            .setBlobFileSize(memtableBytes)
             .setMaxOpenFiles(MAX_OPEN_FILES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
-            .setWriteBufferSize(MEMTABLE_BYTES)
+            .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(4)
             .setMaxBackgroundJobs(4)
             // Every write looks for its key's head first, and seldom finds it in a memtable.

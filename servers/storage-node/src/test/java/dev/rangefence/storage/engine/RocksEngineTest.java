@@ -28,7 +28,7 @@ final class RocksEngineTest {
   private static final int KEYS = 200;
   private static final byte[] COUNT = {(byte) 0xff};
 
-  private static final long RESERVE_BYTES = 64 << 20;
+  private static final long RESERVE_BYTES = 512 << 20;
 
   private volatile long freeBytes = Long.MAX_VALUE;
   private final DiskSpace disk = new DiskSpace(() -> freeBytes, RESERVE_BYTES);
