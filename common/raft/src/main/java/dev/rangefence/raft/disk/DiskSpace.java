@@ -61,6 +61,11 @@ public final class DiskSpace {
     return reserveBytes;
   }
 
+  /** Room that can be had is worth hurrying for, so that a disk does not hover at {@link #low}. */
+  public boolean tight() {
+    return freeBytes / 2 < reserveBytes;
+  }
+
   /** A leader takes no command that needs room. */
   public boolean low() {
     return freeBytes < reserveBytes;

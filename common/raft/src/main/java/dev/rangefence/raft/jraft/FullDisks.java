@@ -56,7 +56,7 @@ final class FullDisks {
     peersHaveRoom = 2 * (peers.size() - full) > voters.size();
     if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
       changes.transfer(successors.getFirst());
-    } else if (leading && (disk.low() || full > 0)) {
+    } else if (leading && (disk.tight() || full > 0)) {
       allowSnapshots();
     }
   }

@@ -70,7 +70,7 @@ final class SnapshotPolicy {
       take(true);
     } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
       take(false);
-    } else if (context.disk().low() && isWeighingDue(HURRIED_WEIGHING_PAUSE)) {
+    } else if (context.disk().tight() && isWeighingDue(HURRIED_WEIGHING_PAUSE)) {
       takeIfItFrees(SHORTEST_LOG_BYTES);
     } else if (isWeighingDue(WEIGHING_PAUSE)) {
       takeIfItFrees(replayBytes);

@@ -45,6 +45,7 @@ final class Reclaimer {
   private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
   private boolean collecting;
+  private boolean makingRoom;
 
   /** Whether there may be dead values that no compaction has met yet. */
   private volatile boolean garbageHidden = true;
@@ -72,7 +73,9 @@ final class Reclaimer {
         db.compactRange(db.getDefaultColumnFamily(), range.from(), range.to(), beside);
       }
     }
-    if (disk.low()) {
+    makingRoom =
+        disk.low() || (makingRoom && disk.tight() && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL));
+    if (makingRoom) {
       makeRoom();
     } else if (hasGarbage(MAX_GARBAGE_SHARE) != collecting) {
       collecting = !collecting;
