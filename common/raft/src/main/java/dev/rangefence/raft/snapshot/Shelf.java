@@ -6,6 +6,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
+import dev.rangefence.raft.disk.Shrinker;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -88,11 +89,22 @@ public final class Shelf {
     for (Path file : Folders.list(draft().resolve(FILES))) {
       parts.add(describe(file, earlier));
     }
-    publish(new Manifest(position, commandIndex, raftState, parts));
+    Manifest before = latest;
+    store(new Manifest(position, commandIndex, raftState, parts));
+    if (before != null && !isWanted(before.index())) {
+      Shrinker.shrink(
+          Folders.list(filesOf(before)).stream().filter(file -> !isShared(file)).toList());
+    }
+    tidy();
   }
 
   /** Makes the draft the latest snapshot. Its files must be synced already. */
   void publish(Manifest manifest) throws IOException {
+    store(manifest);
+    tidy();
+  }
+
+  private void store(Manifest manifest) throws IOException {
     if (latest == null || manifest.index() > latest.index()) {
       Folders.sync(draft().resolve(FILES));
       manifestIn(draft()).write(manifest);
@@ -101,7 +113,6 @@ public final class Shelf {
     }
     // The copy is complete, or else the replica has gone on by its log and has no use for it.
     Folders.delete(incoming());
-    tidy();
   }
 
   /** Keeps the latest snapshot on disk until it is {@linkplain #takeBack taken back}. */
