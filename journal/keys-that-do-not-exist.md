@@ -46,3 +46,12 @@ these shares by much:
   that had fetched it just before could then be told that an existing key was absent. Five thousand
   simulated seeds and the model passed, because neither preempts a thread inside a lookup. Reading the
   code found it, and `AbsentKeysTest` now holds such a reader still.
+
+## With millions of small keys
+
+Two fixed shares of the memory did not suit small entries. The sets had a 32nd, which is 3 million keys for 1 GiB, and ranges beyond that went without.
+The index allowed one entry for every 256 bytes, so entries of 110 bytes filled under half of the memory.
+
+Both limits were there for the heap, on which the tables lie, and not for the memory limit, which counts them anyway. Moving the tables off the heap
+would have removed the reason. We kept them where they are: the collector frees a replaced table under its readers for nothing, and Lincheck cannot see
+native memory. Instead they may take half of the memory where the heap has room, and the heap's soft limit follows their size.

@@ -45,3 +45,22 @@ acknowledgements are late, and taking the leases away adds to the load.
 Rights were checked on each read, and pings needed none. But a ping extends every lease of its link, so
 a user who had been removed could go on reading its copies for ever. Extensions now need the right to
 read.
+
+## Leases by hash
+
+A lease was seven objects: its key and that key's bytes, a row, a list, and nodes in two maps. They all outlived a young collection, and
+granting and moving them took a tenth of a server on `permissions`. The table was also too small: at 260 bytes a lease, 16 clients got
+about 8,000 each.
+
+Keeping the key's bytes in a flat arena would have left the protocol alone. But the server needs a key only to name it in a recall, and ending
+too many leases is never wrong. So a recall names the key's 32-bit hash, and a lease is a word and a reference in its slice's table. A move recalls
+whole slices for the same reason.
+
+## A lease that ended too soon
+
+Four simulated seeds in 600 read a stale copy, once a server's lease could be renewed by storage. We suspected the hashes, which were new too,
+and were wrong. A server's lease used to end only after it had lapsed, and its clients' terms had lapsed with it. Now it could end while valid. The server
+got a new lease 200 ms later, and its next reply extended a term that still covered keys of a range that it had lost.
+
+A number for the owner's lease in each reply would have cured that, at the price of a field and a rule in the client. We chose R4: the end of a tenure
+recalls, like a move but with no wait. The recall is queued from another thread, so until it has left, replies extend nothing.

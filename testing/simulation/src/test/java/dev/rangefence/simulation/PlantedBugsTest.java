@@ -124,6 +124,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withNoRecallAtATenuresEndTheNextLeaseProlongsAStaleCopy() {
+    assertCaught(
+        "ONE_INSTANT", new Mutant("cache.leases.ReadLeases", "tenureEnded", CodeBuilder::return_));
+  }
+
+  @Test
   void withReadLeasesThatNeverEndAClientReadsAStaleCopy() {
     assertCaught("HISTORY", new Mutant("client.LeaseTerm", "covers", Mutant::returnTrue));
   }
