@@ -12,7 +12,7 @@ import dev.rangefence.cache.memory.Entries;
  * @param maxHeapBytes the size that the heap can reach, if the server has it to itself, or else 0
  */
 public record CacheSettings(long memoryBytes, int loops, long handoverBytes, long maxHeapBytes) {
-  private static final long HEAP_FOR_REQUESTS = 96 << 20;
+  private static final long HEAP_FOR_REQUESTS = 112 << 20;
   private static final int MAX_LOOPS = 256;
 
   public CacheSettings {
@@ -55,9 +55,15 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes, lon
     return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes);
   }
 
-  /** A heap with room for garbage, read leases and requests, beside tables of that size. */
+  /**
+   * A heap with room for garbage, read leases, listings and requests, beside tables of that size.
+   */
   public long heapBytes(long tableBytes) {
-    return HEAP_FOR_REQUESTS + leaseTableBytes() + memoryBytes / 8 + tableBytes + tableBytes / 4;
+    return otherHeapBytes() + memoryBytes / 8 + tableBytes + tableBytes / 4;
+  }
+
+  private long otherHeapBytes() {
+    return HEAP_FOR_REQUESTS + leaseTableBytes() + listingBytes();
   }
 
   /**
@@ -65,7 +71,7 @@ public record CacheSettings(long memoryBytes, int loops, long handoverBytes, lon
    * need half of the memory for them, and get it if the heap has that much to spare.
    */
   private long tableBytes() {
-    long spareBytes = maxHeapBytes / 2 - HEAP_FOR_REQUESTS - leaseTableBytes() - listingBytes();
+    long spareBytes = maxHeapBytes / 2 - otherHeapBytes();
     return Math.clamp(spareBytes, memoryBytes / 6, memoryBytes / 2);
   }
 
