@@ -45,7 +45,7 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
   /** What all of a node's links share, however many groups it has: open writes, and replies. */
   record Budgets(MemoryBudget writes, MemoryBudget replies) {
     Budgets() {
-      this(new MemoryBudget(192 << 20), new MemoryBudget(128 << 20));
+      this(MemoryBudget.partOfHeap(10), MemoryBudget.partOfHeap(16));
     }
   }
 

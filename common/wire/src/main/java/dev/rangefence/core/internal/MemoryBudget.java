@@ -12,6 +12,15 @@ public final class MemoryBudget {
     this.freeBytes = new AtomicLong(limitBytes);
   }
 
+  public static MemoryBudget partOfHeap(int divisor) {
+    return new MemoryBudget(bytesOfHeap(divisor));
+  }
+
+  /** A fraction of the heap's limit, but enough for the largest message with room beside it. */
+  public static long bytesOfHeap(int divisor) {
+    return Math.max(Limits.MAX_FRAME_BYTES * 4L / 3, Runtime.getRuntime().maxMemory() / divisor);
+  }
+
   public boolean tryTake(long bytes) {
     if (freeBytes.addAndGet(-bytes) < 0) {
       release(bytes);

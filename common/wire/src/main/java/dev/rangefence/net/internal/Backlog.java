@@ -1,7 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.internal.FairShare;
-import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.MemoryBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -30,7 +30,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
 
   /** The JVM's limit on direct memory is that on its heap, unless it is set apart. */
   private static final Pool OF_PROCESS =
-      new Pool(Math.max(2L * Limits.MAX_FRAME_BYTES, Runtime.getRuntime().maxMemory() / 8));
+      new Pool(MemoryBudget.bytesOfHeap(8));
 
   /** Above the size of a refusal, or of the empty write below. */
   private static final int TRIFLE_BYTES = 1 << 10;

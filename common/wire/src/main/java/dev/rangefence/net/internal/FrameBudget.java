@@ -12,11 +12,11 @@ interface FrameBudget {
   FrameBudget UNLIMITED = new Pool(Long.MAX_VALUE);
 
   /** The JVM's limit on direct memory is that on its heap, unless it is set apart. */
-  Pool OF_CLIENTS = new Pool(Runtime.getRuntime().maxMemory() / 4);
+  Pool OF_CLIENTS = new Pool(MemoryBudget.bytesOfHeap(4));
 
   /** For their other messages. It is apart, so that no client can starve them. */
   Pool OF_NODES =
-      new Pool(Math.max(2L * Limits.MAX_FRAME_BYTES, Runtime.getRuntime().maxMemory() / 4));
+      new Pool(MemoryBudget.bytesOfHeap(4));
 
   boolean tryTake(long bytes);
 

@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
  * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
  */
 public final class Shards {
-  private static final long MAX_LATE_VALUE_BYTES = 64 << 20;
   private static final int OVERHEAD_BYTES_PER_KEY = 1024;
 
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
@@ -47,7 +46,8 @@ public final class Shards {
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
   private final MissGate gate;
-  private final MemoryBudget lateValues = new MemoryBudget(MAX_LATE_VALUE_BYTES);
+  private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
+  private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
 
   public Shards(
@@ -142,7 +142,12 @@ public final class Shards {
     }
   }
 
-  /** For the values that are on their way from their keys' loops to their readers'. */
+  /** For the keys of the reads that are not answered at once. */
+  public MemoryBudget waitingRequests() {
+    return waitingRequests;
+  }
+
+  /** For the values and pages that are on their way from their keys' loops to their readers'. */
   public MemoryBudget lateValues() {
     return lateValues;
   }

@@ -226,6 +226,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   @Override
   public void onClosed(Closure why) {
     closed = true;
+    awaitingRoom.forEach(ReadCall::resume); // Each finds the link closed, and lets its memory go.
     awaitingRoom.clear();
     pauses.resumeAll();
     relayedPauses.close();

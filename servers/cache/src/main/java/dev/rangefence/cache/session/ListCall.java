@@ -5,6 +5,7 @@ import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.PageReader;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
@@ -17,6 +18,8 @@ import java.util.List;
  * One request for a page of a listing. The prefix's loop finds it, and the link's loop sends it.
  */
 final class ListCall implements PageReader {
+  private static final int ROW_BYTES = 32;
+
   private final ClientSession session;
   private final Loop loop;
   private final long call;
@@ -51,7 +54,16 @@ final class ListCall implements PageReader {
 
   @Override
   public void found(KeyPage page, long sinceNanos) {
-    loop.execute(() -> send(page, sinceNanos));
+    int bytes = page.entries().stream().mapToInt(row -> row.key().length() + ROW_BYTES).sum();
+    MemoryBudget memory = session.shards().lateValues();
+    if (memory.tryTake(bytes)) {
+      loop.execute(() -> {
+        send(page, bytes, sinceNanos);
+        memory.release(bytes);
+      });
+    } else {
+      declined(Decline.OVERLOADED);
+    }
   }
 
   @Override
@@ -60,8 +72,7 @@ final class ListCall implements PageReader {
   }
 
   /** No page waits on the heap for a client that is slow to read. That client has to ask again. */
-  private void send(KeyPage page, long sinceNanos) {
-    int bytes = page.entries().stream().mapToInt(row -> row.key().length() + Long.BYTES).sum();
+  private void send(KeyPage page, int bytes, long sinceNanos) {
     if (!session.mayQueue(bytes) || !session.link().hasRoomFor(bytes)) {
       session.refuse(call, Refusal.OVERLOADED);
       return;

@@ -36,6 +36,8 @@ import java.util.Objects;
  */
 final class ReadCall {
   private static final int FRAME_BYTES = 768 << 10;
+  private static final int SCARCE_FRAME_BYTES = 32 << 10;
+  private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
 
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
@@ -54,6 +56,7 @@ final class ReadCall {
   private boolean replied;
   private boolean timed;
   private long startNanos;
+  private long heldBytes;
 
   ReadCall(ClientSession session, long call, Request.Read request) {
     this.session = session;
@@ -94,17 +97,37 @@ final class ReadCall {
         && !session.isClosed()) {
       if (link.writable()) {
         sendFrame();
-      } else {
+      } else if (mayWait()) {
         awaitingRoom = true;
         session.awaitRoom(this);
+      } else {
+        dispatch((BitSet) toLookUp.clone(), false);
+        toLookUp.clear();
       }
+    }
+    if (heldBytes > 0 && missesOut == 0 && !awaitingRoom) {
+      session.shards().waitingRequests().release(heldBytes);
+      heldBytes = 0;
     }
     if (timed && missesOut == 0 && toLookUp.isEmpty()) {
       shared.readLatencies().stop(startNanos);
     }
   }
 
+  /** A read that cannot be answered at once keeps all of its keys on the heap until it is. */
+  private boolean mayWait() {
+    if (heldBytes == 0) {
+      long bytes = 0;
+      for (int i = 0; i < asks.size(); i++) {
+        bytes += asks.key(i).length() + OVERHEAD_BYTES_PER_KEY;
+      }
+      heldBytes = session.shards().waitingRequests().tryTake(bytes) ? bytes : 0;
+    }
+    return heldBytes > 0;
+  }
+
   private void sendFrame() {
+    int frameBytes = link.hasRoomFor(FRAME_BYTES) ? FRAME_BYTES : SCARCE_FRAME_BYTES;
     AnswerBatch answers = new AnswerBatch(toLookUp.cardinality());
     BitSet misses = new BitSet();
     int missCount = 0;
@@ -113,7 +136,7 @@ final class ReadCall {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
       List<Key> keys = asks.keys();
-      while (index >= 0 && bytes < FRAME_BYTES && missesOut + missCount < missesAllowed) {
+      while (index >= 0 && bytes < frameBytes && missesOut + missCount < missesAllowed) {
         toLookUp.clear(index);
         Key key = asks.key(index);
         long place = hits.locate(keys, index);
@@ -140,7 +163,7 @@ final class ReadCall {
       }
     }
     if (!misses.isEmpty()) {
-      dispatch(misses);
+      dispatch(misses, mayWait());
     }
   }
 
@@ -175,7 +198,7 @@ final class ReadCall {
     return granted;
   }
 
-  private void dispatch(BitSet misses) {
+  private void dispatch(BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
     boolean gateClosed = session.shards().gate().isClosed();
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
@@ -184,7 +207,7 @@ final class ReadCall {
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
-      } else if (gateClosed && !asks.isRetried(index)) {
+      } else if (!mayWait || (gateClosed && !asks.isRetried(index))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
       } else {

@@ -36,6 +36,9 @@ public final class Generator implements AutoCloseable {
   /** Sixteen queries of 20 KB values. Deeper pipelines fall out of the processor's cache. */
   private static final long BATCH_BYTES_PER_KEY = 330_000;
 
+  /** Of all clients together. With more, writes that only wait their turn would count as late. */
+  private static final int LOADING_WRITES = 2048;
+
   private final Driver driver;
   private final Traffic traffic;
   private final Share share;
@@ -62,10 +65,14 @@ public final class Generator implements AutoCloseable {
 
   public Measurement run(Step step) throws InterruptedException {
     Predicate<Read> watched = watched(step);
+    int batch =
+        step.mode() == Mode.LOAD
+            ? Math.clamp(LOADING_WRITES / loadClients.size(), 1, maxBatch)
+            : maxBatch;
     List<Pacer> pacers = new ArrayList<>();
     for (LoadClient loadClient : loadClients) {
       var operations = operations(step, pacers.size());
-      var pacer = new Pacer(loadClient, check, operations, watched, step, maxBatch);
+      var pacer = new Pacer(loadClient, check, operations, watched, step, batch);
       pacers.add(pacer);
       loadClient.drive(pacer);
     }
