@@ -4,8 +4,10 @@ import dev.rangefence.core.time.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,92 +26,68 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetryWindow {
   /** Long enough to keep a queue at the server, and well short of the wait at which it sheds. */
-  private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long QUEUE_NANOS = Duration.ofMillis(100).toNanos();
 
-  private static final long CALM_NANOS = Duration.ofMillis(500).toNanos();
+  /** A place is freed after this, so that one dead server cannot hold up the reads of others. */
+  private static final long STALLED_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final Duration CALL_PAUSE = Duration.ofMillis(2);
   private static final long FIRST_BYTES = 256L * Operation.BASE_WEIGHT_BYTES;
 
   // A round of quick reads raises the limit by a quarter, and one of nearly slow reads by a 32nd.
   private static final int QUICK_GROWTH_DIVISOR = 4;
   private static final int GROWTH_DIVISOR = 32;
 
-  /** Reads are screened while under one in so many is all hits, and one in so many is sampled. */
-  private static final int FEW = 16;
-
-  private static final int MIN_SAMPLE = 64;
-  private static final long MIN_SAMPLE_NANOS = Duration.ofMillis(250).toNanos();
-
   private static final Failure SURPLUS =
       new Failure(Reason.OVERLOADED, "the servers are shedding load, and this client's reads miss");
 
   private final Loop loop;
   private final Retries retries;
+  private final OverloadGauge overload = new OverloadGauge();
   private final Queue<Ticket> line = new ArrayDeque<>();
+
+  /** The tickets that count against the limit, oldest first. */
+  private final Set<Ticket> places = new LinkedHashSet<>();
+
   private long limitBytes = FIRST_BYTES;
   private long placedBytes;
   private long shrunkNanos;
-  private long refusingUntilNanos;
-  private boolean refusing;
+  private long fastestNanos = STALLED_NANOS;
+  private long usualNanos;
   private boolean callDue;
-
-  private boolean screening;
-  private long sampleSinceNanos;
-  private int sampled;
-  private int turnedAway;
 
   RetryWindow(Loop loop, Retries retries) {
     this.loop = loop;
     this.retries = retries;
     this.shrunkNanos = loop.clock().nanos();
-    this.refusingUntilNanos = shrunkNanos;
   }
 
   /** Says whether a new read may be sent, and fails it if not. */
   boolean admits(Operation<?> read) {
-    return !refusing || screen(read, loop.clock().nanos());
+    return !overload.mayBeLasting() || screen(read, loop.clock().nanos());
   }
 
   private boolean screen(Operation<?> read, long nowNanos) {
-    if (nowNanos - refusingUntilNanos >= 0) {
-      refusing = false;
+    if (!overload.isLasting(nowNanos)
+        || !overload.doAllMiss()
+        || (!hasPlace(nowNanos) && loop.random().nextInt(OverloadGauge.FEW) == 0)) {
+      overload.sent();
       return true;
     }
-    if (sampled >= MIN_SAMPLE && nowNanos - sampleSinceNanos >= MIN_SAMPLE_NANOS) {
-      screening = sampled - turnedAway < sampled / FEW;
-      beginSample(nowNanos);
-    }
-    if (!screening || (!hasPlace() && loop.random().nextInt(FEW) == 0)) {
-      sampled++;
-      return true;
-    }
-    if (hasPlace()) {
-      return issueTicket(read, SURPLUS) != null;
-    }
-    refuse(read, SURPLUS, nowNanos);
-    return false;
+    return issueTicket(read, SURPLUS, nowNanos) != null;
   }
 
-  private void beginSample(long nowNanos) {
-    sampleSinceNanos = nowNanos;
-    sampled = 0;
-    turnedAway = 0;
-  }
-
-  /** Whether no read waits for a place, or has lately been refused one. */
+  /** Whether no read waits for a place, or would be refused one. */
   boolean isCalm() {
-    return line.isEmpty() && loop.clock().nanos() - refusingUntilNanos >= 0;
-  }
-
-  private boolean hasPlace() {
-    return line.isEmpty() && placedBytes < limitBytes;
+    return line.isEmpty() && !overload.isLasting(loop.clock().nanos());
   }
 
   /** Makes {@code attempt} now or later, or fails the read with {@code why}. */
   void retry(Operation<?> read, Failure why, int earlierRefusals, Runnable attempt) {
     Ticket ticket = read.ticket;
     if (ticket == null) {
-      turnedAway++;
-      ticket = issueTicket(read, why);
+      overload.turnedAway();
+      ticket = issueTicket(read, why, loop.clock().nanos());
     }
     if (ticket == null) {
       return;
@@ -123,11 +101,9 @@ final class RetryWindow {
     }
   }
 
-  private @Nullable Ticket issueTicket(Operation<?> read, Failure why) {
-    long nowNanos = loop.clock().nanos();
-    refuseOverdue(nowNanos);
-    boolean free = hasPlace();
-    if (!free && refusingUntilNanos - nowNanos > 0) {
+  private @Nullable Ticket issueTicket(Operation<?> read, Failure why, long nowNanos) {
+    boolean free = hasPlace(nowNanos);
+    if (!free && overload.isLasting(nowNanos)) {
       refuse(read, why, nowNanos);
       return null;
     }
@@ -137,36 +113,67 @@ final class RetryWindow {
       ticket.place(nowNanos);
     } else {
       line.add(ticket);
+      callSoon();
     }
     return ticket;
   }
 
-  private void refuse(Operation<?> read, Failure why, long nowNanos) {
-    if (!refusing) {
-      refusing = true;
-      screening = false;
-      beginSample(nowNanos);
+  private boolean hasPlace(long nowNanos) {
+    return line.isEmpty() && hasRoom(nowNanos);
+  }
+
+  private boolean hasRoom(long nowNanos) {
+    while (placedBytes >= limitBytes) {
+      Ticket oldest = places.iterator().next();
+      if (nowNanos - oldest.sinceNanos < STALLED_NANOS) {
+        return false;
+      }
+      oldest.free();
     }
-    refusingUntilNanos = nowNanos + CALM_NANOS;
+    return true;
+  }
+
+  private void refuse(Operation<?> read, Failure why, long nowNanos) {
+    overload.refused(nowNanos);
     read.fail(why);
   }
 
-  private void refuseOverdue(long nowNanos) {
-    while (!line.isEmpty() && line.element().isOver(nowNanos)) {
-      Ticket first = line.remove();
-      if (!first.read.done()) {
-        refuse(first.read, first.why, nowNanos);
-      }
+  /** By a timer, which also finds stalled places and overdue reads when nothing else happens. */
+  private void callSoon() {
+    if (!callDue && !line.isEmpty()) {
+      callDue = true;
+      loop.schedule(CALL_PAUSE, this::callNext);
     }
   }
 
   private void callNext() {
-    callDue = false;
     long nowNanos = loop.clock().nanos();
-    for (refuseOverdue(nowNanos);
-        !line.isEmpty() && placedBytes < limitBytes;
-        refuseOverdue(nowNanos)) {
-      line.remove().place(nowNanos);
+    while (!line.isEmpty() && (line.element().isOver(nowNanos) || hasRoom(nowNanos))) {
+      Ticket first = line.remove();
+      if (!first.isOver(nowNanos)) {
+        first.place(nowNanos);
+      } else if (!first.read.done()) {
+        refuse(first.read, first.why, nowNanos);
+      }
+    }
+    callDue = false;
+    callSoon();
+  }
+
+  private void adjust(Ticket ended, long nowNanos) {
+    long tookNanos = nowNanos - ended.sinceNanos;
+    fastestNanos = Math.min(fastestNanos, tookNanos);
+    usualNanos += (tookNanos - usualNanos) / 8;
+    long queuedNanos = usualNanos - fastestNanos;
+    if (queuedNanos > QUEUE_NANOS) {
+      // Once a round: the reads that were placed before the last change say nothing about it.
+      if (ended.sinceNanos - shrunkNanos >= 0 && tookNanos > QUEUE_NANOS) {
+        shrunkNanos = nowNanos;
+        limitBytes = Math.max(Operation.BASE_WEIGHT_BYTES, limitBytes - limitBytes / 4);
+      }
+    } else if (2 * placedBytes >= limitBytes || !line.isEmpty()) {
+      boolean quick = queuedNanos < QUEUE_NANOS / 2;
+      limitBytes += ended.read.weightBytes / (quick ? QUICK_GROWTH_DIVISOR : GROWTH_DIVISOR);
     }
   }
 
@@ -191,7 +198,9 @@ final class RetryWindow {
     private void place(long nowNanos) {
       placed = true;
       sinceNanos = nowNanos;
+      places.add(this);
       placedBytes += read.weightBytes;
+      overload.placed();
       attempts.forEach(Runnable::run);
       attempts.clear();
     }
@@ -200,27 +209,17 @@ final class RetryWindow {
       return placed;
     }
 
+    private void free() {
+      if (places.remove(this)) {
+        placedBytes -= read.weightBytes;
+      }
+    }
+
     /** The read has ended, in whatever way. */
     void end() {
-      if (!placed) {
-        return;
-      }
-      long nowNanos = loop.clock().nanos();
-      long tookNanos = nowNanos - sinceNanos;
-      if (tookNanos > SLOW_NANOS) {
-        // Once a round: the reads that were placed before the last change say nothing about it.
-        if (sinceNanos - shrunkNanos >= 0) {
-          shrunkNanos = nowNanos;
-          limitBytes = Math.max(Operation.BASE_WEIGHT_BYTES, limitBytes - limitBytes / 4);
-        }
-      } else if (2 * placedBytes >= limitBytes) {
-        limitBytes +=
-            read.weightBytes / (tookNanos < SLOW_NANOS / 2 ? QUICK_GROWTH_DIVISOR : GROWTH_DIVISOR);
-      }
-      placedBytes -= read.weightBytes;
-      if (!line.isEmpty() && !callDue) {
-        callDue = true;
-        loop.execute(RetryWindow.this::callNext);
+      if (placed) {
+        adjust(this, loop.clock().nanos());
+        free();
       }
     }
   }

@@ -1,0 +1,87 @@
+package dev.rangefence.client;
+
+import java.time.Duration;
+
+/**
+ * Judges, by what becomes of a client's reads, whether an overload is a lasting one, and whether
+ * any of those reads are hits. {@link RetryWindow} acts on both.
+ */
+final class OverloadGauge {
+  /** Reads count as all misses while under one in so many is answered at its first attempt. */
+  static final int FEW = 16;
+
+  private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** With fewer refusals than one for so many places, a line can absorb the surplus again. */
+  private static final int PLACES_PER_REFUSAL = 4;
+
+  private static final int MIN_SAMPLE = 64;
+
+  private boolean lasting;
+  private long periodSinceNanos;
+  private int placed;
+  private int refused;
+
+  private boolean allMiss;
+  private int sent;
+  private int turnedAway;
+
+  /** Without a look at the clock, and so perhaps no longer true. */
+  boolean mayBeLasting() {
+    return lasting;
+  }
+
+  boolean isLasting(long nowNanos) {
+    long ageNanos = nowNanos - periodSinceNanos;
+    if (lasting && ageNanos >= PERIOD_NANOS) {
+      lasting = ageNanos < 2 * PERIOD_NANOS && refused * PLACES_PER_REFUSAL > placed;
+      beginPeriod(nowNanos);
+      if (sent >= MIN_SAMPLE) {
+        allMiss = sent - turnedAway < sent / FEW;
+        beginSample();
+      }
+    }
+    return lasting;
+  }
+
+  /** Only while it is lasting. */
+  boolean doAllMiss() {
+    return allMiss;
+  }
+
+  /** A read was sent without a place. */
+  void sent() {
+    sent++;
+  }
+
+  /** Such a read has turned out to need one. */
+  void turnedAway() {
+    turnedAway++;
+  }
+
+  void placed() {
+    placed++;
+  }
+
+  /** The first refusal is of a read that has waited in vain, so this is no burst. */
+  void refused(long nowNanos) {
+    if (!lasting) {
+      lasting = true;
+      allMiss = false;
+      beginPeriod(nowNanos);
+      beginSample();
+    }
+    refused++;
+  }
+
+  private void beginPeriod(long nowNanos) {
+    periodSinceNanos = nowNanos;
+    placed = 0;
+    refused = 0;
+  }
+
+  private void beginSample() {
+    sent = 0;
+    turnedAway = 0;
+  }
+}
