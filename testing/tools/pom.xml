@@ -13,16 +13,6 @@
 
   <dependencies>
     <dependency>
-      <groupId>at.yawk.lz4</groupId>
-      <artifactId>lz4-java</artifactId>
-      <version>1.11.1</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.luben</groupId>
-      <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-9</version>
-    </dependency>
-    <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-launcher</artifactId>
     </dependency>

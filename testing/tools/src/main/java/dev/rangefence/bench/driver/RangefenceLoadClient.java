@@ -52,7 +52,7 @@ final class RangefenceLoadClient implements LoadClient {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      query.found(index, Compression.unpack(value), version.value());
+      query.found(index, value, version.value());
     }
 
     @Override

@@ -33,7 +33,7 @@ final class RangefenceWrites {
 
   private static void send(RangefenceClient client, Key key, Write write, Condition condition) {
     client
-        .write(key, write.deletes() ? null : Bytes.wrap(Compression.pack(write.newValue())), condition)
+        .write(key, write.deletes() ? null : Bytes.wrap(write.newValue()), condition)
         .thenAccept(outcome -> {
           switch (outcome) {
             case WriteOutcome.Committed _ -> write.committed();
@@ -47,7 +47,7 @@ final class RangefenceWrites {
   static void sendTogether(RangefenceClient client, Traffic traffic, List<Write> writes) {
     Batch batch = new Batch();
     writes.forEach(
-        write -> batch.put(Key.wrap(traffic.name(write.key())), Bytes.wrap(Compression.pack(write.newValue()))));
+        write -> batch.put(Key.wrap(traffic.name(write.key())), Bytes.wrap(write.newValue())));
     client
         .write(batch)
         .thenAccept(outcome -> {
