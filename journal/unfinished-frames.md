@@ -22,13 +22,13 @@ allocated fresh direct memory. The hot buffer now comes from the pool. We did no
 ## What to do at the bound
 
 - **Stop reading.** Links that each hold half a frame would wait for each other for ever.
-- **Skip the frame and refuse the request**, as the gateway does. It is kinder, but the transport knows no
-  protocol's refusals.
-- **Close the link**, which we chose without building the others. Its writes in flight end as unknown, which is
-  always true.
+- **Close the link**, which we chose first. Its writes in flight end as unknown, which is always true, but it is what healthy
+  clients got for writing large values at the same time.
+- **Skip the frame and refuse the request**, as the gateway does, and as we do now. The transport knows no protocol's refusals,
+  so it tells the receiver which call it dropped. A frame that stops arriving is dropped too, if memory is scarce.
 
 Clients and gateways share a quarter of the heap's limit. Frames of up to 16 KiB are not counted, so everyday requests
-go on whatever others hold. Links between nodes are not counted either, so a client cannot starve replication.
+go on whatever others hold. Nodes have a budget of their own, and Raft's frames none, so a client cannot starve replication.
 
 One user could at first hold the whole budget, and keep others' large writes out. An equal part for each user would waste most of it, as most
 are idle, and a time limit only makes a hoarder reconnect. So a user may hold three times what it leaves free: three quarters when

@@ -29,8 +29,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
   public static final int SMALL_BYTES = 64 << 10;
 
   /** The JVM's limit on direct memory is that on its heap, unless it is set apart. */
-  private static final Pool OF_PROCESS =
-      new Pool(MemoryBudget.bytesOfHeap(8));
+  private static final Pool OF_PROCESS = new Pool(MemoryBudget.bytesOfHeap(8));
 
   /** Above the size of a refusal, or of the empty write below. */
   private static final int TRIFLE_BYTES = 1 << 10;

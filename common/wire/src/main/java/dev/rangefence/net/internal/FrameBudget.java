@@ -1,7 +1,6 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.internal.FairShare;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.MemoryBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +14,7 @@ interface FrameBudget {
   Pool OF_CLIENTS = new Pool(MemoryBudget.bytesOfHeap(4));
 
   /** For their other messages. It is apart, so that no client can starve them. */
-  Pool OF_NODES =
-      new Pool(MemoryBudget.bytesOfHeap(4));
+  Pool OF_NODES = new Pool(MemoryBudget.bytesOfHeap(4));
 
   boolean tryTake(long bytes);
 
