@@ -1,0 +1,36 @@
+# A short lease without storms
+
+## The problem
+
+A dead server's ranges should take writes within 3 s, and took 7. With storage renewing leases ([renewing-a-lease-from-storage.md](renewing-a-lease-from-storage.md)),
+the term could fall from 6 s to 2. But a starved machine stalls a healthy process for 2 s quite often, and each needless takeover empties a cache and adds load.
+
+## Options
+
+1. **A fixed 2 s.** In the story of a machine that pauses its three servers in turn, for 4 s each, every pause would cost a lease.
+2. **Hurry only when the session has closed.** Safe from storms, but a frozen or cut-off server would still take 7 s.
+3. **Fence early, and overlap the 0.6 s with the term.** It gains 0.6 s by declaring death 0.6 s sooner, which is the same as a shorter term.
+4. **Hurry unless something else is wrong too** (L11). Expiring late is always safe, so the term is only the least that the leader waits. With a second sign
+   of trouble it waits the old 6 s, so a storm is no likelier than it was. In that story one lease is lost, not six.
+
+We built the fourth. Its price: a server that freezes within 20 s of another's trouble is replaced after 7 s, as before.
+
+## What the tests found
+
+- A paused server was expired while PostgreSQL was being examined, and took with it the only knowledge of a lost commit. The leader now does not hurry then.
+- We first allowed one sign of trouble for each eight servers. When 997 servers started on 8 cores, 8 leases were expired in a hurry, and 77 more after the full 6 s. Later 4 live
+  servers lost theirs while taking over from 100 dead ones. It is now one for each 32, and every takeover counts as a sign. We did not repeat that run.
+- In that run the leading controller was killed too. No lease lapsed: the closest had 523 ms left, so its term had ended and storage's word carried it.
+
+## Who inherits
+
+Backups were chosen for each position, and heirs by their share of the positions. So each hot entry was read from storage twice: by its backup, and 3 s later by its heir.
+Backups are now chosen for each of 1,024 slices, and a range goes to its backup unless that is a fifth above the smallest share. Its hints then need only a check of their versions.
+
+KILL
+
+## 50,000 ranges at once
+
+`verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after MASS.
+The 46 and 65 s in [a-thousand-servers.md](a-thousand-servers.md) came from killing three servers while 997 others were starting on those cores, and some 20 s of
+that were the kills themselves. We did not repeat that setting. One waste is gone since: the leader used to install a guard again after a second even if its owner had reported it.
