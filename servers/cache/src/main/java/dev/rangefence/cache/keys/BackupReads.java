@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupReads {
   private static final int CONCURRENT_CHECKS = 2;
 
-  /** Quick storage would otherwise fill the loop with tiny batches, at the expense of its hits. */
-  private static final long CHECK_GAP_NANOS = 1_000_000;
+  /** Each batch costs every storage group a quorum round, and each link a wake-up, however small it is. */
+  private static final long CHECK_GAP_NANOS = 5_000_000;
 
   private final Shard shard;
   private final ReadBudget values;

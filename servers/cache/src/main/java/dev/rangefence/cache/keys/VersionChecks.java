@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class VersionChecks {
   private static final int KEYS_PER_BATCH = 512;
-  private static final int MIN_KEYS_PER_TURN = 6;
+  private static final int MIN_KEYS_PER_TURN = 64;
   private static final long NANOS_PER_FURTHER_KEY = 100_000;
   private static final int MAX_QUEUED = 4 * KEYS_PER_BATCH;
 
@@ -47,7 +47,7 @@ final class VersionChecks {
   private long nextSendNanos;
 
   /**
-   * @param gapNanos the least time from one batch to the next
+   * @param gapNanos the least time from one batch to the next, unless that is full
    */
   VersionChecks(Shard shard, int maxBatches, long gapNanos) {
     this.maxBatches = maxBatches;
@@ -70,7 +70,8 @@ final class VersionChecks {
     if (!sendDue && batches < maxBatches && !queue.isEmpty()) {
       sendDue = true;
       batches++;
-      shard.loop().schedule(Math.max(0, nextSendNanos - shard.loop().clock().nanos()), this::send);
+      long waitNanos = queue.size() >= KEYS_PER_BATCH ? 0 : nextSendNanos - shard.loop().clock().nanos();
+      shard.loop().schedule(Math.max(0, waitNanos), this::send);
     }
   }
 
@@ -100,7 +101,7 @@ final class VersionChecks {
   }
 
   /**
-   * A few keys at a time, and the next by a timer, so that the loop sees to its hits in between.
+   * Some keys at a time, and the next by a timer, so that the loop sees to its hits in between.
    * The longer those took, the more keys follow, or an overloaded loop would starve them.
    */
   private void report(
