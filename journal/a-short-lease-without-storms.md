@@ -27,10 +27,9 @@ We built the fourth. Its price: a server that freezes within 20 s of another's t
 Backups were chosen for each position, and heirs by their share of the positions. So each hot entry was read from storage twice: by its backup, and 3 s later by its heir.
 Backups are now chosen for each of 1,024 slices, and a range goes to its backup unless that is a fifth above the smallest share. Its hints then need only a check of their versions.
 
-KILL
 
 ## 50,000 ranges at once
 
-`verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after MASS.
+`verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after 10.4 s.
 The 46 and 65 s in [a-thousand-servers.md](a-thousand-servers.md) came from killing three servers while 997 others were starting on those cores, and some 20 s of
 that were the kills themselves. We did not repeat that setting. One waste is gone since: the leader used to install a guard again after a second even if its owner had reported it.

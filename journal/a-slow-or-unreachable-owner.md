@@ -16,7 +16,6 @@ for a key has no age, so there often is one. The owner stays responsible: a back
 Three things keep it from feeding an overload. The backup must have been four times quicker than this wait, which is false when all servers are behind.
 Only one key in twenty is asked twice. And a client whose own tick came late asks nobody twice; an existing test caught our first version blaming the server for its own pause.
 
-SLOW
 
 ## Two hot keys on an owner that one client cannot reach
 

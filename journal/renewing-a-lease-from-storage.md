@@ -17,7 +17,6 @@ failed 50,000 queries. And since a lapse was that costly, the term had to be lon
 We built the third. It rests on the drift bound, as every hit already does. It costs a takeover 0.6 s, and storage ten small reads a second
 for each server and group, only while no controller answers. A recovery (I6) already worked this way: fence first, then outwait the leases.
 
-MEASURED
 
 ## What the first design missed
 

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class BackupReads {
   private static final int CONCURRENT_CHECKS = 2;
 
-  /** Each batch costs every storage group a quorum round, and each link a wake-up, however small it is. */
+  /**
+   * Each batch costs every storage group a quorum round, and each link a wake-up, however small it
+   * is.
+   */
   private static final long CHECK_GAP_NANOS = 5_000_000;
 
   private final Shard shard;

@@ -70,7 +70,8 @@ final class VersionChecks {
     if (!sendDue && batches < maxBatches && !queue.isEmpty()) {
       sendDue = true;
       batches++;
-      long waitNanos = queue.size() >= KEYS_PER_BATCH ? 0 : nextSendNanos - shard.loop().clock().nanos();
+      long waitNanos =
+          queue.size() >= KEYS_PER_BATCH ? 0 : nextSendNanos - shard.loop().clock().nanos();
       shard.loop().schedule(Math.max(0, waitNanos), this::send);
     }
   }
@@ -101,8 +102,8 @@ final class VersionChecks {
   }
 
   /**
-   * Some keys at a time, and the next by a timer, so that the loop sees to its hits in between.
-   * The longer those took, the more keys follow, or an overloaded loop would starve them.
+   * Some keys at a time, and the next by a timer, so that the loop sees to its hits in between. The
+   * longer those took, the more keys follow, or an overloaded loop would starve them.
    */
   private void report(
       List<Check> batch, @Nullable List<Stamp> stamps, int from, long lastTurnNanos) {
