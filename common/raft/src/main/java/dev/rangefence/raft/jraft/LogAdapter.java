@@ -31,6 +31,9 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
   private static final long RECENT_BYTES = 2 << 20;
   private static final int RECENT_ENTRIES = 1024;
 
+  /** More than a follower that keeps up is behind by, and little enough to read without harm. */
+  private static final int WARM_BYTES = 4 << 20;
+
   private interface Change {
     void run() throws IOException;
   }
@@ -103,7 +106,7 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
 
   @Override
   public boolean mayBeCold(long index) {
-    return log.isOld(index);
+    return log.isFollowedBy(index, WARM_BYTES);
   }
 
   @Override

@@ -113,11 +113,16 @@ public final class SegmentLog implements Closeable {
     }
   }
 
-  /** Whether the entry at {@code index} lies before the two newest files. */
-  public boolean isOld(long index) {
+  /** Whether more than about {@code bytes} of entries follow the one at {@code index}. */
+  public boolean isFollowedBy(long index, int bytes) {
     Place place = directory.find(index);
     Place last = directory.find(lastIndex());
-    return place != null && last != null && last.segment().number - place.segment().number > 1;
+    if (place == null || last == null) {
+      return false;
+    }
+    long filesApart = last.segment().number - place.segment().number;
+    return filesApart > 1
+        || filesApart * place.segment().end() + last.offset() - place.offset() > bytes;
   }
 
   /**
