@@ -21,6 +21,9 @@ abstract class Operation<T> {
   /** Null unless it is a read that has been held back for overload. */
   RetryWindow.@Nullable Ticket ticket;
 
+  /** Whether it is a read with some key that was no hit. */
+  boolean missed;
+
   // The links of OpenOperations' list.
   @Nullable OpenOperations owner;
   @Nullable Operation<?> older;

@@ -7,7 +7,7 @@ import java.time.Duration;
  * any of those reads are hits. {@link RetryWindow} acts on both.
  */
 final class OverloadGauge {
-  /** Reads count as all misses while under one in so many is answered at its first attempt. */
+  /** Reads count as all misses while under one in so many is all hits. */
   static final int FEW = 16;
 
   private static final long PERIOD_NANOS = Duration.ofMillis(500).toNanos();
@@ -24,7 +24,7 @@ final class OverloadGauge {
 
   private boolean allMiss;
   private int sent;
-  private int turnedAway;
+  private int missed;
 
   /** Without a look at the clock, and so perhaps no longer true. */
   boolean mayBeLasting() {
@@ -37,7 +37,7 @@ final class OverloadGauge {
       lasting = ageNanos < 2 * PERIOD_NANOS && refused * PLACES_PER_REFUSAL > placed;
       beginPeriod(nowNanos);
       if (sent >= MIN_SAMPLE) {
-        allMiss = sent - turnedAway < sent / FEW;
+        allMiss = sent - missed < sent / FEW;
         beginSample();
       }
     }
@@ -54,9 +54,9 @@ final class OverloadGauge {
     sent++;
   }
 
-  /** Such a read has turned out to need one. */
-  void turnedAway() {
-    turnedAway++;
+  /** Such a read has turned out not to be all hits. */
+  void missed() {
+    missed++;
   }
 
   void placed() {
@@ -82,6 +82,6 @@ final class OverloadGauge {
 
   private void beginSample() {
     sent = 0;
-    turnedAway = 0;
+    missed = 0;
   }
 }

@@ -371,6 +371,9 @@ final class Reads {
           whole == null ? null : learn(want, asks.key(index), version, whole, answers.leased(row));
       if (want.needed()) {
         count(want, unchanged);
+        if (group == Spans.ALONE) {
+          retryWindow.missed(want.query); // Hits come in frames that are of one instant.
+        }
         long fromNanos = repliedNanos - answers.ageNanos(row);
         if (copy != null && version != 0 && copy.sinceNanos - fromNanos < 0) {
           fromNanos = copy.sinceNanos;

@@ -82,11 +82,19 @@ final class RetryWindow {
     return line.isEmpty() && !overload.isLasting(loop.clock().nanos());
   }
 
+  /** Some key of the read was turned away, or was answered but not as a hit. */
+  void missed(Operation<?> read) {
+    if (!read.missed && read.ticket == null && overload.mayBeLasting()) {
+      read.missed = true;
+      overload.missed();
+    }
+  }
+
   /** Makes {@code attempt} now or later, or fails the read with {@code why}. */
   void retry(Operation<?> read, Failure why, int earlierRefusals, Runnable attempt) {
     Ticket ticket = read.ticket;
     if (ticket == null) {
-      overload.turnedAway();
+      missed(read);
       ticket = issueTicket(read, why, loop.clock().nanos());
     }
     if (ticket == null) {
