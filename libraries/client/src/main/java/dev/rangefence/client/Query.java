@@ -112,7 +112,9 @@ final class Query<T> extends Operation<T> {
     }
     if (openCount == 0) {
       endRound(reads.clock().nanos(), reads.clock().wallMillis());
-    } else if (reads.retryWindow().admits(this)) {
+    } else if (reads.retryWindow().isRefusing()) {
+      reads.retryWindow().screen(this, this::ask);
+    } else {
       ask();
     }
   }

@@ -179,6 +179,9 @@ final class Reads {
 
   /** The owner stays responsible, so a second read that fails is simply forgotten. */
   private void askSecond(Connection owner, Query<?> query, int slot) {
+    if (query.ticket != null || retryWindow.isRefusing()) {
+      return; // It would only add to the overload.
+    }
     Key key = query.set().key(slot);
     Connection helper =
         query.set().pageRequest(slot) == null ? secondReads.helperFor(key, owner) : null;

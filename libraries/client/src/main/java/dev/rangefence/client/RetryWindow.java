@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which reads ask again after a server has turned them away for overload. A server that is
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. There are more
  * places while such reads are quick, and fewer while they are slow. With no place free it waits in
  * line, which gets a burst through. Once a read has waited for half of its time, the overload is no
- * burst, and until it is over those that find no place are refused at once.
+ * burst, and until it is over those that find no place soon are refused.
  *
  * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
  * too. So while next to none are, a new read needs a place before it is sent at all, and only a
@@ -30,6 +29,9 @@ final class RetryWindow {
 
   /** A place is freed after this, so that one dead server cannot hold up the reads of others. */
   private static final long STALLED_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Refused any sooner, a caller that tries again at once would spin, and never get a place. */
+  private static final long BRIEF_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final Duration CALL_PAUSE = Duration.ofMillis(2);
   private static final long FIRST_BYTES = 256L * Operation.BASE_WEIGHT_BYTES;
@@ -45,6 +47,8 @@ final class RetryWindow {
   private final Retries retries;
   private final OverloadGauge overload = new OverloadGauge();
   private final Queue<Ticket> line = new ArrayDeque<>();
+
+  private final Queue<Ticket> briefLine = new ArrayDeque<>();
 
   /** The tickets that count against the limit, oldest first. */
   private final Set<Ticket> places = new LinkedHashSet<>();
@@ -62,24 +66,27 @@ final class RetryWindow {
     this.shrunkNanos = loop.clock().nanos();
   }
 
-  /** Says whether a new read may be sent, and fails it if not. */
-  boolean admits(Operation<?> read) {
-    return !overload.mayBeLasting() || screen(read, loop.clock().nanos());
+  /** Whether an overload has lasted, or had at the last look. If so, ask {@link #screen}. */
+  boolean isRefusing() {
+    return overload.mayBeLasting();
   }
 
-  private boolean screen(Operation<?> read, long nowNanos) {
+  /** Makes a new read's first attempt now or later, or fails the read. */
+  void screen(Operation<?> read, Runnable attempt) {
+    long nowNanos = loop.clock().nanos();
     if (!overload.isLasting(nowNanos)
         || !overload.doAllMiss()
         || (!hasPlace(nowNanos) && loop.random().nextInt(OverloadGauge.FEW) == 0)) {
       overload.sent();
-      return true;
+      attempt.run();
+    } else {
+      issueTicket(read, SURPLUS, nowNanos).oncePlaced(attempt);
     }
-    return issueTicket(read, SURPLUS, nowNanos) != null;
   }
 
   /** Whether no read waits for a place, or would be refused one. */
   boolean isCalm() {
-    return line.isEmpty() && !overload.isLasting(loop.clock().nanos());
+    return nobodyWaits() && !overload.isLasting(loop.clock().nanos());
   }
 
   /** Some key of the read was turned away, or was answered but not as a hit. */
@@ -97,37 +104,32 @@ final class RetryWindow {
       missed(read);
       ticket = issueTicket(read, why, loop.clock().nanos());
     }
-    if (ticket == null) {
-      return;
-    }
-    if (!ticket.placed) {
-      ticket.attempts.add(attempt);
-    } else if (earlierRefusals == 0) {
-      attempt.run();
-    } else {
+    if (ticket.placed && earlierRefusals > 0) {
       retries.backOff(earlierRefusals - 1, attempt);
+    } else {
+      ticket.oncePlaced(attempt);
     }
   }
 
-  private @Nullable Ticket issueTicket(Operation<?> read, Failure why, long nowNanos) {
-    boolean free = hasPlace(nowNanos);
-    if (!free && overload.isLasting(nowNanos)) {
-      refuse(read, why, nowNanos);
-      return null;
-    }
+  private Ticket issueTicket(Operation<?> read, Failure why, long nowNanos) {
     Ticket ticket = new Ticket(read, why, nowNanos);
     read.ticket = ticket;
-    if (free) {
+    read.obstacle = why;
+    if (hasPlace(nowNanos)) {
       ticket.place(nowNanos);
     } else {
-      line.add(ticket);
+      (overload.isLasting(nowNanos) ? briefLine : line).add(ticket);
       callSoon();
     }
     return ticket;
   }
 
+  private boolean nobodyWaits() {
+    return line.isEmpty() && briefLine.isEmpty();
+  }
+
   private boolean hasPlace(long nowNanos) {
-    return line.isEmpty() && hasRoom(nowNanos);
+    return nobodyWaits() && hasRoom(nowNanos);
   }
 
   private boolean hasRoom(long nowNanos) {
@@ -141,14 +143,14 @@ final class RetryWindow {
     return true;
   }
 
-  private void refuse(Operation<?> read, Failure why, long nowNanos) {
+  private void refuse(Ticket ticket, long nowNanos) {
     overload.refused(nowNanos);
-    read.fail(why);
+    ticket.read.fail(ticket.why);
   }
 
   /** By a timer, which also finds stalled places and overdue reads when nothing else happens. */
   private void callSoon() {
-    if (!callDue && !line.isEmpty()) {
+    if (!callDue && !nobodyWaits()) {
       callDue = true;
       loop.schedule(CALL_PAUSE, this::callNext);
     }
@@ -156,16 +158,26 @@ final class RetryWindow {
 
   private void callNext() {
     long nowNanos = loop.clock().nanos();
-    while (!line.isEmpty() && (line.element().isOver(nowNanos) || hasRoom(nowNanos))) {
-      Ticket first = line.remove();
-      if (!first.isOver(nowNanos)) {
-        first.place(nowNanos);
-      } else if (!first.read.done()) {
-        refuse(first.read, first.why, nowNanos);
-      }
-    }
+    call(line, Long.MAX_VALUE, nowNanos);
+    call(briefLine, BRIEF_NANOS, nowNanos);
     callDue = false;
     callSoon();
+  }
+
+  private void call(Queue<Ticket> waiting, long patienceNanos, long nowNanos) {
+    for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
+      if (first.read.done()) {
+        waiting.remove();
+      } else if (first.read.hasWaitedTooLong(first.sinceNanos, nowNanos)) {
+        refuse(waiting.remove(), nowNanos);
+      } else if (hasRoom(nowNanos)) {
+        waiting.remove().place(nowNanos);
+      } else if (nowNanos - first.sinceNanos >= patienceNanos) {
+        refuse(waiting.remove(), nowNanos);
+      } else {
+        return;
+      }
+    }
   }
 
   private void adjust(Ticket ended, long nowNanos) {
@@ -179,7 +191,7 @@ final class RetryWindow {
         shrunkNanos = nowNanos;
         limitBytes = Math.max(Operation.BASE_WEIGHT_BYTES, limitBytes - limitBytes / 4);
       }
-    } else if (2 * placedBytes >= limitBytes || !line.isEmpty()) {
+    } else if (2 * placedBytes >= limitBytes || !nobodyWaits()) {
       boolean quick = queuedNanos < QUEUE_NANOS / 2;
       limitBytes += ended.read.weightBytes / (quick ? QUICK_GROWTH_DIVISOR : GROWTH_DIVISOR);
     }
@@ -199,8 +211,12 @@ final class RetryWindow {
       this.sinceNanos = nowNanos;
     }
 
-    private boolean isOver(long nowNanos) {
-      return read.done() || read.hasWaitedTooLong(sinceNanos, nowNanos);
+    private void oncePlaced(Runnable attempt) {
+      if (placed) {
+        attempt.run();
+      } else {
+        attempts.add(attempt);
+      }
     }
 
     private void place(long nowNanos) {

@@ -25,6 +25,7 @@ class RetryWindowTest {
   private long busyUntilNanos = loop.clock().nanos();
 
   private int hitsEvery;
+  private boolean closedLoop;
   private int begun;
   private int hits;
   private int turnedAway;
@@ -45,10 +46,14 @@ class RetryWindowTest {
       if (read.ticket != null) {
         read.ticket.end();
       }
+      if (closedLoop) {
+        loop.execute(this::read);
+      }
     });
-    if (!window.admits(read)) {
-      return;
-    }
+    window.screen(read, () -> send(read));
+  }
+
+  private void send(Operation<?> read) {
     if (read.ticket != null) {
       read.start();
     } else if (hitsEvery > 0 && ++begun % hitsEvery == 0) {
@@ -81,17 +86,32 @@ class RetryWindowTest {
   }
 
   @Test
-  void aLastingOverloadCostsOnlyTheSurplusWhichIsRefusedAtOnce() {
+  void aLastingOverloadCostsOnlyTheSurplusWhichIsRefusedSoon() {
     offer(4 * CAPACITY, ofSeconds(6));
 
     offer(4 * CAPACITY, ofSeconds(5));
     assertThat(answerWaits)
         .hasSizeGreaterThan(5 * CAPACITY * 95 / 100)
         .allMatch(nanos -> nanos < ofMillis(200).toNanos());
-    assertThat(refusalWaits).isNotEmpty().allMatch(nanos -> nanos < ofMillis(1).toNanos());
+    assertThat(refusalWaits).isNotEmpty().allMatch(nanos -> nanos < ofMillis(25).toNanos());
 
     offer(CAPACITY / 2, ofSeconds(1));
     offer(CAPACITY / 2, ofSeconds(1));
+    assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  void callersWhoTryAgainAtOnceDoNotKeepAnOverloadGoing() {
+    offer(4 * CAPACITY, ofSeconds(6));
+    world.runFor(ofMillis(200));
+    closedLoop = true;
+    for (int caller = 0; caller < 100; caller++) {
+      loop.execute(this::read);
+    }
+    world.runFor(ofSeconds(3));
+
+    offer(0, ofSeconds(1));
+    assertThat(answerWaits).hasSizeGreaterThan(CAPACITY * 95 / 100);
     assertThat(refusalWaits).isEmpty();
   }
 
