@@ -83,7 +83,7 @@ final class Connection implements Receiver<CacheMessage> {
     this.clock = loop.clock();
     this.listener = listener;
     this.problem = problem;
-    this.leases = new ReadLeases(clock);
+    this.leases = new ReadLeases(loop, this::ping);
     this.writes = new WriteLine(loop, this::onWritable);
     this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
   }
@@ -309,9 +309,13 @@ final class Connection implements Receiver<CacheMessage> {
     if (call.onReply(reply)) {
       sent.remove(callNumber);
     }
+    leases.watch(nowNanos);
+    if (!isExpecting()) {
+      listener.onAllAnswered();
+    }
   }
 
-  /** Watches for silence and keeps leases alive. Says whether it needs another tick. */
+  /** Watches for silence. Says whether it needs another tick. */
   boolean tick() {
     if (state == State.CLOSED) {
       ticking = false;
@@ -324,15 +328,9 @@ final class Connection implements Receiver<CacheMessage> {
       sent.values().removeIf(Connection::purge);
     }
     window.backlogIs(waitingReads.isEmpty() ? 0 : ticks - waitingReads.element().queuedTick);
-    boolean leasesInUse = leases.tick();
-    boolean expecting =
-        state == State.CONNECTING
-            || !sent.isEmpty()
-            || !waiting.isEmpty()
-            || !writes.waiting().isEmpty()
-            || !waitingReads.isEmpty();
+    boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
-    if (quietTicks >= PROBE_TICKS || (leasesInUse && leases.halfSpent())) {
+    if (quietTicks >= PROBE_TICKS) {
       ping();
     }
     // A distant server gets two round trips more.
@@ -345,8 +343,23 @@ final class Connection implements Receiver<CacheMessage> {
     if (expecting && problem == null) {
       watchForSlowness();
     }
-    ticking = expecting || leasesInUse;
+    ticking = expecting;
     return ticking;
+  }
+
+  boolean isExpecting() {
+    return state == State.CONNECTING
+        || !sent.isEmpty()
+        || !waiting.isEmpty()
+        || !writes.waiting().isEmpty()
+        || !waitingReads.isEmpty();
+  }
+
+  /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
+  void stopTicking() {
+    window.backlogIs(0);
+    quietTicks = 0;
+    ticking = false;
   }
 
   private static boolean purge(Call call) {

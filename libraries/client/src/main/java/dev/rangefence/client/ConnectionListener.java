@@ -20,6 +20,9 @@ interface ConnectionListener {
   /** The copies of these keys must be out of use when this returns. */
   void onRecall(int[] keyHashes);
 
+  /** Its last open call has been answered. */
+  void onAllAnswered();
+
   /** It needs {@link Connection#tick}, until that says otherwise. */
   void onBusy(Connection connection);
 }

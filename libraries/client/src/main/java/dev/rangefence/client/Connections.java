@@ -106,6 +106,18 @@ final class Connections {
     return !busy.isEmpty();
   }
 
+  /** Says whether it could: that no connection needs the next tick. */
+  boolean stopTicking() {
+    for (Connection connection : busy) {
+      if (connection.isExpecting()) {
+        return false;
+      }
+    }
+    busy.forEach(Connection::stopTicking);
+    busy.clear();
+    return true;
+  }
+
   /** Forgets the idle connections to all but {@code wanted}. */
   void retain(Set<Address> wanted) {
     for (Slot slot : List.copyOf(slots.values())) {

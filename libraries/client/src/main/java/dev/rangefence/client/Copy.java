@@ -26,6 +26,9 @@ final class Copy implements Payload {
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
   private static final int REQUEST_COST_BYTES = 2048;
 
+  /** In the same unit: the cost of choosing, filing, leasing and later dropping a copy. */
+  private static final int ADMISSION_COST_BYTES = 6144;
+
   /** Past these the counts tell nothing more, and hot copies are read with no store at all. */
   private static final int MAX_READS = 64;
 
@@ -150,6 +153,11 @@ final class Copy implements Payload {
    */
   boolean leasePays() {
     return Math.max(readsPerVersion, (reads - 1) / 2f) >= READS_TO_REPAY_A_RECALL;
+  }
+
+  /** What its reads have saved, as a multiple of what it cost to make. */
+  float payoff() {
+    return reads * (float) (sizeBytes + REQUEST_COST_BYTES) / (sizeBytes / 2f + ADMISSION_COST_BYTES);
   }
 
   /** A once hot key that has gone quiet is marked down at once, without waiting for it to fade. */

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy with no lease is only a hint, which a server must confirm by its version. Dropping a
  * copy or its lease is always safe, so nothing here but {@link #findLeased} and {@link #recall}
- * bears on freshness. A key gets in only by being worth more than the copies that it pushes out.
+ * bears on freshness. A key gets in only by being worth more than the copies that it pushes out, and
+ * where copies leave before their reads have repaid them, only by having been read more often too.
  */
 final class CopyTable {
   /** Only a table of very small values gets near this share for its sketch. */
@@ -27,10 +28,17 @@ final class CopyTable {
   /**
    * Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar.
    */
-  private static final int LOSERS_PER_LOOK = 64;
+  private static final int CANDIDATES_PER_LOOK = 64;
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
+
+  private static final float MIN_READS_STEP = 0.05f;
+  private static final float MAX_MIN_READS = 4;
+  private static final float MAX_GAIN = 8;
+
+  /** Lets a few keys in even so, whose fate tells whether copies have begun to pay again. */
+  private static final float MIN_READS_DECAY = 0.995f;
 
   private final boolean revalidates;
   private final boolean leases;
@@ -48,7 +56,10 @@ final class CopyTable {
   /** What the weakest was last worth, in reads. */
   private float bar;
 
-  private int losers;
+  /** The earlier reads that a key needs. It rises while copies leave that have not paid. */
+  private float minReads;
+
+  private int candidates;
 
   private volatile int size;
   private volatile long usedBytes;
@@ -147,9 +158,14 @@ final class CopyTable {
   /** False for most answers to keys with no copy, which then cost the table nothing. */
   boolean mayAdmit(int valueBytes, float earlierReads) {
     int sizeBytes = Copy.OVERHEAD_BYTES + valueBytes;
-    return usedBytes + sizeBytes <= limitBytes - popularity.sizeBytes()
-        || Copy.worth(earlierReads, sizeBytes) > MARGIN * bar
-        || ++losers % LOSERS_PER_LOOK == 0;
+    if (usedBytes + sizeBytes <= limitBytes - popularity.sizeBytes()) {
+      return true;
+    }
+    boolean look = ++candidates % CANDIDATES_PER_LOOK == 0;
+    if (look) {
+      minReads *= MIN_READS_DECAY;
+    }
+    return earlierReads >= minReads && (look || Copy.worth(earlierReads, sizeBytes) > MARGIN * bar);
   }
 
   /**
@@ -261,6 +277,8 @@ final class CopyTable {
   }
 
   private void evict(Copy victim, float unit) {
+    float loss = Math.max(-MAX_GAIN, 1 - victim.payoff());
+    minReads = Math.max(0, Math.min(MAX_MIN_READS, minReads + MIN_READS_STEP * loss));
     remove(victim);
     popularity.remember(victim.hash, victim.popularity(unit));
   }

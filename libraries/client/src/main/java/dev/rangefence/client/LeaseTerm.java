@@ -8,12 +8,15 @@ package dev.rangefence.client;
  * points. The loop writes, and callers' threads read.
  */
 final class LeaseTerm {
+  /** More would not keep the term alive for longer, and a busy term is read with no store. */
+  private static final int MAX_USES = 24;
+
   private volatile long deadlineNanos;
   private volatile long deadlineMillis;
   private volatile boolean ended;
 
   /** Only decides on keepalives, so a lost update costs no more than a revalidation. */
-  private boolean used;
+  private int uses;
 
   LeaseTerm(long deadlineNanos, long deadlineMillis) {
     this.deadlineNanos = deadlineNanos;
@@ -44,15 +47,15 @@ final class LeaseTerm {
   }
 
   void markUsed() {
-    if (!used) {
-      used = true;
+    if (uses < MAX_USES) {
+      uses++;
     }
   }
 
-  /** Whether a copy was leased or read under this term since the last time of asking. */
-  boolean takeUsed() {
-    boolean was = used;
-    used = false;
-    return was;
+  /** How often a copy was leased or read under this term since the last time of asking. */
+  int takeUses() {
+    int were = uses;
+    uses = 0;
+    return were;
   }
 }

@@ -97,6 +97,7 @@ final class OpenOperations {
       operation.fail(Failure.CLOSED);
     } else {
       sweepBy(operation.deadlineNanos);
+      ticker.hold(true);
       ticker.wake();
       operation.start();
     }
@@ -127,6 +128,7 @@ final class OpenOperations {
     if (operation.ticket != null) {
       operation.ticket.end();
     }
+    ticker.hold(newest != null);
     operation.owner = null;
     operation.older = null;
     operation.newer = null;

@@ -1,29 +1,35 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Loop;
 import java.util.concurrent.TimeUnit;
 
-/** One connection's current {@link LeaseTerm}, and whether it is worth keeping alive. */
+/**
+ * One connection's current {@link LeaseTerm}, which it keeps alive for as long as that pays. It
+ * looks only when half the term is spent, and not at all while no copy is leased or read.
+ */
 final class ReadLeases {
   /**
    * A use of the leases pays for keeping them a little under half a term, which is one ping at
    * most. So a client that seldom reads from each of many servers sends no more pings than it saves
    * requests.
    */
-  private static final int TICKS_PER_USE =
-      (int) (TimeUnit.MILLISECONDS.toNanos(240) / Ticker.TICK_NANOS);
+  private static final long NANOS_PER_USE = TimeUnit.MILLISECONDS.toNanos(240);
 
   /** Leases that were much used are kept through a lull of up to five seconds. */
-  private static final int MAX_TICKS_TO_IDLE =
-      (int) (TimeUnit.SECONDS.toNanos(5) / Ticker.TICK_NANOS);
+  private static final long LONGEST_LULL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Clock clock;
+  private final Loop loop;
+  private final Runnable ping;
+  private final Runnable look = this::look;
   private LeaseTerm term = new LeaseTerm(0, Long.MIN_VALUE);
   private long lengthNanos;
-  private int ticksToIdle;
+  private long paidUntilNanos;
+  private boolean looking;
 
-  ReadLeases(Clock clock) {
-    this.clock = clock;
+  ReadLeases(Loop loop, Runnable ping) {
+    this.loop = loop;
+    this.ping = ping;
+    this.paidUntilNanos = loop.clock().nanos();
   }
 
   /** The term that a grant joins, in the reply that was last passed to {@link #extend}. */
@@ -44,19 +50,40 @@ final class ReadLeases {
     lengthNanos = leaseNanos;
   }
 
-  /** Says whether the leases are in use. */
-  boolean tick() {
-    ticksToIdle =
-        term.takeUsed()
-            ? Math.min(MAX_TICKS_TO_IDLE, ticksToIdle + TICKS_PER_USE)
-            : Math.max(0, ticksToIdle - 1);
-    return ticksToIdle > 0;
+  /** To be called after each reply, once its grants have been taken. */
+  void watch(long nowNanos) {
+    if (!looking && isPaidFor(nowNanos)) {
+      lookAtHalfTerm(nowNanos);
+    }
   }
 
-  /** Whether no reply has extended the term for half of its length. */
-  boolean halfSpent() {
-    long remainingNanos = term.remainingNanos(clock.nanos());
-    return remainingNanos > 0 && remainingNanos < lengthNanos / 2;
+  private boolean isPaidFor(long nowNanos) {
+    long paidNanos = Math.max(0, paidUntilNanos - nowNanos) + term.takeUses() * NANOS_PER_USE;
+    paidUntilNanos = nowNanos + Math.min(LONGEST_LULL_NANOS, paidNanos);
+    return paidNanos > 0;
+  }
+
+  private void lookAtHalfTerm(long nowNanos) {
+    looking = true;
+    loop.schedule(Ticker.alignedNanos(nowNanos, nanosToHalfTerm(nowNanos)), look);
+  }
+
+  private long nanosToHalfTerm(long nowNanos) {
+    return term.remainingNanos(nowNanos) - lengthNanos / 2;
+  }
+
+  /** After a ping, it is the reply that has this look again. */
+  private void look() {
+    looking = false;
+    long nowNanos = loop.clock().nanos();
+    if (!isPaidFor(nowNanos) || !term.covers(nowNanos, loop.clock().wallMillis())) {
+      return;
+    }
+    if (nanosToHalfTerm(nowNanos) > 0) {
+      lookAtHalfTerm(nowNanos);
+    } else {
+      ping.run();
+    }
   }
 
   void dropAll() {

@@ -381,6 +381,13 @@ final class Router implements ConnectionListener {
   }
 
   @Override
+  public void onAllAnswered() {
+    if (ticker.mayRest() && !retries.anyParked() && connections.stopTicking()) {
+      ticker.rest();
+    }
+  }
+
+  @Override
   public void onBusy(Connection connection) {
     connections.onBusy(connection);
     ticker.wake();

@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -10,6 +11,8 @@ import java.util.function.BooleanSupplier;
  * for, so a client that was itself paused or starved does not blame its servers for the gap.
  *
  * <p>Ticks fall on whole multiples of their length, so that all the clients of a loop wake it once.
+ * A client that seldom reads calls its tick off once it has its answers, since by then the tick
+ * would have to fetch the whole client from memory only to find nothing to do.
  */
 final class Ticker {
   static final long TICK_NANOS = 20_000_000;
@@ -19,7 +22,10 @@ final class Ticker {
   private final Loop loop;
   private final BooleanSupplier work;
   private final Runnable tick = this::tick;
+  private Timer next = Timer.NONE;
   private boolean armed;
+  private boolean held;
+  private boolean seldom;
   private long armedNanos;
   private int recoveringTicks;
 
@@ -32,8 +38,10 @@ final class Ticker {
   void wake() {
     if (!armed) {
       armed = true;
-      armedNanos = loop.clock().nanos();
-      loop.schedule(nanosToNextTick(), tick);
+      long nowNanos = loop.clock().nanos();
+      seldom = nowNanos - armedNanos > TICK_NANOS / 2;
+      armedNanos = nowNanos;
+      next = loop.schedule(alignedNanos(nowNanos, 0), tick);
     }
   }
 
@@ -42,10 +50,29 @@ final class Ticker {
     return recoveringTicks > 0;
   }
 
-  /** At least half a tick, so that a late tick is not followed at once by another. */
-  private long nanosToNextTick() {
-    long earliestNanos = armedNanos + TICK_NANOS / 2;
-    return TICK_NANOS / 2 + Math.floorMod(-earliestNanos, TICK_NANOS);
+  /**
+   * The wait for the first tick that is at least {@code waitNanos} away. It is at least half a
+   * tick, so that a late tick is not followed at once by another.
+   */
+  static long alignedNanos(long nowNanos, long waitNanos) {
+    long leastNanos = Math.max(waitNanos, TICK_NANOS / 2);
+    return leastNanos + Math.floorMod(-(nowNanos + leastNanos), TICK_NANOS);
+  }
+
+  /** Tells whether any operation is open, whose time limit needs the ticks. */
+  void hold(boolean anyOpen) {
+    held = anyOpen;
+  }
+
+  /** A busy client would only have to set the timer again. */
+  boolean mayRest() {
+    return armed && seldom && !held && !ranLate();
+  }
+
+  /** Calls the next tick off. */
+  void rest() {
+    armed = false;
+    next.cancel();
   }
 
   private void tick() {
