@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * the processor's cache. Readers update the statistics with no synchronisation: a lost update only
  * blurs an estimate.
  */
-final class Copy implements Payload {
+final class Copy implements Payload, Answer {
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
@@ -92,8 +92,13 @@ final class Copy implements Payload {
     return key.length + value.length;
   }
 
-  /** 0 if the key has no value. */
-  long version() {
+  @Override
+  public Payload payload() {
+    return this;
+  }
+
+  @Override
+  public long version() {
     return version;
   }
 

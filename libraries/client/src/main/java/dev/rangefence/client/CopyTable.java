@@ -28,7 +28,7 @@ final class CopyTable {
   /**
    * Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar.
    */
-  private static final int CANDIDATES_PER_LOOK = 64;
+  private static final int CANDIDATES_PER_LOOK = 128;
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
@@ -38,7 +38,7 @@ final class CopyTable {
   private static final float MAX_GAIN = 8;
 
   /** Lets a few keys in even so, whose fate tells whether copies have begun to pay again. */
-  private static final float MIN_READS_DECAY = 0.995f;
+  private static final float MIN_READS_DECAY = 0.99f;
 
   private final boolean revalidates;
   private final boolean leases;

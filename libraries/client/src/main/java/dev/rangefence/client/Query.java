@@ -24,12 +24,14 @@ import org.jspecify.annotations.Nullable;
 final class Query<T> extends Operation<T> {
   private static final int FIRST_ROUND_WITH_PAUSES = 3;
 
+  private static final boolean[] NO_SLOTS = {};
+
   private final Reads reads;
   private final ReadSet set;
   private final Function<ReadSet, T> result;
 
-  /** The slots that this round still waits for. */
-  private final boolean[] open;
+  /** The slots that a later round still waits for. The first waits for those with no answer. */
+  private boolean[] confirming = NO_SLOTS;
 
   private int openCount;
   private int round = 1;
@@ -59,7 +61,6 @@ final class Query<T> extends Operation<T> {
     this.set = set;
     this.result = result;
     this.pauses = pauses;
-    this.open = new boolean[set.size()];
   }
 
   /**
@@ -75,9 +76,9 @@ final class Query<T> extends Operation<T> {
       for (int i = 0; i < newKeys.length; i++) {
         Copy copy = copies.findLeased(newKeys[i], nowNanos, nowMillis);
         if (copy == null) {
-          open(first + i);
+          openCount++;
         } else {
-          set.recordFirst(first + i, copy, nowNanos);
+          set.record(first + i, copy, nowNanos);
         }
       }
     } catch (RuntimeException | Error thrown) {
@@ -85,7 +86,7 @@ final class Query<T> extends Operation<T> {
     }
     reads.counters().countQuery(newKeys.length - openCount, reads.loop().inLoop());
     if (set.hasPages()) {
-      set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).forEach(this::open);
+      openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
     }
     if (openCount == 0 && !done() && set.isSnapshot()) {
       deliver();
@@ -95,13 +96,11 @@ final class Query<T> extends Operation<T> {
   /** In place of {@link #tryLocally}: has a server asked for every key. */
   void skipCopies(long nowNanos) {
     startNanos = nowNanos;
-    IntStream.range(0, open.length).forEach(this::open);
+    openCount = set.size();
   }
 
-  /** Has this round ask a server for the key in {@code slot}. */
-  private void open(int slot) {
-    open[slot] = true;
-    openCount++;
+  private boolean isOpen(int slot) {
+    return round == 1 ? !set.isAnswered(slot) : confirming[slot];
   }
 
   @Override
@@ -122,10 +121,10 @@ final class Query<T> extends Operation<T> {
   private void ask() {
     if (pauses != null && pauses.isOn()) {
       pauses.request(
-          IntStream.range(0, open.length).filter(slot -> open[slot]).mapToObj(set::key).toList());
+          IntStream.range(0, set.size()).filter(this::isOpen).mapToObj(set::key).toList());
     }
-    for (int slot = 0; slot < open.length; slot++) {
-      if (open[slot]) {
+    for (int slot = 0; slot < set.size(); slot++) {
+      if (isOpen(slot)) {
         reads.route(this, slot, 0, false);
       }
     }
@@ -133,12 +132,12 @@ final class Query<T> extends Operation<T> {
 
   /** Whether this round still waits for an answer in {@code slot}. */
   boolean needs(int slot) {
-    return open[slot] && !done();
+    return !done() && isOpen(slot);
   }
 
   /** Loads what an answer in {@code slot} will need. */
   long touch(int slot) {
-    return (open[slot] ? 1 : 0) + (done() ? 1 : 0) + set.touch(slot);
+    return done() ? 0 : set.touch(slot);
   }
 
   int round() {
@@ -180,7 +179,9 @@ final class Query<T> extends Operation<T> {
   }
 
   private void answered(int slot, long grownBytes, Call call) {
-    open[slot] = false;
+    if (round > 1) {
+      confirming[slot] = false;
+    }
     gather(grownBytes);
     if (!done() && (--openCount == 0 || set.isContradicted())) {
       if (round == 1) {
@@ -227,9 +228,11 @@ final class Query<T> extends Operation<T> {
       pauses = pauses == null ? new PauseRequests(reads, future) : pauses;
       pauses.turnOn();
     }
-    for (int slot = 0; slot < open.length; slot++) {
+    confirming = new boolean[set.size()];
+    for (int slot = 0; slot < confirming.length; slot++) {
       if (set.needsConfirming(slot)) {
-        open(slot);
+        confirming[slot] = true;
+        openCount++;
       }
     }
     ask();
@@ -237,7 +240,7 @@ final class Query<T> extends Operation<T> {
 
   /** Says whether that was enough to end the query. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
-    for (int slot = 0; slot < open.length && !done(); slot++) {
+    for (int slot = 0; slot < set.size() && !done(); slot++) {
       boolean isKey = set.pageRequest(slot) == null;
       Copy copy = isKey && set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
       if (copy != null && copy.isLeased(nowNanos, nowMillis)) {

@@ -28,15 +28,21 @@ final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
   private static final long WALL_SLACK_MILLIS = 2;
 
-  private static final Payload[] NO_VALUES = {};
-
-  private final Spans spans;
   private final int clusterNumber;
+  private final long startNanos;
   private Key[] keys;
-  private long[] versions;
 
-  /** Null where there is no answer yet, and for a page. Empty if the set holds no values. */
-  private @Nullable Payload[] values;
+  /** Null where there is no answer yet. A hit is the copy itself, so it allocates nothing. */
+  private @Nullable Answer[] answers;
+
+  private int found;
+
+  // Over all answers so far, replaced ones too. They prove nearly every snapshot.
+  private long maxFrom = Long.MIN_VALUE;
+  private long minUntil = Long.MAX_VALUE;
+
+  /** Made only when those two are not enough. */
+  private @Nullable Spans spans;
 
   /** By slot. Most sets have none. */
   private Map<Integer, PageSlot> pages = Map.of();
@@ -65,10 +71,9 @@ final class ReadSet {
       long startMillis) {
     this.clusterNumber = clusterNumber;
     this.keys = keys;
-    this.versions = new long[keys.length];
-    this.values = provisional == null ? new Payload[keys.length] : NO_VALUES;
+    this.answers = new Answer[keys.length];
     this.provisional = provisional;
-    this.spans = new Spans(keys.length, startNanos);
+    this.startNanos = startNanos;
     this.clockCheckNanos = startNanos;
     this.clockCheckMillis = startMillis;
   }
@@ -81,9 +86,7 @@ final class ReadSet {
     int before = keys.length;
     keys = Arrays.copyOf(keys, before + more.length);
     System.arraycopy(more, 0, keys, before, more.length);
-    versions = Arrays.copyOf(versions, keys.length);
-    values = Arrays.copyOf(values, keys.length);
-    spans.grow(keys.length);
+    answers = Arrays.copyOf(answers, keys.length);
   }
 
   /** Returns the page's slot. */
@@ -117,68 +120,82 @@ final class ReadSet {
   }
 
   long touch(int slot) {
-    return versions[slot] + (isAnswered(slot) ? 1 : 0) + clockCheckMillis;
+    return (isAnswered(slot) ? 1 : 0) + maxFrom + clockCheckMillis;
   }
 
   boolean isAnswered(int slot) {
-    return spans.isSet(slot);
+    return answers[slot] != null;
   }
 
   /** 0 if the key has no value, or no answer yet. */
   long version(int slot) {
-    return versions[slot];
+    Answer answer = answers[slot];
+    return answer == null ? 0 : answer.version();
   }
 
   /** Empty if the key has no value, or no answer yet. It may be lent, or a {@link Copy}. */
   Payload value(int slot) {
-    Payload value = holdsValues() ? values[slot] : null;
-    return value == null ? Bytes.EMPTY : value;
+    Answer answer = holdsValues() ? answers[slot] : null;
+    return answer == null ? Bytes.EMPTY : answer.payload();
   }
 
   long heldBytes() {
     long bytes = 0;
-    for (int slot = 0; slot < values.length; slot++) {
+    for (int slot = 0; holdsValues() && slot < keys.length; slot++) {
       bytes += value(slot).length();
     }
     return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
   }
 
-  /** Takes the first answer of a slot from a copy that was found leased after {@code nowNanos}. */
-  void recordFirst(int slot, Copy leased, long nowNanos) {
-    spans.set(slot, leased.sinceNanos, nowNanos, Spans.ALONE);
+  /** Takes a copy that was found leased after {@code nowNanos}. */
+  void record(int slot, Copy leased, long nowNanos) {
+    if (nowNanos != startNanos || isAnswered(slot)) {
+      record(slot, leased.version(), leased, leased.sinceNanos, nowNanos, Spans.ALONE);
+      return;
+    }
+    answers[slot] = leased;
+    maxFrom = Math.max(maxFrom, leased.sinceNanos - startNanos);
+    minUntil = Math.min(minUntil, 0);
     long version = leased.version();
-    versions[slot] = version;
-    if (provisional == null) {
-      values[slot] = leased;
-    } else if (version == 0) {
-      provisional.missing(slot);
-    } else {
-      provisional.found(slot, new Version(version), leased.view());
+    found += Long.signum(version);
+    if (provisional != null) {
+      show(provisional, slot, version, leased);
     }
   }
 
   /** Takes an answer, with the times and the group that {@link Spans} describes. */
   void record(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
-    boolean replaces = isAnswered(slot);
-    boolean same = replaces && versions[slot] == version;
-    // A version never comes back, but between two absences the key may have had a value.
-    if (same && version != 0) {
-      spans.extend(slot, fromNanos, untilNanos, group);
-    } else {
-      spans.set(slot, fromNanos, untilNanos, group);
+    Answer earlier = answers[slot];
+    long from = fromNanos - startNanos;
+    long until = untilNanos - startNanos;
+    if (earlier != null && earlier.version() == version) {
+      // A version never comes back, but between two absences the key may have had a value.
+      from = version == 0 ? from : Math.min(from, timed(earlier).from());
+      put(slot, version, earlier.payload(), from, until, group);
+      return;
     }
-    if (!same) {
-      contradicted |= shown != null && shown.get(slot);
-      versions[slot] = version;
-      if (provisional == null) {
-        values[slot] = value;
-      } else {
-        if (replaces) {
-          provisional.withdrawn(slot);
-        }
-        show(provisional, slot, value);
+    contradicted |= shown != null && shown.get(slot);
+    found += Long.signum(version) - Long.signum(version(slot));
+    put(slot, version, holdsValues() ? value : Bytes.EMPTY, from, until, group);
+    if (provisional != null) {
+      if (earlier != null) {
+        provisional.withdrawn(slot);
       }
+      show(provisional, slot, version, value);
     }
+  }
+
+  private void put(int slot, long version, Payload value, long from, long until, long group) {
+    answers[slot] = new Answer.Timed(version, value, from, until, group);
+    maxFrom = Math.max(maxFrom, from);
+    minUntil = Math.min(minUntil, until);
+  }
+
+  /** An absence's copy may have been leased anew since. A later {@code from} is still true. */
+  private Answer.Timed timed(Answer answer) {
+    return answer instanceof Copy copy
+        ? new Answer.Timed(copy.version(), copy, copy.sinceNanos - startNanos, 0, Spans.ALONE)
+        : (Answer.Timed) answer;
   }
 
   /**
@@ -188,7 +205,7 @@ final class ReadSet {
   long record(int slot, Reply.Listed answer, long fromNanos, long untilNanos) {
     PageSlot page = Objects.requireNonNull(pages.get(slot));
     long bytesBefore = page.bytes;
-    spans.set(slot, fromNanos, untilNanos, Spans.ALONE);
+    put(slot, 0, Bytes.EMPTY, fromNanos - startNanos, untilNanos - startNanos, Spans.ALONE);
     contradicted |= page.replace(answer) && shown != null && shown.get(slot);
     return page.bytes - bytesBefore;
   }
@@ -202,7 +219,9 @@ final class ReadSet {
   /** Copies the slot's value out of its frame, if it is still there. */
   Bytes keep(int slot) {
     Bytes kept = onHeap(value(slot));
-    values[slot] = kept;
+    if (answers[slot] instanceof Answer.Timed lent && lent.payload() instanceof LentBytes) {
+      put(slot, lent.version(), kept, lent.from(), lent.until(), lent.group());
+    }
     return kept;
   }
 
@@ -214,9 +233,9 @@ final class ReadSet {
   }
 
   Versioned versioned(int slot) {
-    return versions[slot] == 0
+    return version(slot) == 0
         ? Versioned.ABSENT
-        : new Versioned(keep(slot), new Version(versions[slot]));
+        : new Versioned(keep(slot), new Version(version(slot)));
   }
 
   List<Versioned> allVersioned() {
@@ -229,21 +248,17 @@ final class ReadSet {
 
   /** Shows each value that it holds where it lies, and returns how many keys have one. */
   int lendTo(ValueReader reader) {
-    int found = 0;
-    for (int slot = 0; slot < keys.length; slot++) {
-      found += Long.signum(versions[slot]);
-      if (holdsValues()) {
-        show(reader, slot, value(slot));
-      }
+    for (int slot = 0; holdsValues() && slot < keys.length; slot++) {
+      show(reader, slot, version(slot), value(slot));
     }
     return found;
   }
 
-  private void show(ValueReader reader, int slot, Payload value) {
-    if (versions[slot] == 0) {
+  private static void show(ValueReader reader, int slot, long version, Payload value) {
+    if (version == 0) {
       reader.missing(slot);
     } else {
-      reader.found(slot, new Version(versions[slot]), view(value));
+      reader.found(slot, new Version(version), view(value));
     }
   }
 
@@ -276,12 +291,20 @@ final class ReadSet {
 
   /** Whether the answers, of which none may be missing, are known to be of one instant. */
   boolean isSnapshot() {
+    if (maxFrom <= minUntil) {
+      return true;
+    }
+    spans = new Spans(keys.length);
+    for (int slot = 0; slot < keys.length; slot++) {
+      Answer.Timed answer = timed(Objects.requireNonNull(answers[slot]));
+      spans.set(slot, answer.from(), answer.until(), answer.group());
+    }
     return spans.review();
   }
 
   /** After {@link #isSnapshot} has said no: whether this key must be asked for again. */
   boolean needsConfirming(int slot) {
-    return spans.needsConfirming(slot);
+    return Objects.requireNonNull(spans).needsConfirming(slot);
   }
 
   /**
@@ -291,9 +314,19 @@ final class ReadSet {
   void checkClocks(long nowNanos, long nowMillis) {
     long monotonicMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - clockCheckNanos);
     if (nowMillis - clockCheckMillis > monotonicMillis + WALL_SLACK_MILLIS) {
-      spans.forgetTimes(nowNanos);
+      forgetTimes(nowNanos - startNanos);
       clockCheckNanos = nowNanos;
       clockCheckMillis = nowMillis;
+    }
+  }
+
+  /** Keeps only what needs no clock: that every answer had become true by now. */
+  private void forgetTimes(long now) {
+    for (int slot = 0; slot < keys.length; slot++) {
+      Answer answer = answers[slot];
+      if (answer != null) {
+        put(slot, answer.version(), answer.payload(), now, Long.MIN_VALUE, timed(answer).group());
+      }
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.rangefence.client;
 
-import java.util.Arrays;
-
 /**
  * Decides whether some answers were all true at one instant (S4). It compares only times of the
  * client's own clock.
@@ -25,58 +23,22 @@ final class Spans {
   private static final int GROUP = 2;
   private static final int ROW = 3;
 
-  /** Times are kept as distances from this, which don't wrap around. */
-  private final long originNanos;
-
-  private long[] rows;
-
-  // Over all answers so far, replaced ones too. They settle nearly every review.
-  private long maxFrom = Long.MIN_VALUE;
-  private long minUntil = Long.MAX_VALUE;
+  private final long[] rows;
 
   // What the last review found.
   private long latestFrom;
   private long latestGroup;
   private long latestFromOutsideThatGroup;
 
-  Spans(int size, long originNanos) {
+  Spans(int size) {
     this.rows = new long[size * ROW];
-    this.originNanos = originNanos;
   }
 
-  void grow(int size) {
-    rows = Arrays.copyOf(rows, size * ROW);
-  }
-
-  void set(int slot, long fromNanos, long untilNanos, long group) {
-    long from = fromNanos - originNanos;
-    long until = untilNanos - originNanos;
-    maxFrom = Math.max(maxFrom, from);
-    minUntil = Math.min(minUntil, until);
+  /** Takes times as distances from any one origin, so that they don't wrap around. */
+  void set(int slot, long from, long until, long group) {
     rows[slot * ROW + FROM] = from;
     rows[slot * ROW + UNTIL] = until;
     rows[slot * ROW + GROUP] = group == ALONE ? -1L - slot : group;
-  }
-
-  boolean isSet(int slot) {
-    return rows[slot * ROW + GROUP] != 0;
-  }
-
-  /** As {@link #set}, for a later answer that is known to be of the same span. */
-  void extend(int slot, long fromNanos, long untilNanos, long group) {
-    long earlierFrom = rows[slot * ROW + FROM];
-    set(slot, fromNanos, untilNanos, group);
-    rows[slot * ROW + FROM] = Math.min(earlierFrom, rows[slot * ROW + FROM]);
-  }
-
-  /** Keeps only what needs no clock: that every answer had become true by now. */
-  void forgetTimes(long nowNanos) {
-    maxFrom = Math.max(maxFrom, nowNanos - originNanos);
-    minUntil = Long.MIN_VALUE;
-    for (int at = 0; at < rows.length; at += ROW) {
-      rows[at + FROM] = nowNanos - originNanos;
-      rows[at + UNTIL] = Long.MIN_VALUE;
-    }
   }
 
   /** Says whether all share an instant, and readies {@link #needsConfirming}. */
@@ -84,9 +46,6 @@ final class Spans {
     latestFrom = Long.MIN_VALUE;
     latestGroup = ALONE;
     latestFromOutsideThatGroup = Long.MIN_VALUE;
-    if (maxFrom <= minUntil) {
-      return true;
-    }
     for (int at = 0; at < rows.length; at += ROW) {
       long from = rows[at + FROM];
       if (rows[at + GROUP] == latestGroup) {

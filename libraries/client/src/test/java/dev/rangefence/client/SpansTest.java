@@ -9,16 +9,15 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class SpansTest {
-  /** The origin is anywhere, so that the times wrap around in some of the cases. */
   @Property(tries = 5000)
   void anAnswerNeedsConfirmingIfAndOnlyIfItMayHaveEndedBeforeAnotherGroupsBegan(
-      @ForAll @IntRange(max = 7) int size, @ForAll long origin, @ForAll Random random) {
+      @ForAll @IntRange(max = 7) int size, @ForAll Random random) {
     long[] from = random.longs(size, -10, 10).toArray();
     long[] until = random.longs(size, 0, 15).toArray();
     long[] group = random.longs(size, Spans.ALONE, 3).toArray();
-    Spans spans = new Spans(size, origin);
+    Spans spans = new Spans(size);
     for (int i = 0; i < size; i++) {
-      spans.set(i, origin + from[i], origin + until[i], group[i]);
+      spans.set(i, from[i], until[i], group[i]);
     }
 
     boolean proven = spans.review();
