@@ -4,7 +4,9 @@ import static dev.rangefence.testkit.Races.require;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.testkit.Races;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +36,29 @@ final class ClientRacesTest {
           () -> {
             Copy found = index.find(KEY);
             require(found == null || found.version() == 1, "the copy is the key's own");
+          });
+    });
+  }
+
+  @Test
+  void aLeasedHitIsNeverOlderThanAWriteThatFollowedItsRecall() {
+    Races.explore(() -> {
+      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16));
+      LeaseTerm term = new LeaseTerm(10, 10);
+      Source source = new Source(1, 1);
+      AtomicLong committed = Races.shared(new AtomicLong(1));
+      table.learn(KEY, 1, Bytes.EMPTY, 0, 0, source, term);
+      Races.run(
+          () -> {
+            table.recall(KEY.hashCode());
+            committed.set(2);
+            table.learn(KEY, 2, Bytes.EMPTY, 0, 0, source, term);
+          },
+          () -> {
+            long atLeast = committed.get();
+            table.prepareToFind(new Key[] {KEY}, RangeMap.EMPTY);
+            Copy hit = table.findLeased(KEY, 0, 0);
+            require(hit == null || hit.version() >= atLeast, "the hit is fresh");
           });
     });
   }

@@ -88,6 +88,21 @@ class CopyTableTest {
     assertThat(Arrays.copyOf(keys, ROOM_FOR / 4)).allMatch(key -> table.find(key) != null);
   }
 
+  @Example
+  void whereCopiesDoNotPayFewAreMadeAndHotKeysStillGetIn() {
+    int made = 0;
+    for (int i = 0; i < 200_000; i++) {
+      Key key = keys[draws.nextInt(KEYS / 4)];
+      boolean held = table.find(key) != null;
+      learn(table, key, VALUE, null);
+      made += i >= 100_000 && !held && table.find(key) != null ? 1 : 0;
+    }
+    assertThat(made).isLessThan(3000);
+
+    shareOfIdeal(20_000, KEYS / 2);
+    assertThat(shareOfIdeal(50_000, KEYS / 2)).isGreaterThan(0.9);
+  }
+
   @Property(tries = 50)
   void theLimitHoldsAndTheAccountIsExact(
       @ForAll @IntRange(max = 300_000) int limitBytes, @ForAll Random random) {

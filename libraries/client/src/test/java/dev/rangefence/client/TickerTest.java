@@ -17,6 +17,29 @@ class TickerTest {
   private final SimProcess app = world.process("app", Role.CLIENT);
 
   @Test
+  void aTickCanBeCalledOffUnlessAnOperationIsOpenOrTheClientIsBusy() {
+    List<Long> ticks = new ArrayList<>();
+    Ticker ticker = new Ticker(app.loop(), () -> !ticks.add(app.clock().nanos()));
+    app.run(ticker::wake);
+    world.runFor(ofMillis(100));
+    ticks.clear();
+
+    app.run(() -> {
+      ticker.hold(true);
+      ticker.wake();
+      assertThat(ticker.mayRest()).isFalse();
+      ticker.hold(false);
+      assertThat(ticker.mayRest()).isTrue();
+      ticker.rest();
+      ticker.wake();
+      assertThat(ticker.mayRest()).isFalse();
+    });
+    world.runFor(ofMillis(100));
+
+    assertThat(ticks).hasSize(1);
+  }
+
+  @Test
   void clientsThatWakeAtDifferentTimesTickTogetherAndNeverTooSoon() {
     List<Long> phases = new ArrayList<>();
     List<Long> waits = new ArrayList<>();

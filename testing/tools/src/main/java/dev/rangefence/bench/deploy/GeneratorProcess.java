@@ -35,10 +35,11 @@ public final class GeneratorProcess implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-Xms" + heapBytes, "-Xmx" + heapBytes, "-XX:+AlwaysPreTouch", "-XX:-ZProactive"));
-    // Peers' clients hold little for long, and gain a tenth from this collector. Copies make it
-    // pause.
-    if (library != Library.RANGEFENCE && library != Library.LINKED) {
-      words.addAll(List.of("-XX:-UseZGC", "-XX:+UseParallelGC", "-XX:+UseTransparentHugePages"));
+    // Every client is quicker with huge pages, which ZGC cannot have everywhere. Peers' clients hold
+    // little for long, and do best with the parallel collector. Copies would make that one pause.
+    if (library != Library.LINKED) {
+      String collector = library == Library.RANGEFENCE ? "-XX:+UseG1GC" : "-XX:+UseParallelGC";
+      words.addAll(List.of("-XX:-UseZGC", collector, "-XX:+UseTransparentHugePages"));
     }
     words.addAll(jvmOptions);
     words.add(GeneratorMain.class.getName());
