@@ -180,7 +180,7 @@ public final class Pacer {
     return openLoop ? Math.max(0, endNanos - nextDueNanos) : 0;
   }
 
-  private long unsettled() {
+  public long unsettled() {
     synchronized (tally) {
       return sentQueries + sentWrites - settled(tally.queries) - settled(tally.writes);
     }
