@@ -32,17 +32,16 @@ final class ReadWindow {
   private static final int MAX_UNANSWERED = 256;
 
   /** Larger replies save little more, and fall out of the processor's cache on their way. */
-  private static final int TARGET_REPLY_BYTES = Integer.getInteger("reply", 512) << 10;
+  private static final int TARGET_REPLY_BYTES = 512 << 10;
 
   private static final int MIN_KEYS = 16;
-  private static final int MAX_KEYS = Integer.getInteger("maxkeys", 128);
+  private static final int MAX_KEYS = 128;
 
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
   private static final int SWAMPED_TICKS = 25;
 
-  static final int WIN = Integer.getInteger("win", 1000);
   private record Read(long call, long sentNanos) {}
 
   private final Queue<Read> unanswered = new ArrayDeque<>();
@@ -62,9 +61,6 @@ final class ReadWindow {
 
   boolean admits(boolean full, long nowNanos) {
     Read oldest = unanswered.peek();
-    if (oldest != null && !full && unanswered.size() >= WIN && fastestReplyNanos >= 0 && fastestReplyNanos < 100_000) {
-      return false;
-    }
     if (oldest == null || unanswered.size() < MIN_UNANSWERED) {
       return true;
     }

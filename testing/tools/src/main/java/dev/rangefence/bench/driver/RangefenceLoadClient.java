@@ -19,7 +19,6 @@ import java.util.List;
 final class RangefenceLoadClient implements LoadClient {
   private final RangefenceClient client;
   private final Loop loop;
-  static final int OPEN = Integer.getInteger("open", 1000000) + 2, PAUSE = Integer.getInteger("pause", 400) * 1000;
   private final Traffic traffic;
 
   RangefenceLoadClient(RangefenceClient client, Loop loop, Traffic traffic) {
@@ -92,7 +91,7 @@ final class RangefenceLoadClient implements LoadClient {
   private void takeTurn(Pacer pacer) {
     long nanos = pacer.turn();
     if (nanos != Pacer.DONE) {
-      loop.schedule(pacer.unsettled() >= OPEN ? Math.max(nanos, PAUSE) : nanos, () -> takeTurn(pacer));
+      loop.schedule(nanos, () -> takeTurn(pacer));
     }
   }
 

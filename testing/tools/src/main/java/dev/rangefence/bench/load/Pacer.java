@@ -180,7 +180,7 @@ public final class Pacer {
     return openLoop ? Math.max(0, endNanos - nextDueNanos) : 0;
   }
 
-  public long unsettled() {
+  private long unsettled() {
     synchronized (tally) {
       return sentQueries + sentWrites - settled(tally.queries) - settled(tally.writes);
     }
