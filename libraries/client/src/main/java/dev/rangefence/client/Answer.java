@@ -14,5 +14,6 @@ sealed interface Answer permits Copy, Answer.Timed {
    *
    * @param from like {@code until}, in nanoseconds after the start of the read
    */
-  record Timed(long version, Payload payload, long from, long until, long group) implements Answer {}
+  record Timed(long version, Payload payload, long from, long until, long group)
+      implements Answer {}
 }

@@ -162,7 +162,9 @@ final class Copy implements Payload, Answer {
 
   /** What its reads have saved, as a multiple of what it cost to make. */
   float payoff() {
-    return reads * (float) (sizeBytes + REQUEST_COST_BYTES) / (sizeBytes / 2f + ADMISSION_COST_BYTES);
+    return reads
+        * (float) (sizeBytes + REQUEST_COST_BYTES)
+        / (sizeBytes / 2f + ADMISSION_COST_BYTES);
   }
 
   /** A once hot key that has gone quiet is marked down at once, without waiting for it to fade. */

@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A copy with no lease is only a hint, which a server must confirm by its version. Dropping a
  * copy or its lease is always safe, so nothing here but {@link #findLeased} and {@link #recall}
- * bears on freshness. A key gets in only by being worth more than the copies that it pushes out, and
- * where copies leave before their reads have repaid them, only by having been read more often too.
+ * bears on freshness. A key gets in only by being worth more than the copies that it pushes out,
+ * and where copies leave before their reads have repaid them, only by having been read more often
+ * too.
  */
 final class CopyTable {
   /** Only a table of very small values gets near this share for its sketch. */

@@ -35,7 +35,8 @@ public final class GeneratorProcess implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "-Xms" + heapBytes, "-Xmx" + heapBytes, "-XX:+AlwaysPreTouch", "-XX:-ZProactive"));
-    // Every client is quicker with huge pages, which ZGC cannot have everywhere. Peers' clients hold
+    // Every client is quicker with huge pages, which ZGC cannot have everywhere. Peers' clients
+    // hold
     // little for long, and do best with the parallel collector. Copies would make that one pause.
     if (library != Library.LINKED) {
       String collector = library == Library.RANGEFENCE ? "-XX:+UseG1GC" : "-XX:+UseParallelGC";

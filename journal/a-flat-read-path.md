@@ -1,0 +1,1 @@
+# What a read costs in the client
