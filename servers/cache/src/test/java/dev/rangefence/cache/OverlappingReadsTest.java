@@ -49,18 +49,23 @@ class OverlappingReadsTest extends Story {
   }
 
   @Test
-  void aValueThatNobodyHadReadIsFetchedAndIsOldToo() {
-    committed(client.put("unread", "old"));
-    world.runFor(AGE);
-    storage.holdWrites();
-    client.put("unread", null);
-    settle();
+  void aLargeValueIsFetchedForItsFirstOverlapAndKeptForTheNext() {
+    committed(client.put("large", "0".repeat(10_000)));
+    for (int round = 0; round < 2; round++) {
+      world.runFor(AGE);
+      storage.holdWrites();
+      CompletableFuture<CacheMessage> write =
+          client.put("large", ("" + (round + 1)).repeat(10_000));
+      settle();
 
-    RawClient.Answer answer = answer("unread");
+      RawClient.Answer answer = answer("large");
 
-    assertThat(answer.text()).isEqualTo("old");
-    assertThat(answer.age()).isGreaterThan(AGE.dividedBy(2));
-    assertThat(a.stores().valuesRead).isOne();
+      assertThat(answer.text()).isEqualTo(("" + round).repeat(10_000));
+      assertThat(answer.age()).isGreaterThan(AGE.dividedBy(2));
+      assertThat(a.stores().valuesRead).isOne();
+      storage.releaseWrites();
+      committed(write);
+    }
   }
 
   @Test

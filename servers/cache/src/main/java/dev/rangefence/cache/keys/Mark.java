@@ -48,13 +48,14 @@ final class Mark {
         entry == null || absent ? state.unchangedSinceNanos() : entry.sinceNanos();
     if (absent) {
       previous = Stored.ABSENT;
-    } else if (entry != null && entry.uses() > 0 && shard.overlaps().keep(entry.length())) {
+    } else if (entry != null && shard.overlaps().keep(state.key(), entry.length())) {
       previous = new Stored(entry.version(), entry.copyValue());
     }
   }
 
   void join(Reader reader) {
     reader.waitsFor(Trace.Wait.WRITE);
+    shard.overlaps().noteReader(state.key());
     if (nextSeen) {
       state.answer(List.of(reader), next, nextSeenNanos);
     } else if (!questions.isEmpty() && mayShare(questions.getLast())) {

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.core.Key;
+
 /**
  * What the {@link Mark}s of one shard share, to serve reads that overlap writes: their questions to
  * storage, and the room for the values that are being replaced. On the shard's loop.
@@ -7,6 +9,11 @@ package dev.rangefence.cache.keys;
 final class Overlaps {
   private static final int CONCURRENT_BATCHES = 4;
   private static final long MAX_KEPT_BYTES = 16 << 20;
+  private static final int CHEAP_BYTES = 2048;
+  private static final int PLACES = 4096;
+
+  /** The hashes of keys that were lately read while marked. */
+  private final int[] overlapped = new int[PLACES];
 
   private final VersionChecks versions;
   private long keptBytes;
@@ -19,9 +26,18 @@ final class Overlaps {
     versions.ask(check);
   }
 
-  /** Takes room for a value, if there is any. */
-  boolean keep(int bytes) {
-    boolean fits = keptBytes + bytes <= MAX_KEPT_BYTES;
+  void noteReader(Key key) {
+    overlapped[key.hashCode() & (PLACES - 1)] = key.hashCode();
+  }
+
+  /**
+   * Takes room for a copy of the key's value, if that is likely to be used. Most writes meet no
+   * reader, and copies for all of them were a quarter of a server's garbage.
+   */
+  boolean keep(Key key, int bytes) {
+    boolean wanted =
+        bytes <= CHEAP_BYTES || overlapped[key.hashCode() & (PLACES - 1)] == key.hashCode();
+    boolean fits = wanted && keptBytes + bytes <= MAX_KEPT_BYTES;
     keptBytes += fits ? bytes : 0;
     return fits;
   }
