@@ -96,6 +96,7 @@ final class NodeProcess {
     RunningNode node = role.start(this);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     host.markStarted();
+    ThreadPriorities.keep(kind);
     HandshakeCheck.check(host, host.controllers());
     LOG.log(
         Level.INFO,
