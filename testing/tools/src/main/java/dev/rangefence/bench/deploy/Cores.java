@@ -33,7 +33,7 @@ public record Cores(
   static Cores divide(
       List<Integer> cores, Map<Integer, Long> interrupts, int serverCount, int clientCount) {
     List<Integer> allowed = new ArrayList<>(cores);
-    allowed.sort(Comparator.comparing(core -> -interrupts.getOrDefault(core, 0L)));
+    allowed.sort(Comparator.comparingLong(core -> -interrupts.getOrDefault(core, 0L)));
     int firstServer = allowed.size() - serverCount;
     int firstClient = firstServer - clientCount;
     if (firstClient < LEAST_OTHERS) {
