@@ -35,8 +35,9 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * On real processes, a writer removes Ada from a group and then shares a secret with it, over and
- * over, while every kind of read asks for both. The secret's server is 20 ms slower. Most readers
- * keep no copies, since recalls would hold the writer in step with them.
+ * over, while every kind of read asks for both. The secret's server is 20 ms slower. The race is
+ * run first with no reader that keeps copies, since its recalls can hold the writer in step with
+ * all of them.
  */
 @Timeout(180)
 final class SnapshotsIT {
@@ -90,8 +91,6 @@ final class SnapshotsIT {
           Map.of(
               "getAll",
               () -> found(client.getAll(BOTH)),
-              "getAll with copies",
-              () -> found(leasing.getAll(BOTH)),
               "readInPlace",
               () -> inPlace(client),
               "steps",
@@ -100,27 +99,43 @@ final class SnapshotsIT {
               () -> found(app.getAll(BOTH)),
               "linked read",
               () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
-      Map<String, Future<Map<String, Integer>>> seen = new HashMap<>();
-      snapshots.forEach((name, read) -> seen.put(name, threads.submit(() -> watch(read))));
-      Future<Map<String, Integer>> seenByTwoGets =
-          threads.submit(() -> watch(() -> found(List.of(client.get(ADA), client.get(SECRET)))));
-      try {
-        for (int cycle = 0; cycle < CYCLES; cycle++) {
-          writer.put(ADA, YES);
-          writer.delete(ADA);
-          writer.put(SECRET, YES);
-          writer.delete(SECRET);
-        }
-      } finally {
-        writing.set(false);
-      }
+      Supplier<List<Boolean>> twoGets = () -> found(List.of(client.get(ADA), client.get(SECRET)));
 
-      assertThat(seenByTwoGets.get()).as("two gets are no snapshot").containsKey("true true");
-      for (String name : seen.keySet()) {
-        assertThat(seen.get(name).get()).as(name).isNotEmpty().doesNotContainKey("true true");
-      }
+      assertThat(race(writer, snapshots, twoGets, threads))
+          .as("two gets are no snapshot")
+          .containsKey("true true");
+      Map<String, Supplier<List<Boolean>>> withCopies = new HashMap<>(snapshots);
+      withCopies.put("getAll with copies", () -> found(leasing.getAll(BOTH)));
+      race(writer, withCopies, twoGets, threads);
       assertThat(client.stats().secondRounds()).isPositive();
     }
+  }
+
+  /** Checks what each of the {@code snapshots} saw, and returns what {@code control} saw. */
+  private Map<String, Integer> race(
+      RangefenceClient writer,
+      Map<String, Supplier<List<Boolean>>> snapshots,
+      Supplier<List<Boolean>> control,
+      ExecutorService threads)
+      throws Exception {
+    writing.set(true);
+    Map<String, Future<Map<String, Integer>>> seen = new HashMap<>();
+    snapshots.forEach((name, read) -> seen.put(name, threads.submit(() -> watch(read))));
+    Future<Map<String, Integer>> seenByControl = threads.submit(() -> watch(control));
+    try {
+      for (int cycle = 0; cycle < CYCLES; cycle++) {
+        writer.put(ADA, YES);
+        writer.delete(ADA);
+        writer.put(SECRET, YES);
+        writer.delete(SECRET);
+      }
+    } finally {
+      writing.set(false);
+    }
+    for (String name : seen.keySet()) {
+      assertThat(seen.get(name).get()).as(name).isNotEmpty().doesNotContainKey("true true");
+    }
+    return seenByControl.get();
   }
 
   private static List<Boolean> found(List<Versioned> answers) {
