@@ -222,10 +222,14 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
     } else if (!from.mayUseEveryKey()) {
-      for (int word = 1; word < command.size(); word++) {
-        if (keys.include(word) && !from.mayUse(command.key(word))) {
-          throw from.deny("keys outside its prefixes");
-        }
+      checkKeys(from, command);
+    }
+  }
+
+  private void checkKeys(Conversation from, Command command) {
+    for (int word = 1; word < command.size(); word++) {
+      if (keys.include(word) && !from.mayUse(command.key(word))) {
+        throw from.deny("keys outside its prefixes");
       }
     }
   }

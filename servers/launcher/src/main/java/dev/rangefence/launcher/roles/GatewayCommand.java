@@ -49,6 +49,7 @@ public final class GatewayCommand extends NodeCommand {
   @Override
   Starter prepare() {
     var settings = new GatewaySettings(Address.parseList(cacheServers), threads, copies, copyBytes);
+    MachineMemory.require("a gateway", "--copy-memory", copyBytes, bytes -> bytes + (128 << 20));
     HeapLimit.aimFor(settings.heapBytes());
     return process -> {
       HandshakeCheck.check(process.host(), settings.cacheServers());

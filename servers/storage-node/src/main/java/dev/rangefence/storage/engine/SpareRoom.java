@@ -53,7 +53,8 @@ final class SpareRoom {
 
   private void grow() throws IOException {
     byte[] noise = new byte[STEP_BYTES];
-    new SplittableRandom().nextBytes(noise); // Some file systems give zeros no room.
+    // Some file systems give no room to zeros, or to a block that they have already.
+    new SplittableRandom(file.toFile().length()).nextBytes(noise);
     try (FileChannel channel = FileChannel.open(file, CREATE, APPEND)) {
       channel.write(ByteBuffer.wrap(noise));
       channel.force(false);
