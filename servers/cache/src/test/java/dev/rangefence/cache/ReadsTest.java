@@ -222,6 +222,28 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void versionsThatComeLateSpareSlowStorageTheValuesButAnswerNoLaterReader() {
+    String[] keys = keys("k", 1000);
+    Arrays.stream(keys).forEach(key -> seed(key, "old"));
+    RawClient ofB = clientOf(b);
+    ofB.getAll(keys).forEach(this::await);
+    int before = b.stores().valuesRead;
+
+    Runnable storageAnswers = b.stores().reads.shut();
+    List<CompletableFuture<String>> stalled = ofB.getAll(keys);
+    world.runFor(Duration.ofMillis(150));
+    b.stores().reads.bypass();
+    committed(client.put(keys[999], "new"));
+    CompletableFuture<String> later = ofB.get(keys[999]);
+    settle();
+    storageAnswers.run();
+
+    assertThat(stalled.subList(0, 999)).map(this::await).containsOnly("old");
+    assertThat(await(later)).isEqualTo("new");
+    assertThat(b.stores().valuesRead - before).isLessThan(200);
+  }
+
+  @Test
   void whatABackupReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
     committed(client.put("same", "kept"));
     committed(client.put("changed", "old"));

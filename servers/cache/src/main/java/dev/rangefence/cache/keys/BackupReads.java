@@ -59,7 +59,67 @@ final class BackupReads {
     return atHand.equals(stored);
   }
 
-  private final class Rounds implements ReadBudget.Read, VersionChecks.Check {
+  /**
+   * A question for the version, then if need be one for the value. A version that comes late counts
+   * only until the second question leaves, since further readers join then.
+   */
+  private final class Round implements VersionChecks.Check, ReadBudget.Read {
+    private final Rounds rounds;
+    private boolean valueQueued;
+    private boolean answered;
+
+    Round(Rounds rounds) {
+      this.rounds = rounds;
+    }
+
+    @Override
+    public Key key() {
+      return rounds.key;
+    }
+
+    @Override
+    public void sending() {
+      valueQueued = false;
+      rounds.sending();
+    }
+
+    @Override
+    public void checked(@Nullable Stamp stamp) {
+      if (stamp == null || !rounds.confirm(stamp)) {
+        valueQueued = true;
+        values.read(rounds.key, this);
+      }
+    }
+
+    @Override
+    public void checkedLate(Stamp stamp) {
+      if (valueQueued && rounds.confirm(stamp)) {
+        valueQueued = false;
+        answered = true;
+      }
+    }
+
+    @Override
+    public boolean isWanted() {
+      return !answered;
+    }
+
+    @Override
+    public void found(Stored stored) {
+      rounds.found(stored);
+    }
+
+    @Override
+    public void declined(Decline why) {
+      valueQueued = false;
+      if (!answered) {
+        rounds.declined(why);
+      }
+    }
+  }
+
+  /** One key's readers, and the round that is out for them. */
+  private final class Rounds {
     private final Key key;
     private final List<Reader> gathering = new ArrayList<>();
     private List<Reader> sent = new ArrayList<>();
@@ -74,9 +134,9 @@ final class BackupReads {
       if (copy() != null
           || shard.sightings().hasSeen(key)
           || !gathering.getFirst().held().isAbsent()) {
-        versions.ask(this);
+        versions.ask(new Round(this));
       } else {
-        values.read(key, this);
+        values.read(key, new Round(this));
       }
     }
 
@@ -85,13 +145,7 @@ final class BackupReads {
       return shard.isClosed() ? null : shard.entries().find(key);
     }
 
-    @Override
-    public Key key() {
-      return key;
-    }
-
-    @Override
-    public void sending() {
+    void sending() {
       shard.counters().add(Count.BACKUP_READS);
       closeRound();
     }
@@ -101,16 +155,14 @@ final class BackupReads {
       gathering.clear();
     }
 
-    @Override
-    public void checked(@Nullable Stamp stamp) {
-      if (stamp != null) {
-        answerFromCopies(stamp.version(), sinceNanos(stamp));
-      }
-      if (stamp != null && sent.isEmpty()) {
+    /** Says whether that answered every reader of the round, which is then over. */
+    boolean confirm(Stamp stamp) {
+      answerFromCopies(stamp.version(), sinceNanos(stamp));
+      boolean all = sent.isEmpty();
+      if (all) {
         endRound();
-      } else {
-        values.read(key, this);
       }
+      return all;
     }
 
     private void answerFromCopies(Version version, long sinceNanos) {
@@ -150,8 +202,7 @@ final class BackupReads {
       return new Stored(copy.version(), copy.copyValue());
     }
 
-    @Override
-    public void found(Stored stored) {
+    void found(Stored stored) {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       long sinceNanos = sinceNanos(new Stamp(stored.value() != null, stored.version()));
       long ageNanos = Ages.of(shard.loop().clock().nanos(), sinceNanos);
@@ -162,8 +213,7 @@ final class BackupReads {
       endRound();
     }
 
-    @Override
-    public void declined(Decline why) {
+    void declined(Decline why) {
       if (sent.isEmpty()) {
         closeRound();
       }

@@ -33,6 +33,11 @@ final class ReadBudget {
 
     /** Called just before the read is sent. */
     default void sending() {}
+
+    /** False once it has been answered in another way. It is then dropped if it is still queued. */
+    default boolean isWanted() {
+      return true;
+    }
   }
 
   private record Queued(Key key, Read read, long sinceNanos) {}
@@ -66,6 +71,9 @@ final class ReadBudget {
   private void sendQueued() {
     while (freePlaces > 0 && !queue.isEmpty()) {
       Queued next = queue.remove();
+      if (!next.read().isWanted()) {
+        continue;
+      }
       if (loop.clock().nanos() - next.sinceNanos() > MAX_WAIT_NANOS) {
         next.read().declined(Decline.OVERLOADED);
       } else {

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * number of messages does not grow with the load. On the shard's loop.
  *
  * <p>A batch is as slow as its slowest group. One that stalls is given up, so that its keys can go
- * one by one, and a group without a leader holds up only its own.
+ * one by one, and a group without a leader holds up only its own. If storage was merely slow, the
+ * answer that follows spares it those reads.
  */
 final class VersionChecks {
   private static final int KEYS_PER_BATCH = 512;
@@ -33,6 +34,9 @@ final class VersionChecks {
 
     /** Takes storage's answer, or null if that is not to be had soon. */
     void checked(@Nullable Stamp stamp);
+
+    /** Takes storage's answer after all, once {@link #checked} has been given null. */
+    default void checkedLate(Stamp stamp) {}
   }
 
   private final Shard shard;
@@ -90,7 +94,11 @@ final class VersionChecks {
     shard
         .store()
         .stamps(batch.stream().map(Check::key).toList())
-        .whenComplete((stamps, _) -> first.complete(stamps));
+        .whenComplete((stamps, _) -> {
+          if (!first.complete(stamps) && stamps != null) {
+            shard.loop().execute(() -> reportLate(batch, stamps));
+          }
+        });
     Futures.whenDone(
         first,
         shard.loop(),
@@ -99,6 +107,12 @@ final class VersionChecks {
           report(batch, stamps, 0, shard.loop().clock().nanos());
         });
     sendSoon();
+  }
+
+  private static void reportLate(List<Check> batch, List<Stamp> stamps) {
+    for (int i = 0; i < batch.size(); i++) {
+      batch.get(i).checkedLate(stamps.get(i));
+    }
   }
 
   /**
