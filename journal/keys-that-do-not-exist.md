@@ -55,3 +55,12 @@ The index allowed one entry for every 256 bytes, so entries of 110 bytes filled 
 Both limits were there for the heap, on which the tables lie, and not for the memory limit, which counts them anyway. Moving the tables off the heap
 would have removed the reason. We kept them where they are: the collector frees a replaced table under its readers for nothing, and Lincheck cannot see
 native memory. Instead they may take half of the memory where the heap has room, and the heap's soft limit follows their size.
+
+`permissions` with values of 20 bytes, two servers, 50,000 queries/s and 500 moves a minute, one run each. The data is somewhat larger than the
+memory, so some misses are of keys that exist. About half of the reads that reach a server are of absent keys.
+
+| Keys | Memory of each | | Storage reads per read | Servers' hit rate | Resident |
+|---|---|---|---|---|---|
+| 6 million | 246 MB | before | 0.041 | 0.785 | 455 MB |
+| 6 million | 246 MB | after | 0.014 | 0.925 | 555 MB |
+| 20 million | 1 GiB | after | 0.010 | 0.932 | 1.8 GB |

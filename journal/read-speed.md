@@ -86,6 +86,8 @@ p99s meant nothing. The work is bound by memory, which cores share.
 
 ## Why not twice
 
+A prototype later proved much of this section wrong: see [the-servers-hit-path.md](the-servers-hit-path.md).
+
 Profiles near the peak, with exact attribution of inlined code:
 
 | Cache server | Share | Client | Share |

@@ -35,7 +35,7 @@ compiler 4 (under 1 after a minute), lookups 3 and decoding under 1. On `permiss
 | A client sleeps until the rest of a large frame is there (`SO_RCVLOWAT`) | 6% more per core, flooded. Nothing at 40,000 queries/s |
 | Frames of 768 KiB, not 256 | 5% more |
 | The rest of a frame is read straight into its buffer | 2% more, which is within the noise |
-| Codecs by hand for a read and its answers; a turn's recalls in one message; pauses counted, not listed | 1%, 2% and 4% of the profiles in which they showed. Not timed alone |
+| Codecs by hand for a read and its answers; a turn's recalls in one message; pauses counted, not listed | Each was a few percent of a profile. Not timed alone |
 
 The three changes to the transport, switched on and off in one running cluster with 40,000 objects, six rounds, flooded:
 
@@ -53,12 +53,27 @@ is that the *server* pays for waking the client: the kernel hands over a reply i
 A low-water mark that is too high stalls a link, so it is set only from a frame's own header. Under TLS it stays 64 KiB short, for what the
 engine may hold. Links with a memory budget go without, since they must notice a sender that stalls.
 
+## Where that leaves us
+
+Three rounds each. "Now" includes the changes to the client and to commits that were made at the same time.
+
+| Queries/s per core | Best peer | Before | Now | Server, µs a query |
+|---|---|---|---|---|
+| `catalog`, 60,000 objects, flooded | 13,300; 15,500; 14,100 | 15,400; 16,700; 17,000 | 21,700; 23,000; 19,900 (1.54x) | 35.2, now 24.2 |
+| The same at 25,000 queries/s | 10,100; 9,300; 9,700 | 10,500; 10,700; 10,100 | 10,900; 11,000; 10,800 (1.13x) | 47.1, now 42.7 |
+| `permissions`, 500,000 objects, flooded | 230,000; 225,000; 236,000 | 181,000; 183,000; 203,000 | 237,000; 226,000; 214,000 (0.98x) | 1.84, now 1.35 |
+
+On `catalog` the kernel and the copy of the values are now seven tenths of the server. On `permissions` no rule explains the gap: the prototype has 2.3 times
+Valkey's rate, and 2.1 times with writes through and acknowledged recalls. Its server takes 0.56 µs a query. Ours spends a third on hits, a third on writes
+and a sixth on other threads, and no one method stands out. A write's claims, marks, timers and futures are the next thing to flatten.
+
 ## What we left
 
 | Idea | Why not |
 |---|---|
-| `writev` from the entries | In the prototype, 17.3 µs against 17.2, and 16.0 with frames of 1 MiB, which gain that much alone. TLS needs the copy anyway |
+| `writev` from the entries | In the prototype, 17.3 µs against 17.2, and 16.0 with frames of 1 MiB. Larger frames alone gained us as much. TLS needs the copy anyway |
 | An epoll loop of our own | 17.2 µs against Netty's 18.9 in the prototype, with rounds that overlap. It would cost TLS and the client's place on an application's loops |
 | Shenandoah with huge pages and compact headers, for the index's sake | 1.7, 1.5, 1.6 µs on `permissions`, exactly as with ZGC |
-| Keys as offsets in the frame, and entries stored as they are sent | Making a `Key`, apart from its hash, is under 1% of the server on `permissions`, and writing a row's header about as much. So a hit still allocates its key and a view of its entry, and linked mode shares the lookup |
-| No task for the flush after a read | TLS can pass on a message with no end of a read behind it, and its reply would then wait. The task is under 1% |
+| Huge pages for compiled code; the serial collector with 8 MB of young space, to keep garbage in the processor's cache | 19,900 and 19,800 per core on `catalog`, against 19,900 |
+| Keys as offsets in the frame, and entries stored as they are sent | Not built. Decoding all the keys, hashing included, is 3% of the server on `permissions`, and writing the rows' headers is 1%. So a hit still allocates its key and a view of its entry, and linked mode shares the lookup |
+| No task for the flush after a read | TLS can pass on a message with no end of a read behind it, and its reply would then wait. The task hardly shows in a profile |
