@@ -9,6 +9,7 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.controller.leader.CheckIns;
 import dev.rangefence.controller.leader.Leader;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
@@ -367,6 +368,9 @@ public final class Controller {
 
   /** Starts and stops the witness with this replica's lead, and the leader with storage's word. */
   private final class Succession implements ControllerMachine.Observer, StorageWitness.Listener {
+    /** The leader began only to hear the servers check in. */
+    private boolean startedCold;
+
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
@@ -394,7 +398,13 @@ public final class Controller {
 
     @Override
     public boolean needsNewMap() {
-      return leader == null;
+      return leader == null || startedCold;
+    }
+
+    @Override
+    public CheckIns checkIns() {
+      startedCold |= leader == null;
+      return (leader == null ? startLeader() : leader).checkIns();
     }
 
     @Override
@@ -407,6 +417,7 @@ public final class Controller {
     @Override
     public void onVouched() {
       sawVouchedLeader = true;
+      startedCold = false;
       (leader == null ? startLeader() : leader).onVouched();
     }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.admin.RangeInfo;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
@@ -79,6 +81,58 @@ class WitnessTest extends Story {
     assertThatThrownBy(cluster::status).hasMessageContaining("being rebuilt");
     cluster.runFor(seconds(12));
     cluster.settle(seconds(10));
+  }
+
+  @Test
+  void aMoveThatWasFencedAndNeverRecordedHaltsNobodyAndEndsNoLease() {
+    CompletableFuture<RangeInfo> move = fenceWithoutRecord();
+    cluster.await(move);
+    cluster.settle(seconds(1));
+    assertThat(b.serves(POSITION)).isTrue();
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  @Test
+  void anUnrecordedMoveAndADeadServerCostOnlyThatServersLease() {
+    long other = otherPositionOf(a);
+    Tenure tenure = a.agent.tenureAt(other);
+    c.process.crash();
+    cluster.await(fenceWithoutRecord());
+    cluster.settle(seconds(3));
+    assertThat(cluster.status().expiredLeases()).isOne();
+    assertThat(tenure.isUnbroken(other)).isTrue();
+  }
+
+  @Test
+  void aForgottenMoveThatOnlyItsCutOffTargetHeardOfIsOutlasted() {
+    long copy = cluster.group().end().index();
+    cluster.world.wires().holdAt("controller-*", a.name(), LeaseMessage.Assigned.class::isInstance);
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    cutFromControllers(b);
+    restore(copy);
+    cluster.runFor(seconds(4));
+    assertThat(cluster.ownerAt(POSITION)).as("on storage's word").isEqualTo(b);
+
+    cluster.runUntil(() -> a.writes(POSITION) || c.writes(POSITION), seconds(10));
+    assertThat(b.serves(POSITION)).isFalse();
+  }
+
+  /** Restarts all controllers between the target's install and the commit that would record it. */
+  private CompletableFuture<RangeInfo> fenceWithoutRecord() {
+    Token before = cluster.storage.guard(POSITION);
+    long end = cluster.group().end().index();
+    CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> cluster.storage.guard(POSITION).isAbove(before), seconds(1));
+    assertThat(cluster.group().end().index()).as("nothing was logged first").isEqualTo(end);
+    restore(end);
+    return move;
+  }
+
+  private long otherPositionOf(Owner owner) {
+    return ControlPlane.WATCHED.stream()
+        .filter(position -> position != POSITION && owner.serves(position))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

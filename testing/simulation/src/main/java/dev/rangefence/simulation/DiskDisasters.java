@@ -10,6 +10,7 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -71,10 +73,20 @@ public final class DiskDisasters {
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
   public static @Nullable String failureOf(long seed) {
+    return failureOf(
+        seed, run -> run.play(Kind.values()[Math.floorMod(seed, Kind.values().length)]));
+  }
+
+  /** Like {@link #failureOf(long)}, for a restore that storage cannot tell from a restart (M5). */
+  public static @Nullable String failureOfAForgottenMove(long seed) {
+    return failureOf(seed, DiskDisasters::forgetOneMove);
+  }
+
+  private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
       DiskDisasters run = new DiskDisasters(new SimWorld(seed), disk.getPath("/raft"));
       try {
-        run.play(Kind.values()[Math.floorMod(seed, Kind.values().length)]);
+        story.accept(run);
       } finally {
         run.cluster.close();
       }
@@ -86,8 +98,7 @@ public final class DiskDisasters {
 
   private void play(Kind kind) {
     awaitService();
-    List<Long> copy =
-        CONTROLLER_GROUPS.stream().map(name -> cluster.raft.group(name).end().index()).toList();
+    List<Long> copy = logEnds();
     String former = pick(cluster.caches);
     for (int moves = random.nextInt(4); moves > 0; moves--) {
       admin.move(pick(counters).key.position(), pick(cluster.caches));
@@ -114,6 +125,35 @@ public final class DiskDisasters {
     run(random.nextInt(12_000));
     world.wires().heal();
     awaitService();
+  }
+
+  /** The move's source may not hear that it was recorded, and its target may be cut off. */
+  private void forgetOneMove() {
+    awaitService();
+    List<Long> copy = logEnds();
+    String target = pick(cluster.caches);
+    for (String other : cluster.caches) {
+      if (!other.equals(target) && random.nextInt(4) > 0) {
+        world.wires().holdAt("controller-*", other, LeaseMessage.Assigned.class::isInstance);
+      }
+    }
+    admin.move(pick(counters).key.position(), target);
+    run(random.nextInt(300));
+    if (random.nextInt(4) > 0) {
+      world.wires().hold(target, "controller-*");
+      world.wires().hold("controller-*", target);
+    }
+    cluster.controllers.forEach(cluster::kill);
+    rollBackTo(copy);
+    cluster.controllers.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+    run(random.nextInt(12_000));
+    world.wires().heal();
+    awaitService();
+  }
+
+  private List<Long> logEnds() {
+    return CONTROLLER_GROUPS.stream().map(name -> cluster.raft.group(name).end().index()).toList();
   }
 
   private void rollBackTo(List<Long> ends) {

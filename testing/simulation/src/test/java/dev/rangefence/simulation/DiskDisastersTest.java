@@ -38,12 +38,37 @@ class DiskDisastersTest {
   }
 
   @Test
+  void aRestoreThatForgetsOneMoveKeepsThePromises() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS / 2)
+                .parallel()
+                .mapToObj(seed ->
+                    Optional.ofNullable(DiskDisasters.failureOfAForgottenMove(seed))
+                        .map(why -> "seed " + seed + ": " + why))
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  @Test
   void withStoragesHighestTokenIgnoredAForgottenOwnerGoesOnServing() {
     assertCaught(
         "SINGLE_OWNER",
         "controller.witness.StorageWitness",
         "isBehind",
         code -> code.iconst_0().ireturn());
+  }
+
+  @Test
+  void withNoServerHeardAboutTheReservedTokenAForgottenOwnerGoesOnServing() {
+    assertCaught(
+        "failureOfAForgottenMove",
+        "SINGLE_OWNER",
+        "controller.leader.CheckIns",
+        "silent",
+        code ->
+            code.invokestatic(
+                    ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)
+                .areturn());
   }
 
   @Test
@@ -95,23 +120,28 @@ class DiskDisastersTest {
 
   private static void assertCaught(
       String check, String type, String method, Consumer<CodeBuilder> body) {
+    assertCaught("failureOf", check, type, method, body);
+  }
+
+  private static void assertCaught(
+      String story, String check, String type, String method, Consumer<CodeBuilder> body) {
     Mutant mutant = new Mutant(type, method, body);
     assertThat(
             LongStream.rangeClosed(1, 600)
                 .parallel()
-                .mapToObj(seed -> failureOf(mutant, seed))
+                .mapToObj(seed -> failureOf(story, mutant, seed))
                 .filter(failure -> failure != null && failure.contains(check))
                 .findAny())
         .as("a seed that fails " + check)
         .isPresent();
   }
 
-  private static String failureOf(Mutant mutant, long seed) {
+  private static String failureOf(String story, Mutant mutant, long seed) {
     try {
       return (String)
           mutant
               .loadClass(DiskDisasters.class.getName())
-              .getMethod("failureOf", long.class)
+              .getMethod(story, long.class)
               .invoke(null, seed);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot run the mutant", e);

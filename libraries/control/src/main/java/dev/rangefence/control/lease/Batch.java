@@ -28,7 +28,8 @@ public final class Batch<T> {
     items.add(item);
   }
 
-  private void flush() {
+  /** Passes on what has gathered, without waiting for the end of the work. */
+  public void flush() {
     List<T> all = items;
     items = new ArrayList<>();
     for (int from = 0; from < all.size(); from += MAX_ITEMS) {

@@ -42,9 +42,10 @@ public sealed interface LeaseMessage {
    * @param self with the id {@link CacheServer#NOBODY} to ask for a new lease
    * @param nonce drawn anew for each lease, so that asking twice yields one
    * @param seen what the latest renewal of this lease showed
+   * @param changes the number of the last change of assignment that this lease has heard of
    */
   @Tag(1)
-  record Hello(CacheServer self, long nonce, LogEntry seen) implements LeaseMessage {}
+  record Hello(CacheServer self, long nonce, LogEntry seen, long changes) implements LeaseMessage {}
 
   /**
    * Asks for another term. The reply repeats the call number.
@@ -81,6 +82,10 @@ public sealed interface LeaseMessage {
   /** The tenures of these have begun to serve (M2). */
   @Tag(7)
   record Serving(List<Claim> claims) implements LeaseMessage {}
+
+  /** The guard that {@link FenceEarly} asked for is in. */
+  @Tag(8)
+  record FencedEarly(Claim claim) implements LeaseMessage {}
 
   /**
    * All that the server has acknowledged on the database, sent as it grows and in answer to each
@@ -126,6 +131,10 @@ public sealed interface LeaseMessage {
   /** Asks for {@link Released}. Giving up a range is always safe, so this needs no commit. */
   @Tag(36)
   record Release(Claim claim) implements LeaseMessage {}
+
+  /** Asks the target of a move to install the reserved token. It grants nothing (M4). */
+  @Tag(43)
+  record FenceEarly(Claim claim) implements LeaseMessage {}
 
   @Tag(37)
   record MapChanged(MapUpdate update) implements LeaseMessage {}

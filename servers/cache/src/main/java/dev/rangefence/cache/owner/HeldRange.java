@@ -26,6 +26,10 @@ final class HeldRange {
   volatile boolean guardIn;
 
   volatile boolean wantsToken;
+
+  /** The guard went in, whatever has become of it. */
+  boolean wasGuarded;
+
   Stage stage = Stage.HELD;
   boolean controllerKnowsFenced;
   @Nullable Install install;

@@ -51,6 +51,7 @@ final class Holdings implements GuardInstaller.Listener {
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
+  private final EarlyFence earlyFence;
   private Token highestGranted = Token.NONE;
   private final Tenures tenures = new Tenures();
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
@@ -71,6 +72,7 @@ final class Holdings implements GuardInstaller.Listener {
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
+    this.earlyFence = new EarlyFence(loop, store, confirmations::fencedEarly);
   }
 
   /** For any thread. */
@@ -135,6 +137,7 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   void endLease() {
+    earlyFence.forget();
     revoke(Interval.ALL);
     highestGranted = Token.NONE;
   }
@@ -172,6 +175,11 @@ final class Holdings implements GuardInstaller.Listener {
     grants.forEach(grant -> granted.put(grant.claim().interval(), true));
     change(granted.gaps(Interval.ALL), grants, lease);
     ranges.values(Interval.ALL).forEach(this::confirm);
+    confirmations.flushReleased(); // M5 takes the first renewal for the end of them.
+  }
+
+  void fenceEarly(Claim claim) {
+    earlyFence.install(claim, holder.get());
   }
 
   void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
@@ -212,6 +220,7 @@ final class Holdings implements GuardInstaller.Listener {
             : new HeldRange(claim, same.sequence, same.issuedNanos);
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
+    range.wasGuarded = same != null && same.wasGuarded;
     ranges = ranges.with(claim.interval(), range);
 
     if (same != null && same.stage != Stage.HELD) {
@@ -222,7 +231,12 @@ final class Holdings implements GuardInstaller.Listener {
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      range.install = installer.install(claim, holder.get());
+      Token replacedEarly = earlyFence.take(claim);
+      if (replacedEarly == null) {
+        range.install = installer.install(claim, holder.get());
+      } else {
+        installed(claim, replacedEarly);
+      }
     } else {
       serveIfFenced(range);
     }
@@ -234,6 +248,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (range != null) {
       range.install = null;
       range.guardIn = true;
+      range.wasGuarded = true;
       confirm(range);
       dataPath.get().installed(claim.interval(), replaced);
       serveIfFenced(range);
@@ -313,6 +328,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** Ends every tenure at once, and then gives up the ranges as if it had been asked to (H4). */
   void releaseAll() {
+    earlyFence.forget();
     endTenures(Interval.ALL);
     ranges.values(Interval.ALL).forEach(range -> release(range.claim));
   }
@@ -326,7 +342,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   private void drain(HeldRange range) {
     range.stage = Stage.DRAINING;
-    if (range.guardIn) {
+    if (range.wasGuarded) {
       dataPath.get().leaving(range.claim, tenures.runsIn(range.claim.interval()));
     }
     endTenures(range.claim.interval());

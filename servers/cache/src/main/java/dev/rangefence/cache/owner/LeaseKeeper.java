@@ -60,6 +60,8 @@ final class LeaseKeeper {
   interface Listener {
     Renew renewal();
 
+    long lastChange();
+
     /** A {@link Welcome}, or whatever else the controller says that is not about the lease. */
     void onMessage(LeaseMessage message);
 
@@ -181,7 +183,7 @@ final class LeaseKeeper {
 
   private Session greet(Address controller) {
     Session greeting = new Session(controller);
-    greeting.ask(new Hello(self, nonce, seen));
+    greeting.ask(new Hello(self, nonce, seen, listener.lastChange()));
     return greeting;
   }
 

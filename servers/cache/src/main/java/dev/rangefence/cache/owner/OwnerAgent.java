@@ -264,6 +264,11 @@ public final class OwnerAgent implements Ownership {
     }
 
     @Override
+    public long lastChange() {
+      return lastChange;
+    }
+
+    @Override
     public void onMessage(LeaseMessage message) {
       switch (message) {
         case Welcome welcome -> {
@@ -279,6 +284,7 @@ public final class OwnerAgent implements Ownership {
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
+        case LeaseMessage.FenceEarly early -> holdings.fenceEarly(early.claim());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->

@@ -54,6 +54,7 @@ public final class Leader {
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
   private final StorageMarker marker;
+  private final CheckIns checkIns;
   private boolean renumbering;
 
   private final AdminRequests adminRequests;
@@ -83,6 +84,7 @@ public final class Leader {
     this.leaderTerm = new LeaderTerm(replica, loop);
     leaderTerm.setHolding(true);
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
+    this.checkIns = new CheckIns(leaderTerm, state);
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
     this.marker = new StorageMarker(leaderTerm, state, store);
@@ -107,6 +109,18 @@ public final class Leader {
 
     spreader.start();
     marker.start();
+  }
+
+  /** Of use until storage has vouched for this leader. */
+  public CheckIns checkIns() {
+    return checkIns;
+  }
+
+  void onReleased(Claim claim) {
+    if (!vouched) {
+      checkIns.onReleased(claim);
+    }
+    mover.onReleased(claim);
   }
 
   boolean isVouched() {
@@ -189,6 +203,9 @@ public final class Leader {
 
   void onRenewal(ServerRecord server, Renew renew) {
     server.renewing = true;
+    if (!vouched) {
+      checkIns.onRenewal(server.id());
+    }
     if (server.warming && !renew.warming()) {
       spreader.planSoon();
     }

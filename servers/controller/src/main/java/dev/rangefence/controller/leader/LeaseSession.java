@@ -55,7 +55,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     switch (message) {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
-      case Released released -> released.claims().forEach(leader.mover::onReleased);
+      case Released released -> released.claims().forEach(leader::onReleased);
+      case LeaseMessage.FencedEarly early -> leader.mover.onFencedEarly(from, early.claim());
       case Installed installed ->
           installed
               .claims()
@@ -77,6 +78,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
 
   private void onHello(long call, Hello hello) {
     CacheServer self = hello.self();
+    leader.checkIns().onHello(holder(self.id(), hello.nonce()), hello.changes());
     if (self.id() != CacheServer.NOBODY) {
       resume(call, self.id(), hello.nonce());
       return;

@@ -4,6 +4,7 @@ import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Prefetch;
 import dev.rangefence.control.lease.LeaseMessage.Release;
 import dev.rangefence.controller.state.Command;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * starting --B serves--> done
  * </pre>
  *
+ * <p>One move at a time is lent the reserved token. Its target installs that while A releases, and
+ * one commit then both grants the range and records the fence (M4). The other moves, and one whose
+ * early install is late, commit the grant first and the fence after its install.
+ *
  * <p>A move is only the leader's intention, and is not replicated. Its steps are safe without it: a
  * range that is released with no move under way, as after a failover, goes to nobody and is placed
  * like any other; and the {@link Fencer} finishes whatever was granted.
@@ -41,6 +46,9 @@ final class Mover {
 
   /** How long a move waits to hear that its target serves. The range has moved either way. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
+
+  /** How long a released range waits for an early install, before it is granted without. */
+  private static final Duration EARLY_PATIENCE = Duration.ofMillis(100);
 
   /** Five seconds, in which a recall fits many times. */
   private static final int MAX_CHECKS_UNRELEASED = 50;
@@ -67,6 +75,12 @@ final class Mover {
     private int checksUnreleased;
     private boolean installedByTarget;
 
+    /** The reserved token, while it is lent to this move. */
+    private @Nullable Token lent;
+
+    private boolean fencedEarly;
+    private boolean released;
+
     private Move(Range range, long to, long deadlineNanos) {
       this.interval = range.interval();
       this.from = range.owner();
@@ -81,6 +95,7 @@ final class Mover {
   private final Leases leases;
   private final Batch<Handover> handovers;
   private final Map<Long, Move> moves = new TreeMap<>();
+  private boolean tokenIsLent;
 
   Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
     this.leaderTerm = leaderTerm;
@@ -129,12 +144,55 @@ final class Mover {
     Move move = moves.get(interval.first());
     if (move != null && move.stage == Stage.PREFETCHING && move.to == sender.id()) {
       askRelease(move);
+      if (!tokenIsLent && state.ranges().at(interval.first()).isFenced()) {
+        tokenIsLent = true;
+        move.lent = state.reservedToken();
+        sender.send(new LeaseMessage.FenceEarly(new Claim(move.interval, move.lent)));
+      }
+    }
+  }
+
+  void onFencedEarly(ServerRecord sender, Claim claim) {
+    Move move = moves.get(claim.interval().first());
+    if (move != null
+        && move.to == sender.id()
+        && move.lent != null
+        && claim.equals(new Claim(move.interval, move.lent))) {
+      move.fencedEarly = true;
+      recordIfReady(move);
+    }
+  }
+
+  private void recordIfReady(Move move) {
+    if (move.lent != null && move.fencedEarly && move.released && move.stage == Stage.RELEASING) {
+      move.stage = Stage.GRANTING;
+      move.installedByTarget = true;
+      Handover handover = new Handover(new Claim(move.interval, move.token), move.to);
+      leaderTerm.commit(new Command.Moved(handover, move.lent));
+    }
+  }
+
+  private void takeTokenBack(Move move) {
+    if (move.lent != null) {
+      tokenIsLent = false;
+      move.lent = null;
     }
   }
 
   void onReleased(Claim claim) {
     Move move = under(claim);
-    if (move != null) {
+    if (move != null && move.lent != null) {
+      move.released = true;
+      recordIfReady(move);
+      leaderTerm.after(
+          EARLY_PATIENCE,
+          () -> {
+            if (move.lent != null && move.stage == Stage.RELEASING) {
+              takeTokenBack(move);
+              grant(move, claim);
+            }
+          });
+    } else if (move != null) {
       grant(move, claim);
     } else {
       handovers.add(new Handover(claim, NOBODY));
@@ -172,6 +230,8 @@ final class Mover {
   /** Takes the next step of a move whose range has just changed. */
   private void follow(Move move, Range range) {
     move.token = range.token();
+    takeTokenBack(move);
+    move.installedByTarget &= range.isFenced();
     if (move.stage == Stage.STARTING) {
       finish(move, range.owner() == move.to);
     } else if (!range.interval().equals(move.interval)) {
@@ -226,6 +286,7 @@ final class Mover {
 
   private void finish(Move move, boolean arrived) {
     moves.remove(move.interval.first());
+    takeTokenBack(move);
     leaderTerm.soon(() -> move.done.complete(arrived));
   }
 }

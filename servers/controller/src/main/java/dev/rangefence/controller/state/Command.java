@@ -38,9 +38,30 @@ public sealed interface Command {
   @Tag(4)
   record Retire(long lease) implements Command {}
 
-  /** Grants ranges that were released, or had no owner, under new tokens. */
+  /** A {@link Transfer} from before a token was reserved. It is only read, from old logs. */
   @Tag(5)
+  record TransferOfFormat1(List<Handover> handovers) implements Command {}
+
+  /**
+   * Grants ranges that were released, or had no owner, under new tokens. It passes over the
+   * reserved one, so that storage shows at once if it is forgotten (I4).
+   */
+  @Tag(20)
   record Transfer(List<Handover> handovers) implements Command {}
+
+  /**
+   * Grants a released range under the reserved token, which its target has installed, and records
+   * that fence (M4). If the token is no longer the reserved one, this is a {@link Transfer}.
+   */
+  @Tag(21)
+  record Moved(Handover handover, Token token) implements Command {}
+
+  /**
+   * Uses up the reserved token, ends leases that have run out, and frees released ranges, all in
+   * one step, because any of those leases may be serving any of those ranges (M5).
+   */
+  @Tag(22)
+  record Distrust(List<Long> leases, List<Claim> released) implements Command {}
 
   /** Records that guards are in, which is when the map shows new owners (L7). */
   @Tag(6)

@@ -2,6 +2,7 @@ package dev.rangefence.controller.state;
 
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
 import dev.rangefence.control.lease.MapHistory;
 import dev.rangefence.controller.ControllerSettings;
@@ -114,6 +115,11 @@ public final class ControllerState {
     return lastToken;
   }
 
+  /** The one token that may be installed before it is issued (M4). */
+  public Token reservedToken() {
+    return lastToken.next();
+  }
+
   /** The lowest token whose skip takes the map past {@code epoch}. */
   public static Token tokenAbove(long epoch) {
     return new Token(epoch / EPOCHS_PER_TOKEN + 1);
@@ -219,12 +225,21 @@ public final class ControllerState {
                   witnessState.vouchedTerm(),
                   halt);
       case Command.Vouch vouch -> vouch(vouch);
-      case Command.Join join -> effects.result = join(join);
+      case Command.Join join -> {
+        issueToken(); // M5: whoever forgets a join cannot take its grants for a reserved token.
+        effects.result = join(join);
+      }
       case Command.JoinOfFormat1(String name, Address address, long nonce, Duration term) ->
           effects.result = join(new Command.Join(name, address, "", nonce, term));
       case Command.Expire expire -> expire(expire.lease());
       case Command.Retire retire -> retire(retire.lease());
-      case Command.Transfer transfer -> transfer.handovers().forEach(this::transfer);
+      case Command.TransferOfFormat1(List<Handover> handovers) -> handovers.forEach(this::transfer);
+      case Command.Transfer(List<Handover> handovers) -> transfer(handovers);
+      case Command.Moved(Handover handover, Token token) -> move(handover, token);
+      case Command.Distrust(List<Long> leases, List<Claim> released) -> {
+        transfer(released.stream().map(claim -> new Handover(claim, NOBODY)).toList());
+        leases.forEach(this::expire);
+      }
       case Command.Fenced fenced ->
           fenced.claims().forEach(claim -> ranges.under(claim).forEach(this::fence));
       case Command.Refresh refresh -> refresh(refresh);
@@ -324,30 +339,60 @@ public final class ControllerState {
     forgetIfUnnamed(lease);
   }
 
-  private void transfer(Handover handover) {
+  private void move(Handover handover, Token token) {
+    Range range = ranges.at(handover.claim().interval().first());
+    long to = targetOf(handover);
+    if (range.claim().equals(handover.claim())
+        && range.isFenced()
+        && to != NOBODY
+        && token.equals(reservedToken())) {
+      revoke(range, to);
+      replaceWithFenced(range, range.grantedTo(to, issueToken(), epoch() + 1).fenced());
+    } else {
+      transfer(List.of(handover));
+    }
+  }
+
+  private long targetOf(Handover handover) {
     LeaseHolder target = holder(handover.to());
-    long to = target == null || target.drained() ? NOBODY : target.id();
+    return target == null || target.drained() ? NOBODY : target.id();
+  }
+
+  private void transfer(List<Handover> handovers) {
+    issueToken();
+    handovers.forEach(this::transfer);
+  }
+
+  private void transfer(Handover handover) {
+    long to = targetOf(handover);
     ranges.under(handover.claim()).forEach(range -> grant(range, to));
   }
 
   private void grant(Range range, long to) {
-    if (range.owner() != to && holder(range.owner()) != null) {
-      assignment(range.owner()).revoked().add(range.interval());
-    }
+    revoke(range, to);
     replace(range, range.grantedTo(to, issueToken(), epoch() + 1));
   }
 
-  private void fence(Range range) {
-    if (range.isFenced()) {
-      return;
+  private void revoke(Range range, long to) {
+    if (range.owner() != to && holder(range.owner()) != null) {
+      assignment(range.owner()).revoked().add(range.interval());
     }
-    long former = range.shownOwner();
+  }
+
+  private void fence(Range range) {
+    if (!range.isFenced()) {
+      replaceWithFenced(range, range.fenced());
+    }
+  }
+
+  private void replaceWithFenced(Range old, Range range) {
+    long former = old.shownOwner();
     if (former != range.owner() && range.owner() != NOBODY && holder(former) != null) {
       moves++;
     }
-    replace(range, range.fenced());
+    replace(old, range);
     // Even if the owner is the same, clients need a new epoch to write in the new tenure (C8).
-    effects.spans.add(shown(range.fenced()));
+    effects.spans.add(shown(range));
     effects.remapped.add(former);
     effects.remapped.add(range.owner());
     forgetIfUnnamed(former);

@@ -3,6 +3,7 @@ package dev.rangefence.controller.witness;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.controller.leader.CheckIns;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -35,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Controllers cannot tell a restart from a restore, but storage can. A server serves a range
  * only after the controllers have recorded that its guard is in (I5). So if a forgotten grant was
  * ever used, its token was in storage before this leader took over, and the first look finds it.
- * Tokens that were forgotten and never used are skipped.
+ * Tokens that were forgotten and never used are skipped. Only the reserved token can be in storage
+ * without having been issued, and {@link CheckIns} then decides.
  *
  * <p>A halt is written to the log, so that every controller reports it. It lasts only as long as
  * its cause: no token is issued meanwhile, so waiting cannot hide it.
@@ -70,6 +72,9 @@ public final class StorageWitness {
 
     /** Whether the next leader may have forgotten map epochs that are still in use. */
     boolean needsNewMap();
+
+    /** What the cache servers have told this leader. It begins to listen, if it did not yet. */
+    CheckIns checkIns();
   }
 
   private final LeaderTerm leaderTerm;
@@ -168,6 +173,8 @@ public final class StorageWitness {
               } else if (vouched && ours != null) {
                 listener.onAgreed(ours, wallMillis);
                 waiting.forEach(Runnable::run);
+              } else if (state.witnessState().halt() == null) {
+                afterNextLook.addAll(waiting);
               }
             },
             leaderTerm::soon);
@@ -207,17 +214,43 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> judge(Token highest) {
-    if (isBehind(highest)) {
+    if (highest.equals(state.reservedToken()) && mayHaveLentIt()) {
+      return vouched ? completedFuture(null) : hearServers(listener.checkIns());
+    } else if (isBehind(highest)) {
       if (recoveryWanted || state.witnessState().halt() == Halt.REBUILDING) {
         return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
       }
-      Halt old = listener.missedAVoter() ? Halt.VOTER_AWAY : Halt.STATE_OLD;
-      return halt(state.hasBegun() ? old : Halt.STATE_LOST);
+      return haltAsOld();
     } else if (!state.hasBegun()) {
       return commit(new Command.Reset(settings.ranges(), settings.sharder(), firstToken()));
-    } else if (vouched) {
-      return completedFuture(null);
     }
+    return vouched ? completedFuture(null) : vouch();
+  }
+
+  private CompletableFuture<Void> haltAsOld() {
+    Halt old = listener.missedAVoter() ? Halt.VOTER_AWAY : Halt.STATE_OLD;
+    return halt(state.hasBegun() ? old : Halt.STATE_LOST);
+  }
+
+  private boolean mayHaveLentIt() {
+    Halt halt = state.witnessState().halt();
+    return state.hasBegun() && (halt == null || !halt.isRecoverable());
+  }
+
+  /** Storage has the reserved token, and cannot tell whether its move was ever recorded (M5). */
+  private CompletableFuture<Void> hearServers(CheckIns checkIns) {
+    if (checkIns.showForgetting()) {
+      return haltAsOld();
+    } else if (checkIns.areComplete()) {
+      return vouch();
+    }
+    waitingSinceNanos = leaderTerm.nanos();
+    waitingFor = "the cache servers have yet to say whether the last move was recorded";
+    Command distrust = checkIns.forTheSilent();
+    return distrust == null ? completedFuture(null) : commit(distrust);
+  }
+
+  private CompletableFuture<Void> vouch() {
     return leaderTerm
         .commit(
             new Command.Vouch(
