@@ -56,7 +56,7 @@ The round at which pauses begin made no difference that we could see. On `conten
 
 That is a real loss. Over 4% of its reads are not hits, and one that waits for a commit gets an answer of age 0. Each confirming round
 can then meet another commit. In 3 of 12 runs with snapshots some queries timed out during the warm-up's flood, and in none of 3 without.
-The likely cure is for such a read to ask storage which version is committed, since the old one has an age. That is not built.
+The likely cure is for such a read to ask storage which version is committed, since the old one has an age. That [has been built since](reads-that-overlap-writes.md).
 
 A client that cannot reach a live owner cannot pause it either. So it asks the backup to pass the pause on: see
 [a-slow-or-unreachable-owner.md](a-slow-or-unreachable-owner.md).
