@@ -59,6 +59,20 @@ class AgesTest extends Story {
   }
 
   @Test
+  void aFillThatReturnsAfterTheLeaseHasLapsedIsYoung() {
+    world.runFor(WAIT);
+    seed("k", "written by the next owner");
+    Runnable letFillReturn = a.stores().reads.shut();
+    client.get("k");
+    settle();
+    a.owner().setLeaseLeft(Duration.ZERO);
+    letFillReturn.run();
+    settle();
+
+    assertYoung(ask(client, false, "k"));
+  }
+
+  @Test
   void aMissOnAKeyThatWasJustWrittenAndEvictedIsYoung() {
     world.runFor(WAIT);
     committed(client.put("k", "v"));

@@ -40,7 +40,9 @@ final class Fill implements ReadBudget.Read {
 
   @Override
   public void found(Stored stored) {
-    long sinceNanos = mayEnterCache() ? state.unchangedSinceNanos() : state.nowNanos();
+    // Past its lease, a tenure may look unbroken although another owner has just written the key.
+    long sinceNanos =
+        mayEnterCache() && state.isLeaseValid() ? state.unchangedSinceNanos() : state.nowNanos();
     if (mayEnterCache()) {
       // The first reader's use doesn't count, or every key that is read once would look wanted.
       state.cache(stored, sinceNanos, Math.clamp(readers.size() - 1, 0, Entry.MAX_USES));

@@ -47,6 +47,10 @@ final class KeyState {
     return mark != null;
   }
 
+  boolean isLeaseValid() {
+    return tenure.lease().isValid();
+  }
+
   boolean isTenureUnbroken() {
     return shard.isUnbroken(tenure, key.position());
   }
