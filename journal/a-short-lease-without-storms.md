@@ -28,6 +28,26 @@ Backups were chosen for each position, and heirs by their share of the positions
 Backups are now chosen for each of 1,024 slices, and a range goes to its backup unless that is a fifth above the smallest share. Its hints then need only a check of their versions.
 
 
+## What one of eight costs the others
+
+`bench catalog --objects 50000 --server-cores 8 --no-pin --fault kill-cache` on an 8-core virtual machine, at 70% of the highest load (30,000 to 32,000 queries/s).
+Eight servers, storage, the controllers and the clients share those cores, and keep them 85% busy before the fault. Each figure is one run, and runs differ severalfold.
+
+| Build | Other ranges' p99 before and through, ms | Failed queries | Longest write, s |
+|---|---|---|---|
+| With the short lease | 11, 22 | 0 | 2.6 |
+| With heirs, second reads, and the new shedding of misses | 20, 84; 15, 63 | 0 | 3.4; not noted |
+| Versions gathered for 5 ms instead of 1 | 16, 135; paused: 17, 112 | 162; 0 | 2.9; 2.4 |
+| And late versions used (**kept**) | 14, 44; paused: 14, 25 | 0; 0 | 2.5; 2.7 |
+
+So a kill still costs more than the doubling that we aimed at. We did not measure the heirs' gain alone. Three things were found:
+
+- **A stall fed itself.** A batch of versions that took over 100 ms sent all its keys to be read whole, which is meant for a group without a leader. On a busy machine
+  that made storage slower still, until reads were shed. Now a late batch cancels the reads that have not left.
+- **Small batches.** With five kills in one run, the p99 rose 3.6 and 3.7 times with batches 1 ms apart, and 2.1 and 1.5 times with 5 ms and more keys a turn. The first kill is left out.
+- **Cold code and shared cores.** That first kill cost 7.6 times, and in another run 4.2 times against 1.7 for the second. Storage goes from 2 cores to over 3 and the machine has none to spare;
+  a cache that holds all the data has hardly run storage's code for reads. A trickle of needless reads would keep it compiled. We left that out, since a cluster with misses has them anyway.
+
 ## 50,000 ranges at once
 
 `verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after 10.4 s.

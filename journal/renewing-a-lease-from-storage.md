@@ -18,6 +18,12 @@ We built the third. It rests on the drift bound, as every hit already does. It c
 for each server and group, only while no controller answers. A recovery (I6) already worked this way: fence first, then outwait the leases.
 
 
+`bench catalog --objects 50000 --fault kill-controllers` on an 8-core virtual machine, with two servers at 35,400 queries/s, which was 70% of the highest load:
+
+| Query p99 before, and through 60 s without controllers, ms | Failed reads and writes | Lapses |
+|---|---|---|
+| 4.5 and 5.5; 4.3 and 6.6 | 0 | 0 |
+
 ## What the first design missed
 
 - **A range that becomes ready during the outage.** Storage's word covers the ranges that were asked about, but there is one lease for all. So a

@@ -24,8 +24,8 @@ with no value at all. Nothing new is trusted: hand-over and revalidation already
 | p99 of all queries over the 12 s | 1,350 ms | 280 and 550 ms |
 | p99 of the other ranges, before and after | 1.7 and 17 ms | 3.9 and 18; 2.6 and 29 ms |
 
-A batch is as slow as its slowest group, so after 100 ms its keys are read one by one. Batches leave at least 1 ms apart. That limit
-is a precaution for quick storage, and was never reached in these runs.
+A batch is as slow as its slowest group, so after 100 ms its keys are read one by one. Batches left at least 1 ms apart;
+[a-short-lease-without-storms.md](a-short-lease-without-storms.md) says why that is now 5 ms.
 
 ## Then the other ranges, which this did not help
 
