@@ -76,6 +76,7 @@ again. Placement now leaves such a group alone. That change and the 5 s rule cam
 
 - While a node replayed the log that had gathered during its copy, writes stalled for 1.2 s once and 3.6 s once. We
   suspect that the leader reads old entries from its disk on the loop that all its groups share, but did not show it.
+  [a-storage-leader-fails.md](a-storage-leader-fails.md) follows this up.
 - A tablet of 210 MB moved in about 7 s with one page under way, and in about 5 s with three, onto a node that was copying two
   snapshots too. The runs are not alike, so that is weak evidence. A group still takes part in one move at a time.
 - We raised the chunks under way in a copy from four to eight, and saw no clear change. The tunnel may be the limit.

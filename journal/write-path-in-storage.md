@@ -3,6 +3,8 @@
 The Raft log's share of this story is told with the log. This page is about what happens above it:
 RocksDB's options, and how writes are gathered into entries.
 
+The 4 ms between entries were later given up: see [a-quick-commit.md](a-quick-commit.md).
+
 ## The problem
 
 At 1% writes, storage used as much CPU as all the reads. The first version ran RocksDB on its
