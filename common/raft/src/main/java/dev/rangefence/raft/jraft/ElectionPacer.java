@@ -30,6 +30,8 @@ final class ElectionPacer {
   /** Of the timeout, which makes seven missed heartbeats. */
   private static final double SUSPICIOUS_SHARE = 0.7;
 
+  final Precedence precedence;
+
   private final NodeImpl node;
   private final Duration timeout;
   private final long suspiciousTicks;
@@ -38,8 +40,9 @@ final class ElectionPacer {
   private long lastVoteTerm;
   private boolean hasty;
 
-  ElectionPacer(NodeImpl node, Duration tick, Duration timeout) {
+  ElectionPacer(NodeImpl node, String self, Duration tick, Duration timeout) {
     this.node = node;
+    this.precedence = new Precedence(self);
     this.timeout = timeout;
     this.suspiciousTicks = Math.round(SUSPICIOUS_SHARE * timeout.dividedBy(tick));
     this.silentTicks = suspiciousTicks;
@@ -47,6 +50,7 @@ final class ElectionPacer {
 
   void heardFrom(String peer) {
     leader = peer;
+    precedence.heardFromLeader();
     spread(NARROW_SPREAD_MS);
     relax();
   }
@@ -83,6 +87,7 @@ final class ElectionPacer {
   }
 
   void tick() {
+    precedence.tick();
     if (node.isLeader(false)) {
       spread(NARROW_SPREAD_MS);
     }

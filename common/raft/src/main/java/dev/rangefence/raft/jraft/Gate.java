@@ -135,7 +135,7 @@ final class Gate {
       response.handle(done -> node.handleAppendEntriesRequest(news, done));
     } else {
       // These wait for the disk, or for a whole snapshot.
-      context.workers().execute(() -> response.handle(done -> handleSlowly(request, done)));
+      context.workers().execute(() -> response.handle(done -> handleSlowly(from, request, done)));
     }
     return response.reply;
   }
@@ -157,7 +157,10 @@ final class Gate {
         && switch (request) {
           case AppendEntriesRequest _, InstallSnapshotRequest _ ->
               admission.mayStand() && vitals.responsive();
-          case RequestVoteRequest vote -> admission.mayStand() && maySupport(vote);
+          case RequestVoteRequest vote ->
+              admission.mayStand()
+                  && maySupport(vote)
+                  && (!vote.getPreVote() || pacer.precedence.mayAskForPreVotes());
           case TimeoutNowRequest _ -> true;
           default -> false;
         };
@@ -181,12 +184,18 @@ final class Gate {
         && vitals.responsive();
   }
 
-  private @Nullable Message handleSlowly(Message request, RpcRequestClosure done) {
+  private @Nullable Message handleSlowly(String from, Message request, RpcRequestClosure done) {
     return switch (request) {
-      case RequestVoteRequest vote when vote.getPreVote() -> preVote(vote);
+      case RequestVoteRequest vote when vote.getPreVote() -> {
+        Message answer = preVote(vote);
+        if (isGrant(answer)) {
+          context.loop().execute(() -> pacer.precedence.grantedPreVote(from, vote.getTerm()));
+        }
+        yield answer;
+      }
       case RequestVoteRequest vote -> {
         Message answer = node.handleRequestVoteRequest(vote);
-        if (answer instanceof RequestVoteResponse response && response.getGranted()) {
+        if (isGrant(answer)) {
           context.loop().execute(() -> pacer.tookPartInVote(vote.getTerm()));
         }
         yield answer;
@@ -194,6 +203,10 @@ final class Gate {
       case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
       default -> node.handleTimeoutNowRequest((TimeoutNowRequest) request, done);
     };
+  }
+
+  private static boolean isGrant(Message answer) {
+    return answer instanceof RequestVoteResponse response && response.getGranted();
   }
 
   /**
@@ -234,6 +247,10 @@ final class Gate {
           null, new RemotingException(answer == null ? "no answer" : answer.toString()));
     } else if (!counts(sender, roster.lineage(), reply.boots(), reply.response())) {
       callback.complete(null, new RemotingException("the answer no longer counts"));
+    } else if (request instanceof RequestVoteRequest vote
+        && vote.getPreVote()
+        && !pacer.precedence.mayCountPreVotes()) {
+      callback.complete(null, new RemotingException("a rival goes first"));
     } else if (request instanceof RequestVoteRequest) {
       context.workers().execute(() -> callback.complete(reply.response().message(), null));
     } else {

@@ -95,7 +95,8 @@ final class Run<C, R> {
             context.workers(),
             vitals.applying,
             faults);
-    pacer = new ElectionPacer(node, TICK, context.settings().electionTimeout());
+    pacer =
+        new ElectionPacer(node, context.self().name(), TICK, context.settings().electionTimeout());
     replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
     gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
