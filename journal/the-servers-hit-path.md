@@ -62,10 +62,16 @@ Three rounds each. "Now" includes the changes to the client and to commits that 
 | `catalog`, 60,000 objects, flooded | 13,300; 15,500; 14,100 | 15,400; 16,700; 17,000 | 21,700; 23,000; 19,900 (1.54x) | 35.2, now 24.2 |
 | The same at 25,000 queries/s | 10,100; 9,300; 9,700 | 10,500; 10,700; 10,100 | 10,900; 11,000; 10,800 (1.13x) | 47.1, now 42.7 |
 | `permissions`, 500,000 objects, flooded | 230,000; 225,000; 236,000 | 181,000; 183,000; 203,000 | 237,000; 226,000; 214,000 (0.98x) | 1.84, now 1.35 |
+| `tables`, 40,000 objects, flooded | 42,500; 44,500; 41,800 | | 46,900; 46,900; 43,500 (1.10x) | 11.1 |
+| `crowd`, 30,000 objects, flooded | 72,000; 85,000; 80,000 | | 66,600; 75,400; 70,400 (0.88x) | 7.1 |
+| `contended`, 20,000 objects, flooded | 15,100; 14,500; 13,300 | | 12,600; 11,400; 10,700 (0.79x) | 45.5 |
 
 On `catalog` the kernel and the copy of the values are now seven tenths of the server. On `permissions` no rule explains the gap: the prototype has 2.3 times
 Valkey's rate, and 2.1 times with writes through and acknowledged recalls. Its server takes 0.56 µs a query. Ours spends a third on hits, a third on writes
 and a sixth on other threads, and no one method stands out. A write's claims, marks, timers and futures are the next thing to flatten.
+
+The flood of `crowd` had 355 errors, as servers shed load. On `contended` a flood's queues let hot keys change between two owners' frames, so
+snapshots take further rounds, and pauses show in the profile. The prototype runs none of the last three workloads, so we have no ceiling for them.
 
 ## What we left
 
