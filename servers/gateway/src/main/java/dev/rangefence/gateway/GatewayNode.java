@@ -63,7 +63,7 @@ public final class GatewayNode implements RunningNode {
               loop.clock(),
               host.security().enabled() ? Tls.of(host.security()).accounts() : null,
               memory,
-              new LargeReads(),
+              new LargeReads(loop.clock()),
               meters));
     }
     joined = join();

@@ -61,10 +61,10 @@ final class KeyReads {
     } else if (!read.showsValues() && context.largeReads().admits(startWaiting)) {
       reading.awaitedBytes = likelyBytes;
       reading.ask(timeout);
+    } else if (!read.showsValues() || memory.couldEverTake(likelyBytes)) {
+      reading.awaitRoom(likelyBytes);
     } else {
-      // A guess may be out of date, so it must not ask for more than the read could get.
-      long bytes = Math.min(likelyBytes, LargeReads.MAX_FETCHING_BYTES);
-      reading.awaitRoom(memory.couldEverTake(bytes) ? bytes : 0);
+      reading.finish(Failures.unavailable(NO_ROOM));
     }
     return reading.reply;
   }

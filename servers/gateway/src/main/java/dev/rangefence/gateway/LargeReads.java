@@ -1,5 +1,7 @@
 package dev.rangefence.gateway;
 
+import dev.rangefence.core.time.Clock;
+import java.util.concurrent.TimeUnit;
 import dev.rangefence.core.Key;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -10,22 +12,33 @@ import java.util.SequencedSet;
 /**
  * Lets one thread fetch only a few large values at a time, and has its connections take turns. They
  * share one link to each server, on which a small answer waits behind all that was asked for
- * earlier. A value is known to be large only if it was when last seen.
+ * earlier. A value is known to be large only if it was when lately seen.
  */
 final class LargeReads {
   static final int LARGE_BYTES = 1 << 20;
-  static final long MAX_FETCHING_BYTES = 32 << 20;
+
+  private static final long MAX_FETCHING_BYTES = 32 << 20;
 
   private static final int MAX_KEYS = 1024;
 
-  private final SequencedMap<Key, Integer> sizes = new LinkedHashMap<>();
+  /** A read that is refused for its sizes does not see them again, so they must lapse. */
+  private static final long REMEMBER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private record Seen(int bytes, long atNanos) {}
+
+  private final Clock clock;
+  private final SequencedMap<Key, Seen> sizes = new LinkedHashMap<>();
   private final SequencedSet<Runnable> line = new LinkedHashSet<>();
   private long fetchingBytes;
   private boolean calling;
 
+  LargeReads(Clock clock) {
+    this.clock = clock;
+  }
+
   void note(Key key, int valueBytes) {
     if (valueBytes >= LARGE_BYTES) {
-      sizes.putLast(key, valueBytes);
+      sizes.putLast(key, new Seen(valueBytes, clock.nanos()));
       if (sizes.size() > MAX_KEYS) {
         sizes.pollFirstEntry();
       }
@@ -36,9 +49,14 @@ final class LargeReads {
 
   /** The sum of those values that are known to be large. */
   long knownBytes(List<Key> keys) {
+    while (!sizes.isEmpty()
+        && clock.nanos() - sizes.firstEntry().getValue().atNanos > REMEMBER_NANOS) {
+      sizes.pollFirstEntry();
+    }
     long bytes = 0;
     for (int i = 0; i < keys.size() && !sizes.isEmpty(); i++) {
-      bytes += sizes.getOrDefault(keys.get(i), 0);
+      Seen seen = sizes.get(keys.get(i));
+      bytes += seen == null ? 0 : seen.bytes;
     }
     return bytes;
   }

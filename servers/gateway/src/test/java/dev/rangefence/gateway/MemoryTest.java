@@ -117,6 +117,17 @@ class MemoryTest {
   }
 
   @Test
+  void aReadKnownNotToFitFetchesNothingUntilItsSizesAreForgotten() {
+    Rig rig = connect();
+    rig.ask("GET large");
+    rig.client.table.put(Key.of("large"), valueOf(1));
+
+    assertThat(rig.ask("MGET" + " large".repeat(10))).startsWith("-UNAVAILABLE");
+    pass(10_100);
+    assertThat(rig.ask("MGET" + " large".repeat(10))).startsWith("*10|$1|");
+  }
+
+  @Test
   void unfinishedCommandsAndTransactionsLoseTheirMemoryButNotTheirConnections() {
     pool.newAccount().take(LIMIT_BYTES / 2);
     Rig halfSent = connect();

@@ -32,7 +32,7 @@ final class Rig implements Clock {
     this.memory = memory;
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
-    shard = new LoopContext(client, this, accounts, memory, new LargeReads(), meters);
+    shard = new LoopContext(client, this, accounts, memory, new LargeReads(this), meters);
     RedisSession.attach(channel, shard, 7);
   }
 
