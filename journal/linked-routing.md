@@ -1,0 +1,51 @@
+# Eight linked servers behind a front end
+
+## The problem
+
+Linked mode had been timed with no moves and no routing. The aim was five times the best peer's rate per core on `tables`, with eight servers, moves and a kill.
+A process outside the servers also had no way to find a key's owner.
+
+## Finding the owner
+
+| Option | Verdict |
+|---|---|
+| Ask a controller | A round trip for each query, to the one leader |
+| A small library that only follows the map | A second copy of the client's logic for finding a cluster and following it |
+| `locate` on the plain client | Chosen. It is one read of an immutable map |
+
+A client hears of new maps through its calls, and a front end makes none. It would lag by a second while moves come close together, and would never notice that
+the server it follows has died. So a use of `locate` is followed by a ping, at most ten times a second.
+
+## The figures
+
+`bench tables --interface linked --objects 100000 --against memcached --fault kill-cache`, with 10 s steps, on an 8-core virtual machine. All eight servers run
+in the generator, on the four cores that memcached and its clients get. Neither system pays for the hop from the front end to the application. The kill is
+`stopServer`, which closes the server's sockets and hands nothing over; `LinkedModeIT` kills a real process behind the example front end.
+
+LINKED_TABLE
+
+**The aim is not met.** Five times memcached is 5 µs a query, and the generator and the check of 45 KB take about that by themselves.
+
+## Where the time goes
+
+50,000 objects, one run each:
+
+| | Queries/s | Per core |
+|---|---|---|
+| No writes, flooded, with moves | 667,000 | 167,000 |
+| With writes | 120,000 | 36,300 |
+| The same, with the client on the server's own thread | 120,000 | 38,300 |
+| The same, fetching all of a tag's keys if one is being written | 120,000 | 34,900 |
+
+So without writes it has about four times memcached's rate, and writes take the rest. They are 1% of key operations, so they grow with the rate: 2,600 durable batches a second
+here, to the most read tables. The hottest tags are then nearly always being written, and 4 to 6% of keys are read through the client and storage. The servers' and clients'
+threads take half of the CPU. memcached pays for neither a commit nor a wait.
+
+We expected the thread hops and the second fetch of a changed tag to matter, and neither did. Sharing the thread would also let a slow callback stall the server's
+peers, so both changes were dropped.
+
+## Reads in steps
+
+`snapshot` sent every step over the network. It now first runs on local hits that are older than the run, which is rule S3 and nothing new. The first step that needs more
+spoils that run, and the client starts over. Mixing local and remote steps would need S4 a second time, in linked mode. Listings still go through the client, by loopback:
+a server's thread owns them, so a local one would save the socket but not the change of thread.
