@@ -15,7 +15,6 @@ public interface ValueReader {
    *
    * @param value the client's own memory, lent until this returns: don't keep it or write to it. It
    *     is not marked read-only, because checksums and parsers copy such buffers before reading.
-   *     Only an array that holds exactly the value may be kept, since nothing ever changes that.
    */
   void found(int index, Version version, ByteBuffer value);
 

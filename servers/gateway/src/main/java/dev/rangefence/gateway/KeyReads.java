@@ -17,8 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one connection's reads of keys. Each value is copied once, from the Java client's frame or
- * copy into a buffer that the socket takes, and is charged to the connection as it arrives.
+ * Runs one connection's reads of keys. Each value is copied once, from where the Java client has it
+ * into the buffer that the socket takes, and is charged to the connection as it arrives.
  *
  * <p>A read whose values do not fit drops them and only adds up their sizes. It then waits for that
  * much memory, within its time limit, and reads again. No later read may take memory meanwhile,
@@ -150,10 +150,7 @@ final class KeyReads {
     }
 
     private Resp keep(ByteBuffer value) {
-      if (value.hasArray() && value.array().length == value.remaining()) {
-        // Copied only as it is sent, so that the kernel finds it in the processor's cache.
-        return new Resp.Bulk(Bytes.wrap(value.array()));
-      } else if (value.remaining() >= OWN_BUFFER_BYTES) {
+      if (value.remaining() >= OWN_BUFFER_BYTES) {
         return Resp.Encoded.bulk(value, channel.alloc());
       }
       byte[] bytes = new byte[value.remaining()];
