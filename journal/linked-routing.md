@@ -22,7 +22,14 @@ the server it follows has died. So a use of `locate` is followed by a ping, at m
 in the generator, on the four cores that memcached and its clients get. Neither system pays for the hop from the front end to the application. The kill is
 `stopServer`, which closes the server's sockets and hands nothing over; `LinkedModeIT` kills a real process behind the example front end.
 
-LINKED_TABLE
+| One run | Linked | memcached |
+|---|---|---|
+| Highest load, queries/s | 141,000 | 149,000 |
+| Per core there | 39,700 | 39,700 |
+| Per core at 30,000/s | 29,600 | 15,100 |
+| Query p50 and p99 at 30,000/s, ms | 0.03, 0.38 | 0.13, 0.35 |
+| Query p99 through the kill, ms: all, and the other ranges' | 6.3, 1.6 | |
+| Through the kill | No read stale or failed; 3 writes unknown; the longest write 2.2 s | |
 
 **The aim is not met.** Five times memcached is 5 µs a query, and the generator and the check of 45 KB take about that by themselves.
 

@@ -1,13 +1,13 @@
 package dev.rangefence.gateway;
 
-import dev.rangefence.core.time.Clock;
-import java.util.concurrent.TimeUnit;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Clock;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Lets one thread fetch only a few large values at a time, and has its connections take turns. They
