@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * Judges, by what becomes of a client's reads, whether an overload is a lasting one, and whether
@@ -17,6 +18,8 @@ final class OverloadGauge {
 
   private static final int MIN_SAMPLE = 64;
 
+  private final BooleanSupplier idle;
+
   private boolean lasting;
   private long periodSinceNanos;
   private int placed;
@@ -26,15 +29,19 @@ final class OverloadGauge {
   private int sent;
   private int missed;
 
+  /** Takes whether no read has a place or waits for one. */
+  OverloadGauge(BooleanSupplier idle) {
+    this.idle = idle;
+  }
+
   /** Without a look at the clock, and so perhaps no longer true. */
   boolean mayBeLasting() {
     return lasting;
   }
 
   boolean isLasting(long nowNanos) {
-    long ageNanos = nowNanos - periodSinceNanos;
-    if (lasting && ageNanos >= PERIOD_NANOS) {
-      lasting = ageNanos < 2 * PERIOD_NANOS && refused * PLACES_PER_REFUSAL > placed;
+    if (lasting && nowNanos - periodSinceNanos >= PERIOD_NANOS) {
+      lasting = !idle.getAsBoolean() && refused * PLACES_PER_REFUSAL > placed;
       beginPeriod(nowNanos);
       if (sent >= MIN_SAMPLE) {
         allMiss = sent - missed < sent / FEW;

@@ -45,7 +45,7 @@ final class RetryWindow {
 
   private final Loop loop;
   private final Retries retries;
-  private final OverloadGauge overload = new OverloadGauge();
+  private final OverloadGauge overload = new OverloadGauge(this::isIdle);
   private final Queue<Ticket> line = new ArrayDeque<>();
 
   private final Queue<Ticket> briefLine = new ArrayDeque<>();
@@ -122,6 +122,10 @@ final class RetryWindow {
       callSoon();
     }
     return ticket;
+  }
+
+  private boolean isIdle() {
+    return places.isEmpty() && nobodyWaits();
   }
 
   private boolean nobodyWaits() {
