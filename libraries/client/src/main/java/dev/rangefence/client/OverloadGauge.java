@@ -70,7 +70,7 @@ final class OverloadGauge {
     placed++;
   }
 
-  /** The first refusal is of a read that has waited in vain, so this is no burst. */
+  /** The first refusal is of a read that has waited in vain or would have, so this is no burst. */
   void refused(long nowNanos) {
     if (!lasting) {
       lasting = true;

@@ -16,7 +16,7 @@ import java.util.Set;
  *
  * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. There are more
  * places while such reads are quick, and fewer while they are slow. With no place free it waits in
- * line, which gets a burst through. Once a read has waited for half of its time, the overload is no
+ * line, which gets a burst through. Once a read has waited for half of its time, or would, the overload is no
  * burst, and until it is over those that find no place soon are refused.
  *
  * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
@@ -55,7 +55,9 @@ final class RetryWindow {
 
   private long limitBytes = FIRST_BYTES;
   private long placedBytes;
+  private long placedEver;
   private long shrunkNanos;
+  private long stalledNanos;
   private long fastestNanos = STALLED_NANOS;
   private long usualNanos;
   private boolean callDue;
@@ -64,6 +66,7 @@ final class RetryWindow {
     this.loop = loop;
     this.retries = retries;
     this.shrunkNanos = loop.clock().nanos();
+    this.stalledNanos = shrunkNanos;
   }
 
   /** Whether an overload has lasted, or had at the last look. If so, ask {@link #screen}. */
@@ -118,10 +121,24 @@ final class RetryWindow {
     if (hasPlace(nowNanos)) {
       ticket.place(nowNanos);
     } else {
-      (overload.isLasting(nowNanos) ? briefLine : line).add(ticket);
+      boolean hopeless = overload.isLasting(nowNanos) || wouldWaitInVain(read, nowNanos);
+      (hopeless ? briefLine : line).add(ticket);
       callSoon();
     }
     return ticket;
+  }
+
+  /** By the pace of the line, once that is known. A stall says nothing of the pace to come. */
+  private boolean wouldWaitInVain(Operation<?> read, long nowNanos) {
+    Ticket first = line.peek();
+    if (first == null || stalledNanos - first.sinceNanos > 0) {
+      return false;
+    }
+    long waitedNanos = nowNanos - first.sinceNanos;
+    long placedMeanwhile = placedEver - first.placedBefore;
+    return waitedNanos > STALLED_NANOS
+        && placedMeanwhile > 0
+        && waitedNanos / placedMeanwhile * line.size() > (read.deadlineNanos - nowNanos) / 2;
   }
 
   private boolean isIdle() {
@@ -143,6 +160,7 @@ final class RetryWindow {
         return false;
       }
       oldest.free();
+      stalledNanos = nowNanos;
     }
     return true;
   }
@@ -206,6 +224,7 @@ final class RetryWindow {
     private final Operation<?> read;
     private final Failure why;
     private final List<Runnable> attempts = new ArrayList<>();
+    private final long placedBefore = placedEver;
     private boolean placed;
     private long sinceNanos;
 
@@ -227,6 +246,7 @@ final class RetryWindow {
       placed = true;
       sinceNanos = nowNanos;
       places.add(this);
+      placedEver++;
       placedBytes += read.weightBytes;
       overload.placed();
       attempts.forEach(Runnable::run);
