@@ -21,8 +21,8 @@ abstract class Call {
   long queuedNanos;
   long fastestNanos;
 
-  /** Its connection's count of ticks when it began to wait. */
-  int queuedTick;
+  /** When it was found unable to leave at once. */
+  long heldNanos;
 
   /** Called once, at the moment of sending. */
   abstract Request send();

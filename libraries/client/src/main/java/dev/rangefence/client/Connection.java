@@ -151,6 +151,11 @@ final class Connection implements Receiver<CacheMessage> {
 
   void startRead(Call read) {
     enqueue(read, waitingReads);
+    if (waitingReads.isEmpty()) {
+      window.backlogIs(0);
+    } else {
+      read.heldNanos = clock.nanos();
+    }
   }
 
   void startWrite(WriteLine.Attempt write) {
@@ -169,7 +174,6 @@ final class Connection implements Receiver<CacheMessage> {
       call.onLost(problem);
       return;
     }
-    call.queuedTick = ticks;
     queue.add(call);
     onWritable();
     beBusy();
@@ -327,7 +331,8 @@ final class Connection implements Receiver<CacheMessage> {
       writes.waiting().removeIf(Call::abandoned);
       sent.values().removeIf(Connection::purge);
     }
-    window.backlogIs(waitingReads.isEmpty() ? 0 : ticks - waitingReads.element().queuedTick);
+    boolean backlog = state == State.OPEN && !waitingReads.isEmpty();
+    window.backlogIs(backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
     if (quietTicks >= PROBE_TICKS) {

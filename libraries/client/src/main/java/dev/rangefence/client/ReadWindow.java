@@ -18,7 +18,7 @@ import java.util.Queue;
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
  *
- * <p>If requests wait here for half a second, the link is <em>swamped</em>. Further reads are then
+ * <p>If requests wait here for a quarter of a second, the link is <em>swamped</em>. Further reads are then
  * paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
  */
 final class ReadWindow {
@@ -40,7 +40,7 @@ final class ReadWindow {
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
-  private static final int SWAMPED_TICKS = 25;
+  private static final long SWAMPED_NANOS = 250_000_000;
 
   private record Read(long call, long sentNanos) {}
 
@@ -49,7 +49,7 @@ final class ReadWindow {
   private long fastestReplyNanos = -1;
   private long usualWaitNanos;
   private int meanAnswerBytes;
-  private int backlogTicks;
+  private long backlogNanos;
   private boolean swamped;
 
   /** How many keys make a request full, going by the sizes of recent answers. */
@@ -101,10 +101,10 @@ final class ReadWindow {
     return usualWaitNanos;
   }
 
-  /** Takes how many ticks the oldest request that has not left has waited. */
-  void backlogIs(int ticks) {
-    backlogTicks = ticks;
-    swamped |= ticks >= SWAMPED_TICKS;
+  /** Takes how long the oldest request that has not left has waited. */
+  void backlogIs(long nanos) {
+    backlogNanos = nanos;
+    swamped |= nanos >= SWAMPED_NANOS;
   }
 
   boolean isSwamped() {
@@ -113,7 +113,7 @@ final class ReadWindow {
 
   /** Nothing is held back elsewhere, so it is swamped only for as long as its backlog stands. */
   void calmDown() {
-    swamped = backlogTicks > 0;
+    swamped = backlogNanos > Ticker.TICK_NANOS;
   }
 
   void answered(int valueBytes) {

@@ -1,0 +1,37 @@
+# Memory for replies
+
+## The problem
+
+Each link held at most 2 MiB of unsent replies, and one more value. We took that for a bound, as we once had with
+[unfinished frames](unfinished-frames.md). In `verify surplus --episode large-values`, 200 clients read one value of 16 MiB. With
+`-XX:MaxRAM=8g` all three cache servers ended, and no read was answered.
+
+## Options
+
+| Option | |
+|---|---|
+| Send from the cache's own memory | Not built. A stalled reader would pin its segment, and a miss has none. |
+| One copy for all links that send the same value | Not built. It cures this case, and not 200 different values. |
+| Send large values in pieces, each looked up anew | Not built. It needs no memory, but a value that is rewritten often would never arrive whole. |
+| A budget, and a queue of readers that wait for it | Not built. A stalled reader looks like any other until it has had its turn, so 200 of them would each hold the memory in turn. |
+| A budget, and refuse what does not fit | Kept. A healthy client asks again. A stalled one never sees the refusal, and so asks for nothing more. |
+
+Those that did get their reply and then stall are closed, but only while over half of the budget is in use. A link may hold three times
+what it leaves free, so the largest replies are refused first, and those of up to 64 KiB never.
+
+`Backlog` sits under TLS, and looks at the socket's queue after each flush. If the kernel took everything, which is the usual case, that is one
+comparison and nothing shared is written.
+
+## The rest of its kind
+
+Wherever work changes loops, a queue holds it, and one turn of one loop can fill that. A confirmed hint copied its value once for each waiting reader.
+A client can pipeline 65,536 requests for a page of 1,000 keys. One miss keeps all 4 MiB of its request's keys. We found these by reading, and each
+now has a `MemoryBudget`, as have storage's open writes and replies, which were bounded only for each group.
+
+## Results
+
+On an 8-core virtual machine, in three runs, 200 of 200 readers were answered, and in two earlier ones 78 and 192, the others mostly refused. Beside 200 stalled readers,
+a healthy reader of the same value failed no read, and its slowest took 0.1 to 1.2 s.
+
+200 writers of 16 MiB at first still left 17 to 38 outcomes unknown. Each refusal had cost the server the whole frame and a copy of it, and the client sent it
+again half a second later. Now the server drops such a frame as it arrives, and a client's rest grows with the size of the write. None is unknown, and 17 to 30 are committed.
