@@ -18,8 +18,8 @@ import java.util.Queue;
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
  *
- * <p>If requests wait here for a quarter of a second, the link is <em>swamped</em>. Further reads are then
- * paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
+ * <p>If requests wait here for a quarter of a second, the link is <em>swamped</em>. Further reads
+ * are then paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
  */
 final class ReadWindow {
   /**

@@ -16,8 +16,8 @@ import java.util.Set;
  *
  * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. There are more
  * places while such reads are quick, and fewer while they are slow. With no place free it waits in
- * line, which gets a burst through. Once a read has waited for half of its time, or would, the overload is no
- * burst, and until it is over those that find no place soon are refused.
+ * line, which gets a burst through. Once a read has waited for half of its time, or would, the
+ * overload is no burst, and until it is over those that find no place soon are refused.
  *
  * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
  * too. So while next to none are, a new read needs a place before it is sent at all, and only a
@@ -35,6 +35,9 @@ final class RetryWindow {
 
   private static final Duration CALL_PAUSE = Duration.ofMillis(2);
   private static final long FIRST_BYTES = 256L * Operation.BASE_WEIGHT_BYTES;
+
+  /** So few keys are not the cause of a queue. A flood of hits beside them may be. */
+  private static final long MIN_BYTES = 32L * Operation.BASE_WEIGHT_BYTES;
 
   // A round of quick reads raises the limit by a quarter, and one of nearly slow reads by a 32nd.
   private static final int QUICK_GROWTH_DIVISOR = 4;
@@ -211,7 +214,7 @@ final class RetryWindow {
       // Once a round: the reads that were placed before the last change say nothing about it.
       if (ended.sinceNanos - shrunkNanos >= 0 && tookNanos > QUEUE_NANOS) {
         shrunkNanos = nowNanos;
-        limitBytes = Math.max(Operation.BASE_WEIGHT_BYTES, limitBytes - limitBytes / 4);
+        limitBytes = Math.max(MIN_BYTES, limitBytes - limitBytes / 4);
       }
     } else if (2 * placedBytes >= limitBytes || !nobodyWaits()) {
       boolean quick = queuedNanos < QUEUE_NANOS / 2;
