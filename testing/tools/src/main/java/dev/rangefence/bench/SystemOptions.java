@@ -185,7 +185,6 @@ final class SystemOptions {
         ClusterSpec.defaults()
             .withCount(Role.CACHE, linked() ? 0 : serverCores)
             .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
-            .withSetting(Role.GATEWAY, "threads", serverCores)
             .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
             .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
             .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
