@@ -84,9 +84,11 @@ from it: each frame that straddled two reads cost a fresh, zeroed allocation. Th
 We also learnt to run one benchmark on a machine at a time. With four on separate cores, each system's rate per core fell by over a third, and the
 p99s meant nothing. The work is bound by memory, which cores share.
 
-## Why not twice
+## Why we thought that twice was out of reach
 
-A prototype later proved much of this section wrong: see [the-servers-hit-path.md](the-servers-hit-path.md).
+We concluded from what follows that the kernel forbids twice the peers' rate. That was wrong. A bare prototype on the same kernel had 1.9 to 2.1 times
+on `catalog`, and over twice on `permissions`: see [the-servers-hit-path.md](the-servers-hit-path.md) and [a-flat-read-path.md](a-flat-read-path.md).
+The kernel's share is not fixed, since it depends on how many messages and wake-ups we cause.
 
 Profiles near the peak, with exact attribution of inlined code:
 
@@ -98,7 +100,7 @@ Profiles near the peak, with exact attribution of inlined code:
 | Writes, apart from their sends | 5% | Finding and admitting copies | 10% |
 | All the rest | 23% | All the rest, the load generator included | 35% |
 
-About 60% of a query is the kernel's work and the touching of bytes, which no change to our logic removes. If everything else cost nothing we would be
+About 60% of a query is the kernel's work and the touching of bytes, which we took for fixed. If everything else cost nothing we would be
 a little above twice the peers. The model that promised 2.3 times took all values to cost the same. They do not: the hot values, which our clients keep,
 are in a peer's processor cache and cheap for it to send. The check is Valkey with a client-side cache of the same size, which promises nothing and keeps
 nothing: in our one run it gained 1.26 times over plain Valkey.
