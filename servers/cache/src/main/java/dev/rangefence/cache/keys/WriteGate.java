@@ -46,7 +46,10 @@ public final class WriteGate {
   /** A write that enters must {@link #leave}. */
   synchronized boolean tryEnter(Sender sender, long bytes) {
     long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
-    boolean light = sender.weightBytes <= limitBytes / (2L * (senders + 1));
+    // A crowd passes the limit with one write each, and an equal share is then of what it holds.
+    boolean light =
+        sender.weightBytes <= limitBytes / (2L * (senders + 1))
+            || sender.weightBytes + weight <= all.weightBytes / (senders + 1);
     boolean fits = hasMemoryFor(sender, bytes) && (light || all.weightBytes + weight <= limitBytes);
     if (fits) {
       count(sender, bytes, weight);

@@ -48,6 +48,20 @@ class WriteGateTest {
   }
 
   @Test
+  void besideACrowdAWriterOfSmallValuesGetsAsManyBytesAsEachOfThem() {
+    rounds(SECOND);
+    for (int i = 0; i < 300; i++) {
+      assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
+    }
+
+    WriteGate.Sender small = new WriteGate.Sender();
+    for (int i = 0; i < 15; i++) {
+      assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
+    }
+    assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
+  }
+
+  @Test
   void aLightWriterAndTheLargestWritePassAFlood() {
     rounds(SECOND);
     flood();
