@@ -141,12 +141,17 @@ final class Mark {
     }
 
     @Override
+    public boolean isWanted() {
+      return questions.contains(this);
+    }
+
+    @Override
     public void checked(@Nullable Stamp stamp) {
       if (stamp != null && stamp.version().equals(next.version())) {
         found(next);
       } else if (stamp != null && previous != null && stamp.version().equals(previous.version())) {
         found(previous);
-      } else if (questions.contains(this)) {
+      } else if (isWanted()) {
         shard.fills().read(key(), this);
       }
     }
