@@ -17,6 +17,8 @@ beside the next owner. So a tenure now begins to serve one commit later, when it
 move from that same commit. `witness.pml` gives a stale hit without this rule, and holds with it (8.2 million states; 35 million
 with four grants).
 
+[a-move-in-one-commit.md](a-move-in-one-commit.md) later merged that commit with the grant's.
+
 ## What went wrong on the way
 
 - Renewals need the check as well, or a restored leader revives a lease that had been ended. But then a change of leaders

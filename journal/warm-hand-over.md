@@ -6,6 +6,9 @@ An early model said that ranges which arrive cold cost 6.5% misses with 1,000 ra
 minute. A move must also finish within 20 ms, and a range of the benchmark holds 4 to 16 MB, which
 cannot be copied in that time beside the traffic.
 
+The copy still works as below. Storage now confirms hints only after an unclean release: see
+[hand-over-by-changes.md](hand-over-by-changes.md).
+
 ## The design
 
 A copied entry is only a hint until storage confirms its version, so it does not matter when it is
