@@ -70,7 +70,7 @@ public record Cores(
     return cores;
   }
 
-  /** For a process that does the work of both: a gateway, or an application with linked servers. */
+  /** For an application with linked servers, which does the work of both. */
   public List<Integer> clientsAndServers() {
     return Stream.concat(clients.stream(), servers.stream()).toList();
   }
