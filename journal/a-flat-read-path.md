@@ -61,6 +61,8 @@ Queries/s per core in three rounds, with the changes made to the server and to c
 | `contended`, 30,000 objects, flooded | 14,600; 16,100; 16,300 | 12,700; 11,500; 13,300 | 0.79 | | 1.2 |
 
 Before, the two flooded ratios for `catalog` and `permissions` were 1.10 and 0.95. At 10,000 queries/s the last three rows have 0.88, 0.75 and 0.80.
+One run each of the benchmark as it ships, with its search for the highest sustained load and 6 s steps, gave 1.38 on `catalog` (1.01 at 16,000/s, with a p99 of 0.86 ms
+against memcached's 0.38) and 1.24 on `permissions` (a p99 of 11 ms against Valkey's 2.9 at 600,000/s).
 
 - **`catalog`.** Our client takes 18.6 µs and the prototype's 14.2. Two thirds of ours are the kernel and the checker. On this machine the prototype itself
   falls short of twice memcached.
