@@ -20,7 +20,7 @@ Those that did get their reply and then stall are closed, but only while over ha
 what it leaves free, so the largest replies are refused first, and those of up to 64 KiB never.
 
 `Backlog` sits under TLS, and looks at the socket's queue after each flush. If the kernel took everything, which is the usual case, that is one
-comparison and nothing shared is written.
+comparison and nothing shared is written. It had 3 of 5,440 samples in a profile of a cache server flooded by `catalog`.
 
 ## The rest of its kind
 
@@ -30,7 +30,7 @@ now has a `MemoryBudget`, as have storage's open writes and replies, which were 
 
 ## Results
 
-On an 8-core virtual machine, in three runs, 200 of 200 readers were answered, and in two earlier ones 78 and 192, the others mostly refused. Beside 200 stalled readers,
+On an 8-core virtual machine, in four runs, 200 of 200 readers were answered, and in two earlier ones 78 and 192, the others mostly refused. Beside 200 stalled readers,
 a healthy reader of the same value failed no read, and its slowest took 0.1 to 1.2 s.
 
 200 writers of 16 MiB at first still left 17 to 38 outcomes unknown. Each refusal had cost the server the whole frame and a copy of it, and the client sent it
