@@ -40,7 +40,7 @@ An 8-core virtual machine on a busy host, where six storage and controller proce
 | Ask, and the leader skips its quorum (unsafe: the ceiling for a lease) | 0.44 | 1.4 | 3.9 |
 
 So beside a quick disk the gain is in the median, and the p99 is within the noise. On `contended` at 7,000/s no variant differed from another, and waiting did as well as asking (3.6 ms against 4.9).
-The gain is that a slow disk no longer shows. With every `fsync` made 20 ms longer, writes took 53 ms at the median, and that key's reads 5.7 ms at p99.
+The gain is that a slow disk no longer shows. With every `fsync` made 20 ms longer, writes took 52 ms at the median. That key's read p99 was 5.7 and 5.3 ms in two runs, and 33 ms in one run of the code before, with a shorter warm-up.
 
 The aim of 2 ms is missed here. To see what the rule itself costs, we added it alone to the bare prototype of the read path: a write marks its key until a stand-in for storage acknowledges it, and a reply with a marked key
 waits for one byte to pass a leader and a follower, each one thread that does nothing else. Query p99 in ms, from seven turns of 3 s:

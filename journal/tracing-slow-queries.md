@@ -53,3 +53,20 @@ the slow queries' times over `perf` samples of the four cores. Of 54,000 slow qu
 - That the tail was waits for commits and moves.
 - That a run could be compared with the next. The same work cost memcached 0.99 cores and, half an hour later, 1.57, with a p99 of 0.9 and then 4.8 ms.
   Only variants that take turns every few seconds can be told apart on such a host.
+
+## Where that left the tail
+
+Query p99 in ms, on the same machine while its host was at its busiest, with 15,000 to 100,000 objects and 500 moves a minute. After 30 to 45 s of warm-up the systems
+took five turns of 3 s each, so compilers were still at work, and every turn began from idle. The median, and the range:
+
+| Workload, queries/s | Rangefence | memcached |
+|---|---|---|
+| `catalog`, 12,000 | 5.7 (3.5 to 16) | 1.8 (1.8 to 2.4) |
+| `permissions`, 30,000 | 1.9 (0.9 to 2.8) | 0.58 (0.45 to 1.1) |
+| `crowd`, 8,000 | 2.1 (1.2 to 3.4) | 1.1 (0.8 to 2.9) |
+| `tables`, 10,000 | 2.3 (1.5 to 6.0) | 0.57 (0.47 to 0.83) |
+| `hot-key`, 12,000 | 7.0 (5.3 to 18) | 0.91 (0.63 to 0.99) |
+| `contended`, 7,000 | 44 (21 to 206), and 48 (27 to 69) before this work | 1.6 (1.4 to 2.5) |
+| `contended`, 5,000, with 10,000 objects | 49 (15 to 438) | 1.8 (1.5 to 2.9) |
+
+With a cache of a third of `catalog` at 2,000 queries/s, query p99 was 7.9 ms, and a storage read's, timed at the cache server over the first half of that step, 7.7. At 6,000 storage's four cores were full, and the query p99 was 37 and 44 ms.
