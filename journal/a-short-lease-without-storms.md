@@ -50,6 +50,6 @@ So a kill still costs more than the doubling that we aimed at. We did not measur
 
 ## 50,000 ranges at once
 
-`verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after 10.4 s.
+`verify mass-takeover` kills seven of ten servers, with 50,418 ranges, while eight threads spin on the 8 cores of a virtual machine. Every range had an owner again after 10.4 s, and in a second run after 14.8 s.
 The 46 and 65 s in [a-thousand-servers.md](a-thousand-servers.md) came from killing three servers while 997 others were starting on those cores, and some 20 s of
 that were the kills themselves. We did not repeat that setting. One waste is gone since: the leader used to install a guard again after a second even if its owner had reported it.

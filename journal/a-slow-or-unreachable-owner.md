@@ -17,6 +17,18 @@ Three things keep it from feeding an overload. The backup must have been four ti
 Only one key in twenty is asked twice. And a client whose own tick came late asks nobody twice; an existing test caught our first version blaming the server for its own pause.
 
 
+`bench catalog --objects 50000 --server-cores 8 --no-pin --fault slow-cache` on an 8-core virtual machine freezes one server for 100 ms of each 500. One run each, of builds
+that differ in other ways too:
+
+| Query p99 before and through, ms | All queries | Those that avoid the slow server |
+|---|---|---|
+| 16,000 queries/s, no second reads | 5.3, 93 | 5.0, 5.9 |
+| 16,000, with them | 22, 50 | 16, 27 |
+| 32,000, with them, before late versions were used | 25, 81 | 24, 42 |
+
+So they about halve the tail, and where storage shares the cores the other ranges may pay for it. The second row's start is noise: the step before it had 5.7 ms.
+In `verify owner-crash`, reads of a paused or cut-off owner resumed in under 70 ms; they had taken up to 165.
+
 ## Two hot keys on an owner that one client cannot reach
 
 That client reads both keys through backups, while other clients go on writing them. Its snapshot needs a pause of those writes (S5), and it could not ask for one.

@@ -18,11 +18,15 @@ We built the third. It rests on the drift bound, as every hit already does. It c
 for each server and group, only while no controller answers. A recovery (I6) already worked this way: fence first, then outwait the leases.
 
 
-`bench catalog --objects 50000 --fault kill-controllers` on an 8-core virtual machine, with two servers at 35,400 queries/s, which was 70% of the highest load:
+`bench WORKLOAD --fault kill-controllers` on an 8-core virtual machine, with two servers at 70% of the highest load. No lease lapsed, and no read failed.
 
-| Query p99 before, and through 60 s without controllers, ms | Failed reads and writes | Lapses |
+| Workload, queries/s | Query p99 before, and through 60 s without controllers, ms | Failed writes |
 |---|---|---|
-| 4.5 and 5.5; 4.3 and 6.6 | 0 | 0 |
+| `catalog --objects 50000`, 35,400 | 4.5 and 5.5; 4.3 and 6.6 | 0; 0 |
+| `tables`, 88,000 | 6.6 and 25.6 | 83 |
+
+The refusals in `tables` came at a steady rate and said that a range was not being served, which fits a move that the outage caught halfway (see below).
+We did not find out whether that range also explains the p99.
 
 ## What the first design missed
 
