@@ -13,6 +13,7 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.MemoryStorage;
 import dev.rangefence.store.Store;
+import dev.rangefence.testkit.SimClock;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -24,7 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** The stage for a story: servers A and B, storage, and a client. The test plays the controller. */
 abstract class Story {
-  record Node(CacheServer identity, ScriptedOwner owner, GatedStores stores, Cache cache) {}
+  record Node(
+      CacheServer identity, ScriptedOwner owner, GatedStores stores, Cache cache, SimClock clock) {}
 
   final SimWorld world = new SimWorld(1);
   final MemoryStorage storage = new MemoryStorage();
@@ -62,7 +64,7 @@ abstract class Story {
             process,
             process,
             new CompositeMeterRegistry());
-    nodes.add(new Node(identity, owner, stores, cache));
+    nodes.add(new Node(identity, owner, stores, cache, process.clock()));
     return nodes.getLast();
   }
 

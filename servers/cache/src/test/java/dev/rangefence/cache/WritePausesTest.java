@@ -6,6 +6,7 @@ import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.testkit.SimClock;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,18 @@ class WritePausesTest extends Story {
     reader.close();
     settle();
 
+    assertThat(held).isDone();
+  }
+
+  @Test
+  void pausesAllEndThoughTheirTimersFireOutOfOrder() {
+    SimClock clock = a.clock();
+    clock.drift(-0.5);
+    pause(1);
+    clock.drift(0);
+    pause(1);
+    CompletableFuture<CacheMessage> held = put("{t}k");
+    world.runFor(WritePauses.TERM.multipliedBy(3));
     assertThat(held).isDone();
   }
 }
