@@ -16,8 +16,11 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Takes one rule out of the shipped classes at a time, and requires the checks to notice. */
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugsTest {
   private static final int MAX_SEEDS = 1000;
 
