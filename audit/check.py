@@ -5,6 +5,7 @@ from collections import Counter, defaultdict, namedtuple
 from math import inf
 from pathlib import Path
 
+import backups
 import heirlooms
 import instants
 from linearize import ABSENT, DOUBTFUL, Op, first_unexplained
@@ -93,10 +94,28 @@ def by_door(firsts, faults):
 
 def one_instant(ops, _):
     """Promise 5: the keys and listings of one read are as of one instant, across tags"""
-    reads = [read for read in whole_reads(ops) if len(read) > 1 and read[0].door != "export"]
+    reads = [read for read in whole_reads(ops) if len(read) > 1 and read[0].door not in ("export", "backup")]
     lifetimes = instants.lifetimes(ops)
     return by_door((read[0] for read in reads),
                    [read for read in reads if instants.spans_two_instants(read, lifetimes)])
+
+
+def backups_of_one_instant(ops, _):
+    """Backups: each is of one instant. The search and the check of batches take it for a read too"""
+    reads = grouped((op for op in ops if op.door == "backup"), lambda op: op.start).values()
+    lifetimes = instants.lifetimes(ops)
+    torn = [(max(read, key=lambda op: instants.lifetime(op, lifetimes)[0]),
+             min(read, key=lambda op: instants.lifetime(op, lifetimes)[1]))
+            for read in reads if instants.spans_two_instants(read, lifetimes)]
+    return f"{len(reads)} backups", torn
+
+
+def restored(_, events):
+    """Backups: a new cluster gets the last one's keys and values, and no others"""
+    for event in named(events, "restored"):
+        saved, found = event.detail
+        return f"{len(saved)} keys", [key for key in saved.keys() | found.keys() if saved.get(key) != found.get(key)]
+    return "not checked on PostgreSQL", []
 
 
 def whole_batches(ops, _):
@@ -197,6 +216,21 @@ def unnoticed(ops, events):
             [op for op in during if op.outcome not in ("ok", "conflict") and not only_reconnected(op)])
 
 
+def without_controllers(ops, events):
+    """Promise 4: while all controllers are down for longer than a lease, no read and no write fails"""
+    spells = named(events, "headless")
+    during = [op for op in ops if op.door not in ("closing", "closed") and any(within(op, e) for e in spells)]
+    late = sum(any(e.start + 7 * SECOND < op.start < e.end for e in spells) for op in writes(during))
+    return (f"{len(during)} operations, of which {late} writes after 7 s",
+            [op for op in during if op.outcome not in ("ok", "conflict")] + ([] if late else ["not exercised"]))
+
+
+def rejoined(_, events):
+    """Leases: an owner did lose its lease and rejoin, while its clients kept their links"""
+    lost = [event.detail for event in named(events, "rejoined")]
+    return f"after silences of {', '.join(lost)} s", [] if lost else ["not exercised"]
+
+
 def gateway_up(ops, events):
     """The gateway's operations, but for those around the time when it was killed, or cut short by its restart."""
     blackouts, restarts = named(events, "blackout"), named(events, "gateway-restart")
@@ -294,8 +328,8 @@ def exit_codes(_, events):
 CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
           older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
-          inherited, exercised)
-NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled)
+          without_controllers, rejoined, backups_of_one_instant, restored, inherited, exercised)
+NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, restored)
 
 
 def rows(path):
@@ -312,15 +346,24 @@ def load(folder):
     ops = [Op(*row[:5], int(row[5]), int(row[6]), *row[7:])
            for path in folder.glob("*.ops") for row in rows(path)]
     stored = {row.get("key"): row for row in map(json.loads, (folder / "export.jsonl").open())}
-    ops += exported(stored, {op.key for op in ops}, named(events, "export")[0])
+    first_used = {op.key: op.start for op in sorted(ops, key=lambda op: -op.start)}
+    ops += exported(stored, first_used, named(events, "export")[0])
+    for number, backup in enumerate(named(events, "backup"), 1):
+        saved = backups.read(folder / "backups", number)
+        keys = [key for key, start in first_used.items() if start < backup.end and not key.startswith("ordered")]
+        ops += exported(backups.as_rows(saved), keys, backup)
+    if (folder / "restored.jsonl").exists():
+        found = heirlooms.read(folder / "restored.jsonl", b"")
+        events.append(Event("restored", 0, 0, ({key: value for key, (_, value) in saved.items()},
+                                               {key: value for key, (value, _) in found.items()})))
     return [instants.as_head(op) if op.kind == "list" else op for op in ops], events
 
 
 def exported(stored, keys, export):
-    """The export as a last read of each key. A race's key stands for all under its tag."""
+    """An export or a backup as a read of each key. A race's key stands for all under its tag."""
     under = grouped(sorted(key for key in stored if key), lambda key: key[:key.find("}") + 1])
     for key in keys:
-        last = Op("export", "read", key, ABSENT, "-", export.start, export.end, "ok", "0")
+        last = Op(export.what, "read", key, ABSENT, "-", export.start, export.end, "ok", "0")
         if key.endswith("item/"):
             items = [item[len(key):] for item in under[key[:-len("item/")]] if item.startswith(key)]
             yield last._replace(kind="list", value=",".join(items) or ABSENT, version="-")

@@ -182,6 +182,68 @@ lose_all_clients() {
   must fault heal
 }
 
+give_leased_keys() {
+  local key
+  for key in probe:0 hot:0 mostly:{0..3}; do
+    give "$key" "$1"
+  done
+}
+
+# lose_controllers OWNER WORDS FAULT. The function FAULT strikes the owner just before they return.
+lose_controllers() {
+  local began
+  say "all controllers are down, and $1 is $2 as they return"
+  must sharder off
+  give_leased_keys "$1"
+  began=$(now)
+  at_once kill controller-{1,2,3}
+  sleep 10
+  event headless "$began"
+  must fault start controller-1
+  "$3" "$1"
+  note="with an owner $2" outage fault start controller-2
+  must fault heal
+  must fault resume "$1"
+  must cluster up
+  must sharder on
+}
+
+pause_owner() { must fault pause "$1"; }
+
+cut_off_owner() {
+  must fault cut "$1" controller --both
+  must fault cut "$1" storage --both
+}
+
+# It serves the Java clients on storage's word, which comes late, while other doors write at its successor.
+strand_owner() {
+  local peer
+  for peer in controller gateway cache; do
+    must fault cut "$peer" "$1" --both
+  done
+  must fault delay storage "$1" 150ms
+}
+
+# lose_lease OWNER SECONDS. A silence of about one term ends a lease that its holder still finds valid.
+lose_lease() {
+  local began
+  say "$1 is not heard for $2 s, and rejoins while its clients hold leases"
+  began=$SECONDS
+  must sharder off
+  give_leased_keys "$1"
+  # Soon after other trouble, the controllers would wait for longer.
+  sleep $((began + 22 > SECONDS ? began + 22 - SECONDS : 0))
+  (sleep "$2" && must fault heal) &
+  local heal=$!
+  must fault hold "$1" controller
+  wait "$heal"
+  must fault heal
+  await_service
+  sleep 3
+  [[ $(rf locate mostly:0 --json | jq -r .owner) == "$1" ]] || event rejoined "$(now)" "$2"
+  must sharder on
+}
+
 # Leaves a majority of ROLE-2, on an old copy of its disk, and ROLE-3, which has missed some commits.
 restore_old_disk() {
   local role=$1 data=$work/cluster/$1-2/data began

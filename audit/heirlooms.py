@@ -10,10 +10,10 @@ def field(row, name):
     return row[name].encode() if name in row else b64decode(row[name + "_base64"])
 
 
-def read(path):
+def read(path, prefix=PREFIX):
     return {key: (field(row, "value"), row.get("version"))
             for row in map(json.loads, path.open(encoding="utf-8"))
-            if (key := field(row, "key")).startswith(PREFIX)}
+            if (key := field(row, "key")).startswith(prefix)}
 
 
 if __name__ == "__main__":

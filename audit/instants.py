@@ -40,9 +40,13 @@ def lifetimes(ops):
     return spans
 
 
+def lifetime(answer, spans):
+    return spans.get((answer.key, answer.value), (-inf, inf))
+
+
 def spans_two_instants(read, spans):
     """One answer was overwritten before the write of another had been sent."""
-    bounds = [spans.get((op.key, op.value), (-inf, inf)) for op in read]
+    bounds = [lifetime(op, spans) for op in read]
     return max(first for first, _ in bounds) > min(last for _, last in bounds)
 
 

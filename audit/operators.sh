@@ -156,6 +156,42 @@ wipe_controllers() {
   must cluster up
 }
 
+back_up() {
+  local began
+  began=$(now)
+  must backup "$record/backups"
+  event backup "$began"
+}
+
+back_up_under_faults() {
+  local round
+  say "backups under churn, while tablets split and a storage node is killed"
+  rf churn --moves-per-minute 500 --for 15s >"$record/churn.log" 2>&1 &
+  local churn=$!
+  for round in 0 1 2 3; do
+    quietly tablet split "chain-client:$round" &
+    back_up
+    wait $! || say "a tablet was not split"
+  done
+  (sleep 1 && must fault kill storage-1) &
+  back_up
+  wait $!
+  back_up
+  wait "$churn" || say "churn reported failed moves: $(tail -n 1 "$record/churn.log")"
+  must cluster up
+}
+
+restore_backup() {
+  say "a new cluster is filled from the last backup"
+  must cluster down
+  rm -rf "$work"/cluster/*/data
+  mv "$work/cluster" "$work/first-cluster"
+  must cluster up --port "$port"
+  must restore "$record/backups"
+  must export "$record/restored.jsonl"
+  expect_exit 3 quietly restore "$record/backups"
+}
+
 # The cluster must refuse a backup that lacks commits, and go on when the real database is back.
 restore_database() {
   local began data=$work/postgres/data

@@ -181,6 +181,20 @@ class PlantedViolations(unittest.TestCase):
                     get("-", 1, 2, outcome="closed", door="gateway"), get("a", 21, 22)):
             self.catches(check.unnoticed, [cut_short], [cut_short, bad], events)
 
+    def test_failure_without_controllers(self):
+        events, late = [Event("headless", 0, 10 * SECOND, "")], put("a", 8, 9)
+        for bad in [late, get("-", 1, 2, outcome="failed")], [late, put("b", 1, 2, "unknown")], []:
+            self.catches(check.without_controllers, [late], bad, events)
+
+    def test_backup_of_two_instants(self):
+        chain = [put("a", 0, 1), put("b", 3, 4), put("c", 5, 6, key="j"), get("c", 2, 9, key="j", door="backup")]
+        self.catches(check.backups_of_one_instant, chain + [get("b", 2, 9, door="backup")],
+                     chain + [get("a", 2, 9, door="backup")])
+
+    def test_restore_changes_data(self):
+        for found in {}, {b"k": b"w"}, {b"k": b"v", b"deleted": b"v"}:
+            self.assertTrue(check.restored([], [event("restored", 0, ({b"k": b"v"}, found))])[1])
+
     def test_closed_client_answers(self):
         for bad in get("a", 0, 1, door="closed"), put("a", 0, 1, door="closed"):
             self.catches(check.closed_client, [get("-", 0, 1, door="closed", outcome="failed")], [bad])
