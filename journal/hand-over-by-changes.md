@@ -34,6 +34,10 @@ keys travel in the same answer, up to 2 MiB, which is at least 200,000 keys.
 | Before | 186,477 | 185,856 | |
 | After | 6 | 0 | 172,257 |
 
+With `catalog` in four ranges of 500 MB and six moves a minute, one run each, storage reads per read fell from 0.0115 to 0.0051, and query
+p99 from 29 to 22 ms. The p99.9 rose from 56 to 131 ms. Such a range is served while it is still being copied, so it misses for a while.
+Holding the move until the copy is done is the next thing to try.
+
 ## What is worth moving
 
 On `catalog` even the coldest of 100,000 objects is read every ten seconds, so leaving any behind costs a miss. The budget
