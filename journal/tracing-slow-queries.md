@@ -70,3 +70,6 @@ took five turns of 3 s each, so compilers were still at work, and every turn beg
 | `contended`, 5,000, with 10,000 objects | 49 (15 to 438) | 1.8 (1.5 to 2.9) |
 
 With a cache of a third of `catalog` at 2,000 queries/s, query p99 was 7.9 ms, and a storage read's, timed at the cache server over the first half of that step, 7.7. At 6,000 storage's four cores were full, and the query p99 was 37 and 44 ms.
+
+`contended` at 7,000 queries/s, in one unbroken step after a minute's warm-up, had a p99 of 23 ms against memcached's 1.1, with 16% second rounds. The code before had 157 ms and 27%. Those are one run each.
+Half an hour earlier, on a quieter host and an earlier commit, the same load gave 6.0 ms and 6%. We did not separate the host from the commits in between.
