@@ -43,8 +43,7 @@ source showed that it keeps the offending bytes and goes on collecting more, so 
 
 ## Where its time goes
 
-Under `bench catalog --interface gateway`, a third of the gateway's CPU was the kernel sending replies, and a tenth was copying them. Its
-copies save the hop to the cache server, but every value still crosses a socket to the application. So the gateway offers freshness to
+[gateway-speed.md](gateway-speed.md) has the profile and the ceiling. Every value crosses a socket to the application, so the gateway offers freshness to
 any language, and cannot offer the Java client's speed.
 
 ## A window for replies
