@@ -111,6 +111,23 @@ class HistoryTest {
   @MethodSource("seeds")
   void noLossGetsPastRandomFaultsAndEachIsPutRight(long seed) {
     start(seed, ControllerSettings.defaults().withLeaseTerm(seconds(6)));
+    loseCommitsAmidFaults();
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  static LongStream seedsAndOneThatFailed() {
+    return LongStream.concat(seeds(), LongStream.of(776));
+  }
+
+  /** Leases do end under the default term, but none while the database is in doubt (L11). */
+  @ParameterizedTest
+  @MethodSource("seedsAndOneThatFailed")
+  void norDoesOneUnderTheDefaultTerm(long seed) {
+    start(seed, ControllerSettings.defaults());
+    loseCommitsAmidFaults();
+  }
+
+  private void loseCommitsAmidFaults() {
     RandomGenerator random = cluster.world.random();
     for (int round = 0; round < 12; round++) {
       for (int step = 0; step < 30; step++) {
@@ -133,7 +150,6 @@ class HistoryTest {
       assertThat(acceptLoss() > 0).isIn(lacking, mayBeRefused);
       cluster.settle(seconds(20));
     }
-    assertThat(cluster.status().expiredLeases()).isZero();
   }
 
   private void fault(RandomGenerator random, Owner any) {

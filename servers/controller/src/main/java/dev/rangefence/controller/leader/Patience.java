@@ -57,7 +57,7 @@ final class Patience {
     // A server that this leader has not heard lately may still be looking for it.
     boolean wasInTouch = server.renewing && !server.reprieved;
     boolean evident =
-        server.link == null || (!databaseInDoubt.getAsBoolean() && isCalm(silent - 1, servers));
+        !databaseInDoubt.getAsBoolean() && (server.link == null || isCalm(silent - 1, servers));
     boolean over = restarted || waitedLongest || (wasInTouch && evident);
     if (over) {
       noteSign();
