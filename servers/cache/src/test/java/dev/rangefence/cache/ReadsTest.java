@@ -93,6 +93,17 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void anOwnerThatIsCutOffSendsItsReadersToTheBackupAtOnce() {
+    seed("k", "v");
+    a.stores().reads.shut();
+    a.owner().cutOff(b.identity());
+    CompletableFuture<String> read = client.get("k");
+    settle();
+
+    assertThat(read).isCompletedWithValue("UNAVAILABLE");
+  }
+
+  @Test
   void aReaderThatJoinsAMissAfterTheLeaseLapsedIsNotGivenItsOldResult() {
     seed("k", "old");
     Runnable letReadReturn = a.stores().reads.shut();

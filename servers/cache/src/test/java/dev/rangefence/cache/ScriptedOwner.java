@@ -23,6 +23,7 @@ final class ScriptedOwner implements Ownership {
   private final Clock clock;
   private final AtomicInteger sequence = new AtomicInteger();
   private volatile long leaseNanosLeft = Duration.ofSeconds(5).toNanos();
+  private boolean cutOff;
   private volatile Held tenure;
   private volatile Token token;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -128,6 +129,20 @@ final class ScriptedOwner implements Ownership {
   @Override
   public void guardsLost(Interval interval, Token floor) {
     token = null;
+  }
+
+  /** Cuts it off, with {@code backup} in its map. */
+  void cutOff(CacheServer backup) {
+    map =
+        map.apply(
+            new MapUpdate(map.epoch(), map.epoch() + 1, List.of(backup), List.of(), List.of()));
+    cutOff = true;
+    setLeaseLeft(Duration.ZERO);
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return cutOff;
   }
 
   @Override

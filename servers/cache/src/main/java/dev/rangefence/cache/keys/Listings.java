@@ -62,7 +62,9 @@ final class Listings {
     }
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
-    if (tenure == null || !shard.mayAnswer(tenure, request.prefix().position())) {
+    if (tenure != null && shard.isBetterAskedOfTheBackup(request.prefix().position())) {
+      reader.declined(Decline.UNAVAILABLE);
+    } else if (tenure == null || !shard.mayAnswer(tenure, request.prefix().position())) {
       fetches.bypass(request, reader);
     } else if (found == null) {
       fetches.fill(request, reader);

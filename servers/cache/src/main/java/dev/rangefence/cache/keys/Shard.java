@@ -80,7 +80,9 @@ final class Shard {
     Tenure tenure = unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = find(key);
-    if (tenure == null || !mayAnswer(tenure, key.position())) {
+    if (tenure != null && isBetterAskedOfTheBackup(key.position())) {
+      reader.declined(Decline.UNAVAILABLE);
+    } else if (tenure == null || !mayAnswer(tenure, key.position())) {
       backupReads.read(key, reader);
     } else if (entry != null) {
       entry.countUse();
@@ -246,5 +248,13 @@ final class Shard {
 
   Counters counters() {
     return shared.counters();
+  }
+
+  /**
+   * An owner that is cut off from all but its clients still answers their pings. Its own storage
+   * read would hang, so it must refuse for them to turn to the backup (C2).
+   */
+  boolean isBetterAskedOfTheBackup(long position) {
+    return ownership().isCutOff() && ownership().map().backupAt(position) != null;
   }
 }

@@ -47,6 +47,7 @@ public final class OwnerAgent implements Ownership {
   private final MapRelay relay;
   private final LoadMeter load;
   private final StorageWatch storageWatch;
+  private final StorageRenewals renewals;
   private final LeaseKeeper keeper;
   private final Holdings holdings;
   private final @Nullable HistoryFollower history;
@@ -79,7 +80,7 @@ public final class OwnerAgent implements Ownership {
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address, zone);
-    StorageRenewals renewals = new StorageRenewals(loop.clock(), store, this::served);
+    this.renewals = new StorageRenewals(loop.clock(), store, this::served);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
@@ -194,6 +195,11 @@ public final class OwnerAgent implements Ownership {
   @Override
   public void guardsLost(Interval interval, Token floor) {
     holdings.guardsRefused(interval, floor);
+  }
+
+  @Override
+  public boolean isCutOff() {
+    return renewals.isCutOff();
   }
 
   @Override

@@ -21,6 +21,9 @@ public interface Ownership extends AutoCloseable {
    */
   Lease lease();
 
+  /** Whether the lease has lapsed with neither the controllers nor storage answering. */
+  boolean isCutOff();
+
   /** The tenure at {@code position}, or null if it has ended or there never was one. */
   @Nullable Tenure tenureAt(long position);
 

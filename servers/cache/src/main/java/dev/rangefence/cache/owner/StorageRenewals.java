@@ -28,6 +28,8 @@ final class StorageRenewals {
   private final Store store;
   private final Supplier<List<Interval>> served;
   private int open;
+  private boolean lastFailed;
+  private volatile boolean cutOff;
 
   /** What storage said is not this server's. Only the controllers can mend that. */
   private List<Interval> denied = List.of();
@@ -42,12 +44,22 @@ final class StorageRenewals {
   void tick(HeldLease lease, HolderId holder) {
     if (lease.termNanosLeft() > LEAD_NANOS || lease.isEnded()) {
       denied = List.of();
+      lastFailed = false;
+      cutOff = false;
       return;
     }
+    cutOff = !lease.isValid() && (open == MAX_OPEN || lastFailed);
     List<Interval> intervals = served.get();
     if (open < MAX_OPEN && !intervals.isEmpty() && !intervals.equals(denied)) {
       ask(lease, holder, intervals);
     }
+  }
+
+  /**
+   * Whether the lease has lapsed with neither the controllers nor storage answering. Any thread.
+   */
+  boolean isCutOff() {
+    return cutOff;
   }
 
   private void ask(HeldLease lease, HolderId holder, List<Interval> intervals) {
@@ -57,6 +69,7 @@ final class StorageRenewals {
         .isGuardedFor(holder, intervals)
         .whenComplete((stand, failure) -> {
           open--;
+          lastFailed = failure != null;
           if (failure == null && stand) {
             lease.guardsStood(sent);
           } else if (failure == null) {

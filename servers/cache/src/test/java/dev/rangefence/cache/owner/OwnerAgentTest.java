@@ -82,9 +82,12 @@ class OwnerAgentTest {
     run(5.4 + 0.54);
     assertThat(serves()).isFalse();
     assertThat(agent.nextVersion(tenure, POSITION)).isNull();
+    run(0.1);
+    assertThat(agent.isCutOff()).isTrue();
 
     answers = true;
     run(4);
+    assertThat(agent.isCutOff()).isFalse();
     assertThat(serves()).isTrue();
     assertThat(agent.tenureAt(POSITION)).isSameAs(tenure);
   }
