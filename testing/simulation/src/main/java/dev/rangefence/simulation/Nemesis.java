@@ -34,6 +34,7 @@ import java.util.stream.Stream;
 final class Nemesis {
   private static final Logger LOG = System.getLogger(Nemesis.class.getName());
   private static final Duration MAX_FAULT = Duration.ofSeconds(12);
+  private static final Duration EXPIRY_POLL = Duration.ofMillis(50);
   private static final Bytes INTRUDER = Bytes.utf8("from another holder");
 
   private enum Fault {
@@ -59,7 +60,8 @@ final class Nemesis {
     CUT_OWNER_FROM_ONE_STORAGE_NODE,
     REISSUE_TOKEN,
     REPEAT_VERSION,
-    KILL_ALL_CONTROLLERS
+    KILL_ALL_CONTROLLERS,
+    CUT_OWNER_UNTIL_EXPIRY
   }
 
   private final SimCluster cluster;
@@ -144,6 +146,7 @@ final class Nemesis {
       case PAUSE -> pause(random.nextBoolean() ? owner() : pick(everybody));
       case ISOLATE -> isolate(random.nextBoolean() ? pickNode() : pick(everybody));
       case CUT_OWNER_FROM_CONTROLLERS -> holdOneWay(owner(), "controller-*");
+      case CUT_OWNER_UNTIL_EXPIRY -> cutUntilExpiry(owner());
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
       case STALL_WRITE -> stall(Nemesis::isWrite);
       case STALL_READ_REPLY ->
@@ -247,6 +250,31 @@ final class Nemesis {
         from + " to " + to,
         () -> world.wires().hold(from, to),
         () -> world.wires().release(from, to));
+  }
+
+  /**
+   * The owner hears of its lease's end while storage still keeps that lease valid (L10), and has
+   * its next one at once. A cut of a random length seldom ends in that half second.
+   */
+  private void cutUntilExpiry(String owner) {
+    String subject = owner + " to controller-*";
+    if (undo.putIfAbsent(subject, () -> world.wires().release(owner, "controller-*")) == null) {
+      world.wires().hold(owner, "controller-*");
+      endOnceExpired(subject, owner);
+    }
+  }
+
+  private void endOnceExpired(String subject, String owner) {
+    admin
+        .status()
+        .whenComplete((status, _) -> {
+          if (status == null
+              || status.servers().stream().noneMatch(it -> it.name().equals(owner))) {
+            world.after(0, () -> end(subject));
+          } else if (!stopped) {
+            world.after(EXPIRY_POLL, () -> endOnceExpired(subject, owner));
+          }
+        });
   }
 
   private void stall(Predicate<Object> message) {
