@@ -1,0 +1,27 @@
+# What rare seeds found after the lease changed
+
+## The problem
+
+Leases that storage renews, hand-over without version checks, and reads that overlap a write came within an hour of each other. Each passed its
+own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found what only their combination does.
+
+| Found by | How often | What was wrong | Fix |
+|---|---|---|---|
+| The simulation | 4 of 600 seeds | A server's lease could now end while it was still valid. Its next lease extended clients' read leases on ranges that it had lost, and they read stale copies. | R4 |
+| The simulation | 4 of 5,000 | A fill that returned after its lease had lapsed took its age from the tenure, though the next owner had written the key. Handed over, that age tore a snapshot. | Such a fill is young |
+| The simulation | 2 of 12,000 | A pause's timer ended its reader's oldest pause, not its own. When a clock's rate changed and two timers swapped, one pause held writes for ever. | Each timer ends its own |
+| The audit, on the controllers' `HistoryTest` | 1 of 1,500 | With a term of 2 s, a paused server whose link was reset lost its lease while the database was in doubt. Only it knew of a commit that a rollback had taken. | No early expiry then (L11) |
+| The audit, on real processes | Every time | An owner that was cut off from storage and controllers still answered pings, so reads waited 2 to 4 s for its storage read. | It refuses, and clients ask the backup |
+
+## Wrong guesses
+
+- The full audit passed on a commit that had the first two bugs. Real processes seldom hit a window of half a second, so it cannot stand in for seeds.
+- `HistoryTest` had been pinned to the old term of 6 s, since it expected no lease to end. That hid the fourth. It now runs under both terms.
+- The stuck writes looked like the controllers' fault, or the new overload control's. The controllers' state was settled, and the clients' writes ended as unknown
+  with no refusal logged. A write has no timer until it has passed the pauses, so they could only be there.
+
+## A planted bug that got away
+
+With R4 taken out, a seed failed at first, but after unrelated changes none of 1,000 did. The case needs a cut that ends within the 0.54 s after its
+lease has expired, and cuts had random lengths. More seeds would have hidden how seldom the rule was tried. The simulation now has a fault that ends the cut
+at that very moment.
