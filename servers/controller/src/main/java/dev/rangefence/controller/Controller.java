@@ -80,6 +80,7 @@ public final class Controller {
   private final ControllerSettings settings;
   private final ControllerMeters meters;
   private final ControllerMachine machine = new ControllerMachine(new Succession());
+  private final Solitude solitude = new Solitude();
   private final Replica<Command, Long> replica;
   private @Nullable Leader leader;
   private volatile Supplier<Membership> placementMembers = this::ownMembers;
@@ -121,7 +122,7 @@ public final class Controller {
     this.replica = consensus.open(GROUP, founders, machine, loop, witnesses);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
     server.answer(AdminMessage.PROTOCOL, loop, this::answerAdmin);
-    loop.every(Duration.ofSeconds(1), () -> meters.update(machine.state(), leader));
+    loop.every(Duration.ofSeconds(1), this::onSecond);
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
 
@@ -254,7 +255,13 @@ public final class Controller {
     return done;
   }
 
+  private void onSecond() {
+    meters.update(machine.state(), leader);
+    solitude.onSecond(leader);
+  }
+
   private Receiver<LeaseMessage> acceptLease(Link<LeaseMessage> link) {
+    solitude.onReached();
     if (leader != null) {
       return leader.accept(link);
     }

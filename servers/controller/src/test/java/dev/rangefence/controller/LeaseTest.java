@@ -11,7 +11,9 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest extends Story {
@@ -172,6 +174,32 @@ class LeaseTest extends Story {
     cluster.world.wires().hold("cache-*", cluster.leader());
     cluster.runFor(seconds(15));
     assertThat(a.events).isEmpty();
+  }
+
+  @Test
+  void aLeaderThatNoServerCanConnectToMakesWay() {
+    String unreachable = cluster.leader();
+    cluster.world.wires().hold("cache-*", unreachable);
+    cluster.world.wires().reset("cache-*", unreachable);
+    a.process.crash();
+
+    cluster.runUntil(this::takenOver, seconds(20));
+
+    assertThat(cluster.leader()).isNotEqualTo(unreachable);
+  }
+
+  @Test
+  void controllersWithoutServersSoonStopPassingTheLeadAround() {
+    cluster.owners.values().forEach(owner -> owner.process.crash());
+    cluster.runFor(seconds(200));
+
+    Set<String> leaders = new HashSet<>();
+    for (int second = 0; second < 30; second++) {
+      cluster.runFor(seconds(1));
+      leaders.add(cluster.leader());
+    }
+
+    assertThat(leaders).hasSize(1);
   }
 
   @Test

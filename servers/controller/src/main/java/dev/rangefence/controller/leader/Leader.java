@@ -180,6 +180,16 @@ public final class Leader {
     }
   }
 
+  /** Whether there are leases, and no server is connected. */
+  public boolean awaitsAllServers() {
+    return links.isEmpty() && !leases.all().isEmpty();
+  }
+
+  /** Asks some other controller to take over. */
+  public void abdicate(String why) {
+    leaderTerm.abdicate(why);
+  }
+
   /** Throws unless this leader's tables agree with the replicated state. */
   public void checkInvariants() {
     leases.checkInvariants();
