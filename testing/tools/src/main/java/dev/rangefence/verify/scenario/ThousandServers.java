@@ -35,6 +35,10 @@ final class ThousandServers implements Scenario {
   private static final int RANGES_PER_SERVER = 64;
   private static final int MAX_SERVERS_PER_BUNDLE = 100;
   private static final int KEYS_PER_ONLOOKER = 6;
+
+  /** In key operations a second. Evening out gives no more ranges to a server that is busier. */
+  private static final double HOT_LOAD = 500;
+
   private static final Duration MOVE_LIMIT = Duration.ofMillis(20);
   private static final Duration TAKEOVER_LIMIT = Duration.ofSeconds(15);
   private static final Duration GROWTH_LIMIT = Duration.ofMinutes(5);
@@ -96,11 +100,20 @@ final class ThousandServers implements Scenario {
   }
 
   private static boolean isEven(ClusterStatus status, int servers) {
+    double meanLoad =
+        status.servers().stream().mapToDouble(ClusterStatus.Server::load).sum() / servers;
     return status.servers().size() == servers
         && status.unsettledRanges() == 0
-        && status.servers().stream()
-            .allMatch(
-                server -> Math.abs(server.ranges() - RANGES_PER_SERVER) <= RANGES_PER_SERVER / 4);
+        && status.servers().stream().allMatch(server -> hasItsShare(server, meanLoad));
+  }
+
+  /** The sharder takes ranges from a server with a hot key, so only such a one may have too few. */
+  private static boolean hasItsShare(ClusterStatus.Server server, double meanLoad) {
+    boolean hot = server.load() > Math.max(HOT_LOAD, 2 * meanLoad);
+    int surplus = server.ranges() - RANGES_PER_SERVER;
+    return server.state() == ClusterStatus.State.UP
+        && server.ranges() > 0
+        && (hot ? surplus : Math.abs(surplus)) <= RANGES_PER_SERVER / 4;
   }
 
   /**
