@@ -3,6 +3,71 @@
 The docs hold the figures of one commit. This page keeps every run behind them, and those of earlier releases, so that a
 change can be told from noise. The baseline is commit d693291.
 
+## Release 0.2.0
+
+Commit `8c0df3e8`, with the method of [performance.md](../docs/performance.md). Each cell has all three runs, in order. No read was stale.
+
+| Queries/s per core | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 21,300; 22,000; 19,000 | 12,900; 11,800; 12,900 | 13,700; 13,500; 14,200 |
+| `permissions` | 286,000; 229,000; 239,000 | 152,000; 173,000; 179,000 | 52,000; 51,400; 48,300 |
+| `tables` | 36,600; 33,600; 38,900 | 29,700; 28,300; 28,600 | 35,200; 32,900; 33,100 |
+| `crowd` | 41,800; 47,100; 37,100 | 17,300; 19,100; 19,200 | 23,900; 21,300; 20,000 |
+| `contended` | 7,200; 7,470; 7,020 | 7,390; 8,580; 9,200 | 10,300; 10,400; 9,270 |
+| `catalog`, blocking | 10,800; 10,200; 10,200 | 11,300; 11,500; 10,500 | 11,500; 11,500; 11,800 |
+| `catalog`, gateway | 7,260; 6,460; 5,830 | 12,100; 12,000; 9,870 | 13,200; 12,000; 11,900 |
+
+| Query p99 at the common load, ms | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 1.6; 1.3; 1.4 | 2.0; 1.5; 143 | 0.8; 0.6; 1.0 |
+| `permissions` | 7.6; 10; 11 | 1.0; 1.2; 1.2 | overloaded |
+| `tables` | 3.0; 2.5; 2.7 | 1.3; 1.3; 1.5 | 0.8; 0.8; 1.0 |
+| `crowd` | 2.8; 4.9; 4.1 | 9.0; 3.5; 26 | 0.7; 6.7; 0.9 |
+| `contended` | 57; 75; 88 | 5.0; 15; 9.2 | 0.7; 2.2; 3.0 |
+| `catalog`, blocking | 12; 14; 8.3 | 2.0; 4.1; 2.0 | 1.1; 1.3; 0.7 |
+| `catalog`, gateway | overloaded | 3.4; 3.7; 2.0 | 1.2; 1.0; 0.8 |
+
+| Common load, queries/s | Runs |
+|---|---|
+| `catalog` | 31,400; 27,200; 31,600 |
+| `permissions` | 401,000; 447,000; 470,000 |
+| `tables` | 75,900; 70,300; 72,600 |
+| `crowd` | 35,900; 40,100; 41,600 |
+| `contended` | 17,200; 19,800; 22,500 |
+| `catalog`, blocking | 27,000; 27,600; 24,600 |
+| `catalog`, gateway | 29,900; 28,100; 22,800 |
+
+Operations that failed during set-up: 2,017; 2,034; 297 on `contended`, and 38; 164; 2,455 on `crowd`. On `crowd`, Valkey had 996 in one run and memcached 579.
+
+### Against 3da36f2, and with TLS
+
+On one further machine, at a common load of 16,000. The two commits ran in turn, and the TLS runs after them. This machine gave the new
+commit 30% less than the one above, which is why only ratios travel. The old benchmark also picks other cores.
+
+| `catalog` | 3da36f2 | 8c0df3e8 | 8c0df3e8 with TLS |
+|---|---|---|---|
+| Queries/s per core | 11,000; 13,200; 13,400 | 14,900; 14,600; 16,200 | 11,200; 9,260; 11,500 |
+| Query p99, ms | 1.3; 2.2; 0.9 | 0.9; 1.3; 1.2 | 4.2; 3.1; 3.0 |
+| Write p50, ms | 3.6; 3.8; 3.1 | 1.4; 1.4; 1.4 | 2.0; 2.0; 1.9 |
+| Write p99, ms | 8.9; 11; 8.0 | 5.3; 7.1; 5.6 | 13; 10; 9.3 |
+| Move p99, ms | 19; 25; 17 | 15; 17; 14 | 20; 21; 19 |
+
+The rate rose by 13%, the median write takes 40% of the time that it did, and the query p99 is the same within the noise. So most of the step from
+1.2 to 1.6 times memcached is not shown to be the product's: the machine and the benchmark changed too.
+
+On a machine with 32 cores and steps of 8 s, 0b5c31f8 gave 11,510; 7,470; 9,770 per core against 3da36f2's 8,330; 8,420; 7,390 and memcached's
+6,470; 8,170; 6,360. The p99 was 2.1; 6.7; 2.1 ms against 5.9; 11; 33.
+
+### A hot key, and moves
+
+At 16,000 queries a second, on one more machine.
+
+| p99, ms | Runs |
+|---|---|
+| Reads of the hot key | 4.3; 3.8; 3.0 |
+| `catalog` queries at 500 moves a minute | 3.3; 2.7; 2.6 |
+| ... without moves | 2.3; 2.7; 1.4 |
+
 ## Release 0.1.0
 
 All figures are from virtual machines with 32 AMD EPYC cores and one disk, on loopback, with JDK 25, Valkey 9.1,

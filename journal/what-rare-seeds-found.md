@@ -12,6 +12,7 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 | The simulation | 2 of 12,000 | A pause's timer ended its reader's oldest pause, not its own. When a clock's rate changed and two timers swapped, one pause held writes for ever. | Each timer ends its own |
 | The audit, on the controllers' `HistoryTest` | 1 of 1,500 | With a term of 2 s, a paused server whose link was reset lost its lease while the database was in doubt. Only it knew of a commit that a rollback had taken. | No early expiry then (L11) |
 | The audit, on real processes | Every time | An owner that was cut off from storage and controllers still answered pings, so reads waited 2 to 4 s for its storage read. | It refuses, and clients ask the backup |
+| `verify chaos` | 1 of 2 seeds, and again with that seed | A controller's twin had taken over its address, and the original then won the lead over its old links. No cache server could connect to it, and it gave way only when sessions were open but silent. Ranges that were between two owners took no writes for 131 s, while its health said "up". | It gives way after 8 s (`Solitude`) |
 
 ## Wrong guesses
 
@@ -19,6 +20,18 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 - `HistoryTest` had been pinned to the old term of 6 s, since it expected no lease to end. That hid the fourth. It now runs under both terms.
 - The stuck writes looked like the controllers' fault, or the new overload control's. The controllers' state was settled, and the clients' writes ended as unknown
   with no refusal logged. A write has no timer until it has passed the pauses, so they could only be there.
+- The leader that nobody reached looked like one that storage had not vouched for, since it issued no token and logged nothing. No server logged a lapse either: storage
+  kept their leases valid, which hid that no controller did. A heap dump settled it. The leader was vouched for, and had never had a session.
+- A fixed wait before giving way would pass the lead around for ever while all cache servers are down, and each new leader skips 65,536 tokens or more. Hence the doubling.
+
+## A check that raced the sharder
+
+`thousand-servers` required 48 to 80 ranges on every server after growth. It failed in 3 of 13 runs on busy machines. Two servers had 30 and 36 ranges, and eight
+times the mean load: the sharder had relieved them, as it should. The check had passed only by looking before the sharder's second round. It now lets a hot
+server hold fewer, and also requires every server to be up.
+
+What delayed the look is not fixed. In those runs a cold newcomer was barred for 30 s, since more of its reads went to its backups than to it (L8). Whether
+second reads to the backup of a slow owner are to blame is not known.
 
 ## A planted bug that got away
 
