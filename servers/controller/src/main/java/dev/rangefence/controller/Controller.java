@@ -445,6 +445,9 @@ public final class Controller {
 
     @Override
     public void onApplied(Effects effects) {
+      if (!effects.joined.isEmpty()) {
+        solitude.onReached();
+      }
       if (witnessState().halt() != null) {
         stopLeader();
       }

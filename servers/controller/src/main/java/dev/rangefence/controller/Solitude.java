@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * process now, while its links to the other controllers live on.
  *
  * <p>From here that looks like the death of every server. So the wait doubles each time, until a
- * server is seen again, and controllers without servers soon stop passing the lead around.
+ * server is seen again, and controllers without servers seldom pass the lead around.
  */
 final class Solitude {
   private static final int FIRST_WAIT_SECONDS = 8;
@@ -17,7 +17,7 @@ final class Solitude {
   private int waitSeconds = FIRST_WAIT_SECONDS;
   private int seconds;
 
-  /** A cache server has connected, whether or not this controller leads. */
+  /** A cache server has connected here, or has joined through any controller. */
   void onReached() {
     waitSeconds = FIRST_WAIT_SECONDS;
     seconds = 0;

@@ -189,7 +189,7 @@ class LeaseTest extends Story {
   }
 
   @Test
-  void controllersWithoutServersSoonStopPassingTheLeadAround() {
+  void controllersWithoutServersPassTheLeadAroundEverLessOften() {
     cluster.owners.values().forEach(owner -> owner.process.crash());
     cluster.runFor(seconds(200));
 

@@ -104,12 +104,15 @@ final class ThousandServers implements Scenario {
         status.servers().stream().mapToDouble(ClusterStatus.Server::load).sum() / servers;
     return status.servers().size() == servers
         && status.unsettledRanges() == 0
-        && status.servers().stream().allMatch(server -> hasItsShare(server, meanLoad));
+        && status.servers().stream().allMatch(server -> hasItsShare(server, status, meanLoad));
   }
 
   /** The sharder takes ranges from a server with a hot key, so only such a one may have too few. */
-  private static boolean hasItsShare(ClusterStatus.Server server, double meanLoad) {
-    boolean hot = server.load() > Math.max(HOT_LOAD, 2 * meanLoad);
+  private static boolean hasItsShare(
+      ClusterStatus.Server server, ClusterStatus status, double meanLoad) {
+    boolean hot =
+        server.load() > Math.max(HOT_LOAD, 2 * meanLoad)
+            && status.hotKeys().stream().anyMatch(key -> key.owner().equals(server.name()));
     int surplus = server.ranges() - RANGES_PER_SERVER;
     return server.state() == ClusterStatus.State.UP
         && server.ranges() > 0
