@@ -27,8 +27,8 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 ## A check that raced the sharder
 
 `thousand-servers` required 48 to 80 ranges on every server after growth. It failed in 3 of 13 runs on busy machines. Two servers had 30 and 36 ranges, and eight
-times the mean load: the sharder had relieved them, as it should. The check had passed only by looking before the sharder's second round. It now lets a hot
-server hold fewer, and also requires every server to be up.
+times the mean load: the sharder had relieved them, as it should. The check had passed only by looking before the sharder's second round. It now lets a busy
+server with a hot key hold fewer, and also requires every server to be up.
 
 What delayed the look is not fixed. In those runs a cold newcomer was barred for 30 s, since more of its reads went to its backups than to it (L8). Whether
 second reads to the backup of a slow owner are to blame is not known.
