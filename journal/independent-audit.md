@@ -23,11 +23,13 @@ Each run had an 8-core virtual machine, and began on data of 3da36f2. Times incl
 | Writes resume after an owner is killed; paused just after that; the longest outage | 3.7; 7.1; 17.0 s | 3.7; 7.4; 20.0 s |
 | Reads resume after an owner is cut from storage; from the controllers too | 8.8; 4.6 s | 4.0; 2.3 s |
 
-Both passed, as did two runs at d30455d0, of 6,791,260 and 5,275,694 operations.
+Both passed, as did two runs at d30455d0, of 6,791,260 and 5,275,694 operations, and the last two, at 17c5443e, of 6,843,387 and 5,670,961.
+No run has a leader that all cache servers cannot reach, which that commit is about, nor the small change to its wait in 3d6481a6.
 
 **An owner that answered only its clients held their reads.** Cut from storage and the controllers, it still answered pings, so nobody asked its backup.
 Java reads took 2 to 4 s, and the gateway's failed, for 10 s. It now refuses once its lease has lapsed. An owner that loses storage alone keeps its lease,
 and its misses still wait until its ranges are moved.
+The documented 3 s are not confirmed: the replicated store's probes still took 4.6 and 4.7 s. Each waits for its last read, so one that hung may be to blame.
 
 **A test that was pinned to the old term hid a loss.** We ran the controllers' `HistoryTest` on the default of 2 s, for 1,500 seeds. In seed 776, a paused server
 whose link was reset lost its lease while the database was in doubt, and with it the only knowledge of a commit. That is fixed, and the default term has its own case.
@@ -44,6 +46,7 @@ rollback keeps the number of a life whose first commit it undoes. The fake has n
 | `verify`'s `Load` retries until an operation that began after the last failure | The test was wrong, and counted idle time as an outage. The limit is the same |
 | `SnapshotsIT` races twice | As strict for all but the reader with copies, whose race needs no tear in the control |
 | `verify surplus`, which is new: its writers come before the stall | Eased after a failure. Nothing now writes on a link that was closed for stalling |
+| `thousand-servers` lets a busy server with a hot key hold fewer than 48 ranges | Loosened after a failure. The old check did forbid what the sharder should do, but the new one has no lower limit beyond one range for such a server. It also requires every server to be up |
 | `Nemesis` has two more faults | Each old one comes a little less often. The planted bugs keep their seeds and limits |
 | `SpansTest` no longer wraps its times around | That work left the class. Half of the simulation's clocks wrap |
 | `PausePoint`, `OverlappingReadsTest`, `verify snapshots`, `LinkedModeIT`, `SecurityTest`, the Spin models, test rigs | As strict, or stricter |
