@@ -1,5 +1,7 @@
 package dev.rangefence.controller.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -28,13 +30,15 @@ public final class CheckIns {
 
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
+  private final Leases leases;
   private final long sinceNanos;
   private final Set<Long> renewed = new TreeSet<>();
   private final Set<Claim> released = new LinkedHashSet<>();
   private boolean anyHeard;
   private boolean anyAhead;
 
-  CheckIns(LeaderTerm leaderTerm, ControllerState state) {
+  CheckIns(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leases = leases;
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.sinceNanos = leaderTerm.nanos();
@@ -64,14 +68,19 @@ public final class CheckIns {
     return silent().isEmpty();
   }
 
-  /** What makes up for the silent servers, or null while they must be waited for. */
+  /**
+   * What makes up for the silent servers, or null while they must be waited for. A welcome extends
+   * a lease too, so they are first doomed, and then waited out like any other (L3).
+   */
   public Command.@Nullable Distrust forTheSilent() {
     List<LeaseHolder> silent = silent();
-    boolean waitedOut =
-        anyHeard
-            && leaderTerm.passed(PATIENCE, sinceNanos)
-            && silent.stream().allMatch(holder -> leaderTerm.passed(holder.term(), sinceNanos));
-    return waitedOut
+    if (!anyHeard || !leaderTerm.passed(PATIENCE, sinceNanos)) {
+      return null;
+    }
+    List<ServerRecord> records =
+        silent.stream().map(holder -> requireNonNull(leases.get(holder.id()))).toList();
+    records.forEach(server -> leases.doom(server, "is no longer renewed, since it is silent"));
+    return records.stream().allMatch(server -> leases.timeLeft(server).isZero())
         ? new Command.Distrust(silent.stream().map(LeaseHolder::id).toList(), List.copyOf(released))
         : null;
   }

@@ -84,7 +84,7 @@ public final class Leader {
     this.leaderTerm = new LeaderTerm(replica, loop);
     leaderTerm.setHolding(true);
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
-    this.checkIns = new CheckIns(leaderTerm, state);
+    this.checkIns = new CheckIns(leaderTerm, state, leases);
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
     this.marker = new StorageMarker(leaderTerm, state, store);
