@@ -13,6 +13,7 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 | The audit, on the controllers' `HistoryTest` | 1 of 1,500 | With a term of 2 s, a paused server whose link was reset lost its lease while the database was in doubt. Only it knew of a commit that a rollback had taken. | No early expiry then (L11) |
 | The audit, on real processes | Every time | An owner that was cut off from storage and controllers still answered pings, so reads waited 2 to 4 s for its storage read. | It refuses, and clients ask the backup |
 | `verify chaos` | 1 of 2 seeds, and again with that seed | A controller's twin had taken over its address, and the original then won the lead over its old links. No cache server could connect to it, and it gave way only when sessions were open but silent. Ranges that were between two owners took no writes for 131 s, while its health said "up". | It gives way after 8 s (`Solitude`) |
+| The simulation | 1 of 40,000 | A leader that waited for the servers to check in (M5) welcomed one, which extended its lease, and never heard it renew. It then expired that lease by the time since its own start, a second early. Two servers owned a range. | It dooms the lease, then waits out its deadline |
 
 ## Wrong guesses
 

@@ -17,7 +17,11 @@ abstract class Story {
 
   @BeforeEach
   void startCluster() {
-    cluster = new ControlPlane(1, folder, settings().withRanges(64), 3);
+    open(folder, settings());
+  }
+
+  void open(Path disk, ControllerSettings settings) {
+    cluster = new ControlPlane(1, disk, settings.withRanges(64), 3);
     a = cluster.ownerAt(POSITION);
     b = cluster.otherThan(a);
     c = cluster.otherThan(a, b);

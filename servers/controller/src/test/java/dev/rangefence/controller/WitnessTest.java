@@ -29,10 +29,12 @@ import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.StorageCounters;
 import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Storage as the controllers' witness (I4 to I6). */
 class WitnessTest extends Story {
@@ -101,6 +103,24 @@ class WitnessTest extends Story {
     cluster.settle(seconds(3));
     assertThat(cluster.status().expiredLeases()).isOne();
     assertThat(tenure.isUnbroken(other)).isTrue();
+  }
+
+  @Test
+  void aServerThatIsWelcomedAndThenSilentKeepsItsRangesForThatTerm(@TempDir Path disk) {
+    open(disk, settings().withLeaseTerm(seconds(6)));
+    long position = otherPositionOf(c);
+    cluster.world.wires().hold(c.name(), "controller-*");
+    CompletableFuture<RangeInfo> move = fenceWithoutRecord();
+    cluster.runFor(seconds(2.5));
+    cluster.world.wires().release(c.name(), "controller-*");
+    cluster.world.wires().holdAt(c.name(), "controller-*", LeaseMessage.Renew.class::isInstance);
+    cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(5).toNanos(), seconds(2));
+    cluster.world.wires().hold(c.name(), "controller-*");
+    assertThat(move).as("the leader still waits for C").isNotDone();
+
+    cluster.runUntil(() -> a.serves(position) || b.serves(position), seconds(10));
+
+    assertThat(c.serves(position)).isFalse();
   }
 
   @Test
