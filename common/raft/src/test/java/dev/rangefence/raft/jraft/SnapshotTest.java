@@ -245,10 +245,17 @@ class SnapshotTest {
     }
   }
 
+  /** Snapshots are taken in the background, so the writer must not outrun a busy disk. */
   @Test
   void aSmallStateKeepsAShortLog() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
-      group.write(400, 100_000);
+      while (group.acknowledged.size() < 400) {
+        int before = group.acknowledged.size();
+        group.write(30, 100_000);
+        group.await(
+            "a snapshot within 3 MB",
+            () -> group.nodes.stream().allMatch(node -> lastSnapshot(node) > before));
+      }
       for (TestNode node : group.nodes) {
         File[] log = node.file("data/log").toFile().listFiles();
         assertThat(Stream.of(log).mapToLong(File::length).sum()).isLessThan(30_000_000);
