@@ -82,15 +82,20 @@ public interface Replica<C, R> {
   /** Asks the voter {@code name} to take over. The result says whether it was seen to. */
   CompletableFuture<Boolean> transferLeadership(String name);
 
-  /** Offers the lead to each other voter in turn. The result says whether it no longer leads. */
+  /**
+   * Offers the lead to each other voter in turn, starting with the one after this, so that a few
+   * hand-overs reach them all. The result says whether it no longer leads.
+   */
   default CompletableFuture<Boolean> handOver() {
-    Optional<String> self = leader().map(Member::name);
+    List<String> voters = membership().voters().stream().map(Member::name).sorted().toList();
+    int own = leader().map(self -> voters.indexOf(self.name())).orElse(-1);
     CompletableFuture<Boolean> gone = CompletableFuture.completedFuture(false);
-    for (Member voter : membership().voters()) {
-      if (!self.equals(Optional.of(voter.name()))) {
+    for (int step = 1; step <= voters.size(); step++) {
+      int place = (own + step) % voters.size();
+      if (place != own) {
         gone =
             gone.thenCompose(done ->
-                done ? CompletableFuture.completedFuture(true) : transferLeadership(voter.name()));
+                done ? CompletableFuture.completedFuture(true) : transferLeadership(voters.get(place)));
       }
     }
     return gone.thenApply(done -> done || !leading());

@@ -9,7 +9,9 @@ import dev.rangefence.raft.Replica;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,24 @@ class ReplicationTest {
       group.await("the handover", () -> leaving.on(Replica::handOver).join());
 
       group.await("the other to lead", group.others(leaving).getFirst().replica::leading);
+    }
+  }
+
+  @Test
+  void theLeadGoesRoundAllVoters() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      Set<String> leaders = new HashSet<>();
+
+      group.await(
+          "every voter to have led",
+          () -> {
+            TestNode leader = group.leader();
+            leaders.add(leader.name);
+            leader.on(Replica::handOver).join();
+            return leaders.size() == group.nodes.size();
+          });
+
+      assertThat(leaders).hasSize(3);
     }
   }
 
