@@ -95,7 +95,9 @@ public interface Replica<C, R> {
       if (place != own) {
         gone =
             gone.thenCompose(done ->
-                done ? CompletableFuture.completedFuture(true) : transferLeadership(voters.get(place)));
+                done
+                    ? CompletableFuture.completedFuture(true)
+                    : transferLeadership(voters.get(place)));
       }
     }
     return gone.thenApply(done -> done || !leading());

@@ -83,6 +83,7 @@ final class LeaseKeeper {
   private final StorageRenewals storageRenewals;
   private volatile CacheServer self;
   private volatile HeldLease lease;
+  private Level newsLevel = Level.INFO;
   private volatile Duration term = Duration.ZERO;
   private long nonce;
   private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
@@ -233,10 +234,14 @@ final class LeaseKeeper {
     }
   }
 
+  void logQuietly() {
+    newsLevel = Level.DEBUG;
+  }
+
   private void noteValidity() {
     if (lease.isValid() != wasValid) {
       wasValid = !wasValid;
-      LOG.log(Level.INFO, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
+      LOG.log(newsLevel, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
       listener.onValidityChanged(wasValid);
     }
   }

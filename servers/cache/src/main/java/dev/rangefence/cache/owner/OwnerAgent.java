@@ -109,6 +109,13 @@ public final class OwnerAgent implements Ownership {
     warmth.whenWarm(() -> loop.execute(keeper::renewNow));
   }
 
+  /**
+   * Keeps a made-up lease out of the log, where it would pass for the server's. Before the start.
+   */
+  public void logQuietly() {
+    keeper.logQuietly();
+  }
+
   private void endWarmUp() {
     if (warmth != null) {
       warmth.end();

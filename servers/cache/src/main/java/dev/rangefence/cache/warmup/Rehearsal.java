@@ -73,6 +73,7 @@ public final class Rehearsal {
               server,
               leaseLoop,
               stores.open(leaseLoop));
+      agent.logQuietly();
       CacheSettings settings = CacheSettings.defaults().withLoops(1).withMemoryBytes(MEMORY_BYTES);
       caches.add(
           Cache.start(
