@@ -55,7 +55,7 @@ class BenchIT {
           Stream.of(1, 2)
               .map(i ->
                   common
-                      + " --no-load --rate 200 --generator "
+                      + " --no-load --rate 200 --then 50 --generator "
                       + i
                       + "/2 --out "
                       + folder.resolve("part-" + i))
@@ -63,14 +63,22 @@ class BenchIT {
                   CompletableFuture.supplyAsync(() -> bench(arguments), Thread::startVirtualThread))
               .toList();
       generators.forEach(generator -> generator.join().exits(0));
+      assertThat(
+              bench(common + " --no-load --rate 200 --start-at 2020-01-01T00:00:00Z")
+                  .exits(2)
+                  .err())
+          .contains("passed before this generator was ready");
     }
 
-    JsonNode sum =
+    JsonNode steps =
         bench("merge --json " + folder.resolve("part-1") + " " + folder.resolve("part-2"))
             .exits(0)
             .json()
-            .at("/systems/rangefence");
+            .path("systems");
 
+    JsonNode sum = steps.path("rangefence");
+    assertThat(steps.at("/rangefence step 2/common_load_queries_per_second").asInt())
+        .isEqualTo(100);
     assertThat(sum.path("common_load_queries_per_second").asInt()).isEqualTo(400);
     assertThat(sum.path("writes_per_second").asDouble()).isPositive();
     assertThat(sum.path("stale_reads").asInt(-1)).isZero();

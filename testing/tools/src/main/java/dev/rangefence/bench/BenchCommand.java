@@ -25,7 +25,6 @@ import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
@@ -109,8 +108,11 @@ public final class BenchCommand implements Callable<Integer> {
       for (Contender contender : contenders()) {
         progress().printf("%s, run %d of %d%n", contender, round, rounds);
         long seed = requireNonNullElse(runOptions.seed, ThreadLocalRandom.current().nextLong());
-        run(contender, traffic.withSeed(seed), data)
-            .ifPresent(results.computeIfAbsent(contender.toString(), _ -> new ArrayList<>())::add);
+        List<RunResult> steps = run(contender, traffic.withSeed(seed), data);
+        for (int i = 0; i < steps.size(); i++) {
+          String column = contender + (i == 0 ? "" : " step " + (i + 1));
+          results.computeIfAbsent(column, _ -> new ArrayList<>()).add(steps.get(i));
+        }
       }
     }
     if (runOptions.loadOnly) {
@@ -123,7 +125,7 @@ public final class BenchCommand implements Callable<Integer> {
     return output.print(command, title, results);
   }
 
-  private Optional<RunResult> run(Contender contender, TrafficSpec traffic, Dataset data)
+  private List<RunResult> run(Contender contender, TrafficSpec traffic, Dataset data)
       throws IOException {
     long copyBytes = (long) (trafficOptions.copyShare * data.bytes());
     try (Deployment system = deploy(contender, data, copyBytes);
@@ -146,7 +148,14 @@ public final class BenchCommand implements Callable<Integer> {
       if (!runOptions.noLoad) {
         run.loadData();
       }
-      return runOptions.loadOnly ? Optional.empty() : Optional.of(run.measure(this::commonLoad));
+      if (runOptions.loadOnly) {
+        return List.of();
+      }
+      List<RunResult> steps = new ArrayList<>(List.of(run.measure(this::commonLoad)));
+      for (double rate : runOptions.furtherRates) {
+        steps.add(run.measureFurther(rate));
+      }
+      return steps;
     }
   }
 

@@ -20,7 +20,11 @@ final class Output {
   int print(CommandSpec command, String title, Map<String, List<RunResult>> results) {
     PrintWriter out = command.commandLine().getOut();
     out.println(json ? JsonReport.of(title, results) : TextReport.of(title, results));
-    List<RunResult> ours = results.getOrDefault(Contender.RANGEFENCE.toString(), List.of());
-    return ours.stream().anyMatch(run -> run.staleReads() + run.wrongReads() > 0) ? 1 : 0;
+    boolean wrong =
+        results.entrySet().stream()
+            .filter(column -> column.getKey().startsWith(Contender.RANGEFENCE.toString()))
+            .flatMap(column -> column.getValue().stream())
+            .anyMatch(run -> run.staleReads() + run.wrongReads() > 0);
+    return wrong ? 1 : 0;
   }
 }

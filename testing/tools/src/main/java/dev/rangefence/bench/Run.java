@@ -84,11 +84,28 @@ final class Run {
   }
 
   private RunResult measureAt(double rate) throws IOException {
-    step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUp.toMillis() / 1000.0));
+    step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUpLeft().toMillis() / 1000.0));
     return result(
         step(new Step("measuring", options.flood ? Mode.FLOOD : Mode.FULL, rate, seconds)),
         null,
         rate);
+  }
+
+  /**
+   * A further load, on a system that is warm. It counts only its own wrong answers and failures.
+   */
+  RunResult measureFurther(double rate) throws IOException {
+    Measurement step = step(new Step("measuring", Mode.FULL, rate, seconds));
+    Tally tally = step.tally();
+    return new RunResult(
+        step,
+        null,
+        List.of(),
+        tally.get(Count.STALE_READS),
+        tally.get(Count.WRONG_READS),
+        0,
+        system.peakResidentBytes(),
+        null);
   }
 
   private RunResult result(Measurement highest, @Nullable Measurement common, double rate)

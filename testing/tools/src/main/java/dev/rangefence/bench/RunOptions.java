@@ -6,6 +6,9 @@ import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.workload.Share;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -25,6 +28,21 @@ final class RunOptions {
       paramLabel = "QUERIES_PER_S",
       description = "Measure at this one load, with no search for the highest.")
   @Nullable Double rate;
+
+  @Option(
+      names = "--start-at",
+      paramLabel = "INSTANT",
+      description =
+          "With --rate: warm up until then, such as 2030-01-31T12:00:00Z, so that generators"
+              + " measure together.")
+  @Nullable Instant startAt;
+
+  @Option(
+      names = "--then",
+      split = ",",
+      paramLabel = "QUERIES_PER_S",
+      description = "With --rate: go on to time these loads, each in a column of its own.")
+  List<Double> furtherRates = new ArrayList<>();
 
   @Option(
       names = "--flood",
@@ -93,9 +111,14 @@ final class RunOptions {
     require(
         duration.toMillis() >= 100 && !warmUp.isNegative(), "--duration must be at least 100ms");
     require(
-        (rate == null || rate >= 1) && (commonLoad == null || commonLoad >= 1),
+        (rate == null || rate >= 1)
+            && (commonLoad == null || commonLoad >= 1)
+            && furtherRates.stream().allMatch(load -> load >= 1),
         "a load must be at least 1 query a second");
     require(rate != null || !(flood || out != null), "--flood and --out need --rate");
+    require(
+        rate != null || (startAt == null && furtherRates.isEmpty()),
+        "--start-at and --then need --rate");
     require(floodDepth >= 0, "--flood-depth cannot be negative");
     boolean several = share().generators() > 1;
     require(
@@ -107,6 +130,16 @@ final class RunOptions {
         !several || loadOnly || (noLoad && rate != null),
         "several generators need --load-only, or else --no-load and --rate");
     require(!remote || fault == null, "--fault needs a cluster of the benchmark's own");
+  }
+
+  /** How long to warm up, starting now. */
+  Duration warmUpLeft() {
+    if (startAt == null) {
+      return warmUp;
+    }
+    Duration left = Duration.between(Instant.now(), startAt);
+    require(left.isPositive(), "--start-at " + startAt + " passed before this generator was ready");
+    return left;
   }
 
   Share share() {
