@@ -33,9 +33,11 @@ final class Lane<Q, A> implements AutoCloseable {
   static final class Job<Q, A> {
     final Q request;
     final CompletableFuture<A> answer = new CompletableFuture<>();
+    private final long number;
 
-    private Job(Q request) {
+    private Job(Q request, long number) {
       this.request = request;
+      this.number = number;
     }
   }
 
@@ -44,6 +46,7 @@ final class Lane<Q, A> implements AutoCloseable {
   private final ToIntFunction<Q> bytesOf;
   private final SequencedSet<Job<Q, A>> queue = new LinkedHashSet<>();
   private long queuedBytes;
+  private volatile long lastNumber;
   private boolean closed;
   private volatile String lastWarning = "";
 
@@ -62,7 +65,8 @@ final class Lane<Q, A> implements AutoCloseable {
     if (queue.size() >= MAX_QUEUED || queuedBytes >= MAX_QUEUED_BYTES) {
       return null;
     }
-    Job<Q, A> job = new Job<>(request);
+    Job<Q, A> job = new Job<>(request, lastNumber + 1);
+    lastNumber = job.number;
     queue.add(job);
     queuedBytes += bytesOf.applyAsInt(request);
     notifyAll();
@@ -88,7 +92,9 @@ final class Lane<Q, A> implements AutoCloseable {
   private void work() {
     while (awaitWork()) {
       // Jobs stay in the queue until there is a connection, so an outage leaves none in doubt.
-      List<Job<Q, A>> unsent = attempt(this::takeBatch, true);
+      // Those that come meanwhile wait for the next session: this one's ruling may predate them.
+      long last = lastNumber;
+      List<Job<Q, A>> unsent = attempt(() -> takeBatch(last), true);
       if (!unsent.isEmpty()) {
         sessions.dropIdleConnections();
         attempt(() -> unsent, false);
@@ -161,10 +167,13 @@ final class Lane<Q, A> implements AutoCloseable {
     }
   }
 
-  private synchronized List<Job<Q, A>> takeBatch() {
+  private synchronized List<Job<Q, A>> takeBatch(long last) {
     List<Job<Q, A>> batch = new ArrayList<>();
     long before = queuedBytes;
-    while (!queue.isEmpty() && batch.size() < MAX_BATCH && before - queuedBytes < BATCH_BYTES) {
+    while (!queue.isEmpty()
+        && queue.getFirst().number <= last
+        && batch.size() < MAX_BATCH
+        && before - queuedBytes < BATCH_BYTES) {
       batch.add(queue.getFirst());
       withdraw(batch.getLast());
     }
