@@ -123,11 +123,27 @@ class JavaClientIT {
         .allMatch(line -> line.startsWith("0 times"));
   }
 
-  private static String runExample(String folder, String main) throws Exception {
+  @Test
+  void theMetricsExampleShowsOutcomesAndLatenciesToPrometheus() throws Exception {
+    String count = "rangefence_client_calls_total";
+
+    assertThat(runExample("metrics", "Monitored", "io/micrometer", "io/prometheus").lines())
+        .contains(
+            count + "{kind=\"write\",outcome=\"ok\",reason=\"none\"} 1.0",
+            count + "{kind=\"write\",outcome=\"conflict\",reason=\"none\"} 1.0",
+            count + "{kind=\"write\",outcome=\"refused\",reason=\"too_large\"} 1.0",
+            count + "{kind=\"write\",outcome=\"unknown\",reason=\"timeout\"} 0.0",
+            count + "{kind=\"read\",outcome=\"ok\",reason=\"none\"} 100.0")
+        .anyMatch(line -> line.startsWith("rangefence_client_latency_seconds_bucket"))
+        .anyMatch(line -> line.startsWith("rangefence_client_keys_total{how=\"local\"}"));
+  }
+
+  private static String runExample(String folder, String main, String... libraries)
+      throws Exception {
     String classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .filter(entry ->
-                entry.matches(
+                Stream.of(libraries).anyMatch(entry::contains) || entry.matches(
                     ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
             .collect(joining(File.pathSeparator));
     Process example =

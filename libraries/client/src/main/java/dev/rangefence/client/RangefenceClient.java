@@ -285,6 +285,14 @@ public interface RangefenceClient extends AutoCloseable {
   ClientStats stats();
 
   /**
+   * Returns a view of this client that tells {@code listener} how each call through it ends. The
+   * two share connections, copies and {@link #stats}, and closing either closes both.
+   */
+  default RangefenceClient observedBy(CallListener listener) {
+    return new ObservedClient(this, listener);
+  }
+
+  /**
    * Guards the blocking methods.
    *
    * @throws IllegalStateException on the client's own event loop, where they would wait for ever
