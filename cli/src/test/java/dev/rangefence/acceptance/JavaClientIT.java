@@ -143,8 +143,9 @@ class JavaClientIT {
     String classPath =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .filter(entry ->
-                Stream.of(libraries).anyMatch(entry::contains) || entry.matches(
-                    ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
+                Stream.of(libraries).anyMatch(entry::contains)
+                    || entry.matches(
+                        ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
             .collect(joining(File.pathSeparator));
     Process example =
         new ProcessBuilder(

@@ -42,6 +42,7 @@ public final class StatusCommand extends TargetedCommand {
       String name,
       String role,
       String address,
+      @Nullable String zone,
       @Nullable Long pid,
       String state,
       @Nullable Integer ranges,
@@ -137,7 +138,7 @@ public final class StatusCommand extends TargetedCommand {
           Long pid = node.pid().stream().boxed().findFirst().orElse(null);
           String http = node.http("/").toString();
           return describe(
-              node.name(), node.role(), node.address(), pid, node.state().label(), http);
+              node.name(), node.role(), node.address(), "", pid, node.state().label(), http);
         })
         .toList();
   }
@@ -160,8 +161,15 @@ public final class StatusCommand extends TargetedCommand {
         .about(address)
         .handle((about, _) ->
             about == null
-                ? describe(knownName, role, address, null, ifSilent, null)
-                : describe(about.name(), role, address, about.pid(), label(about.state()), null));
+                ? describe(knownName, role, address, "", null, ifSilent, null)
+                : describe(
+                    about.name(),
+                    role,
+                    address,
+                    about.zone(),
+                    about.pid(),
+                    label(about.state()),
+                    null));
   }
 
   /** A node that thinks all is well may still be drained, or cut off from the controllers. */
@@ -169,10 +177,12 @@ public final class StatusCommand extends TargetedCommand {
       String name,
       Role role,
       Address address,
+      String ownZone,
       @Nullable Long pid,
       String own,
       @Nullable String http) {
     String seen = own;
+    String zone = ownZone;
     Integer ranges = null;
     for (ClusterStatus.Server server :
         control == null ? List.<ClusterStatus.Server>of() : control.servers()) {
@@ -186,18 +196,28 @@ public final class StatusCommand extends TargetedCommand {
         storage == null ? List.<StorageOverview.Node>of() : storage.nodes()) {
       if (node.name().equals(name)) {
         seen = label(node.state());
+        zone = node.zone();
       }
     }
     String state = own.equals(NodeState.UP.label()) ? seen : own;
     boolean leader = control != null && control.leader().equals(address);
-    return new Node(name, role.label(), address.toString(), pid, state, ranges, leader, http);
+    return new Node(
+        name,
+        role.label(),
+        address.toString(),
+        zone.isEmpty() ? null : zone,
+        pid,
+        state,
+        ranges,
+        leader,
+        http);
   }
 
   private static void print(Report report) {
-    Output.Table table = new Output.Table("NAME", "ADDRESS", "PID", "STATE", "RANGES");
+    Output.Table table = new Output.Table("NAME", "ADDRESS", "PID", "STATE", "RANGES", "ZONE");
     for (Node node : report.nodes()) {
       String state = node.state() + (node.leader() ? " (leader)" : "");
-      table.row(node.name(), node.address(), node.pid(), state, node.ranges());
+      table.row(node.name(), node.address(), node.pid(), state, node.ranges(), node.zone());
     }
     table.print();
     if (report.ranges() != null && report.tablets() != null) {

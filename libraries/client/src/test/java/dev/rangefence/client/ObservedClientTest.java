@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
-import dev.rangefence.testkit.SimWorld;
 import dev.rangefence.protocol.Refusal;
+import dev.rangefence.testkit.SimWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,9 +57,9 @@ class ObservedClientTest {
 
     world.await(client.write(KEY, VALUE, Condition.always()));
     world.await(client.write(new Batch().put(KEY, VALUE)));
-    Throwable seen = world.await(client.getAllAsync(List.of(KEY)).handle((values, thrown) -> thrown));
-    assertThat(seen)
-        .isInstanceOf(ReadException.class);
+    Throwable seen =
+        world.await(client.getAllAsync(List.of(KEY)).handle((values, thrown) -> thrown));
+    assertThat(seen).isInstanceOf(ReadException.class);
     client.close();
     assertThatThrownBy(() -> client.get(KEY)).isInstanceOf(ReadException.class);
 
