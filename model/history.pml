@@ -42,7 +42,11 @@ bool lost;                    /* the database lacks some of it, and nobody has a
 bool gone[2];                 /* it lacks the server's write in flight */
 bool stale[2];                /* it lacks a value in the server's cache */
 
+#ifdef BUG_ANY_LATER_LIFE_TRUSTED
 #define lacking (life < markLife || (life == markLife && (visible[0] < mark[0] || visible[1] < mark[1])))
+#else
+#define lacking (life < markLife || visible[0] < mark[0] || visible[1] < mark[1])  /* H3 */
+#endif
 
 #ifdef BUG_INSTANCE_UNCHECKED
 #define passes(s) (gate[s] != CLOSED)
@@ -84,7 +88,11 @@ end:
        assert(!lost) }
   :: d_step { /* A restore on the same timeline. */
        faults < FAULTS && inBackup[0] <= logged[0] && inBackup[1] <= logged[1] ->
-       faults++; instance++; life = backupLife;
+       faults++; instance++;
+       if
+       :: life = backupLife
+       :: backupLife == markLife -> life = markLife + 1; lineage++  /* begun, and never admitted */
+       fi;
        goBackTo(0, inBackup[0]); goBackTo(1, inBackup[1]) }
   od
 }

@@ -103,25 +103,25 @@ class HistoryTest {
     return LongStream.range(0, Long.getLong("seeds", 20));
   }
 
+  static LongStream seedsAndThoseThatFailed() {
+    return LongStream.concat(seeds(), LongStream.of(293, 540, 776, 1216));
+  }
+
   /**
    * The term outlasts each fault, so no lease ends here: what only its holder knew would be gone
    * with it.
    */
   @ParameterizedTest
-  @MethodSource("seeds")
+  @MethodSource("seedsAndThoseThatFailed")
   void noLossGetsPastRandomFaultsAndEachIsPutRight(long seed) {
     start(seed, ControllerSettings.defaults().withLeaseTerm(seconds(6)));
     loseCommitsAmidFaults();
     assertThat(cluster.status().expiredLeases()).isZero();
   }
 
-  static LongStream seedsAndOneThatFailed() {
-    return LongStream.concat(seeds(), LongStream.of(776));
-  }
-
   /** Leases do end under the default term, but none while the database is in doubt (L11). */
   @ParameterizedTest
-  @MethodSource("seedsAndOneThatFailed")
+  @MethodSource("seedsAndThoseThatFailed")
   void norDoesOneUnderTheDefaultTerm(long seed) {
     start(seed, ControllerSettings.defaults());
     loseCommitsAmidFaults();

@@ -1,12 +1,9 @@
 package dev.rangefence.controller.leader;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.LeaseHolder;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,23 +22,16 @@ import org.jspecify.annotations.Nullable;
  * may still be serving on storage's word (L10).
  */
 public final class CheckIns {
-  /** As long as any lease gets under a leader that has not heard it (L11). */
-  private static final Duration PATIENCE = Duration.ofSeconds(6);
-
-  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
-  private final long sinceNanos;
   private final Set<Long> renewed = new TreeSet<>();
   private final Set<Claim> released = new LinkedHashSet<>();
   private boolean anyHeard;
   private boolean anyAhead;
 
-  CheckIns(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+  CheckIns(ControllerState state, Leases leases) {
     this.leases = leases;
-    this.leaderTerm = leaderTerm;
     this.state = state;
-    this.sinceNanos = leaderTerm.nanos();
   }
 
   void onHello(@Nullable LeaseHolder holder, long changesHeard) {
@@ -68,24 +58,18 @@ public final class CheckIns {
     return silent().isEmpty();
   }
 
-  /**
-   * What makes up for the silent servers, or null while they must be waited for. A welcome extends
-   * a lease too, so they are first doomed, and then waited out like any other (L3).
-   */
+  /** What makes up for the silent servers, or null until their leases have run out. */
   public Command.@Nullable Distrust forTheSilent() {
-    List<LeaseHolder> silent = silent();
-    if (!anyHeard || !leaderTerm.passed(PATIENCE, sinceNanos)) {
-      return null;
-    }
-    List<ServerRecord> records =
-        silent.stream().map(holder -> requireNonNull(leases.get(holder.id()))).toList();
-    records.forEach(server -> leases.doom(server, "is no longer renewed, since it is silent"));
-    return records.stream().allMatch(server -> leases.timeLeft(server).isZero())
-        ? new Command.Distrust(silent.stream().map(LeaseHolder::id).toList(), List.copyOf(released))
+    List<Long> silent = silent();
+    return anyHeard && leases.outwait(silent)
+        ? new Command.Distrust(silent, List.copyOf(released))
         : null;
   }
 
-  private List<LeaseHolder> silent() {
-    return state.holders().stream().filter(holder -> !renewed.contains(holder.id())).toList();
+  private List<Long> silent() {
+    return state.holders().stream()
+        .map(LeaseHolder::id)
+        .filter(id -> !renewed.contains(id))
+        .toList();
   }
 }

@@ -136,7 +136,7 @@ final class HistoryJudge {
       }
       return;
     }
-    String objection = sighting.objection(wanted);
+    String objection = inLifeOf(wanted, sighting).objection(wanted);
     lacking = objection != null && sighting instanceof Instance found ? found : null;
     if (objection != null) {
       rule(new Ruling.Closed(true, objection));
@@ -146,6 +146,17 @@ final class HistoryJudge {
     } else if (sighting instanceof Instance found) {
       examine(found, wanted, complete);
     }
+  }
+
+  /**
+   * A life that was begun but never admitted excuses no missing commit: the cluster may have gone
+   * on with another copy of the database since (H3).
+   */
+  private static Sighting inLifeOf(CommitMark wanted, Sighting sighting) {
+    return sighting instanceof Instance(long id, long lineage, CommitMark mark)
+            && mark.life() > wanted.life()
+        ? new Instance(id, lineage, new CommitMark(wanted.life(), mark.counts()))
+        : sighting;
   }
 
   private void examine(Instance found, CommitMark wanted, boolean complete) {

@@ -19,6 +19,7 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,8 +84,12 @@ public final class Leader {
     this.state = state;
     this.leaderTerm = new LeaderTerm(replica, loop);
     leaderTerm.setHolding(true);
+    if (store instanceof RestorableStore database) {
+      // A process starts out open to whichever instance it finds, which may lack commits (H2).
+      database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
+    }
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
-    this.checkIns = new CheckIns(leaderTerm, state, leases);
+    this.checkIns = new CheckIns(state, leases);
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
     this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
     this.marker = new StorageMarker(leaderTerm, state, store);
@@ -180,9 +185,9 @@ public final class Leader {
     }
   }
 
-  /** Whether there are leases, and no server is connected. */
-  public boolean awaitsAllServers() {
-    return links.isEmpty() && !leases.all().isEmpty();
+  /** Whether there are leases, and none of them is being renewed. */
+  public boolean hearsNoServer() {
+    return leases.isDeaf() && !leases.all().isEmpty();
   }
 
   /** Asks some other controller to take over. */

@@ -53,7 +53,6 @@ final class Leases {
   private final Map<String, List<ServerRecord>> byName = new HashMap<>();
   private long anyHeardNanos;
   private long lastJoinNanos;
-  private boolean abdicated;
 
   Leases(LeaderTerm leaderTerm, ControllerState state, BooleanSupplier databaseInDoubt) {
     this.leaderTerm = leaderTerm;
@@ -83,6 +82,11 @@ final class Leases {
 
   boolean anyJoinedWithin(Duration period) {
     return !clock.passed(period, lastJoinNanos);
+  }
+
+  /** Whether no server at all has renewed lately. */
+  boolean isDeaf() {
+    return clock.passed(SILENCE, anyHeardNanos);
   }
 
   Duration timeLeft(ServerRecord server) {
@@ -145,7 +149,7 @@ final class Leases {
     }
     long now = clock.nanos();
     // A newcomer says nothing about the others, and must not keep a crashed forerunner's ranges.
-    if (clock.passed(SILENCE, anyHeardNanos) && server.joinedNanos - anyHeardNanos <= 0) {
+    if (isDeaf() && server.joinedNanos - anyHeardNanos <= 0) {
       all().forEach(this::reprieve);
     }
     if (server.renewing && clock.passed(SILENCE, server.heardNanos)) {
@@ -164,6 +168,19 @@ final class Leases {
       server.doomed = true;
       LOG.log(Level.WARNING, "lease " + server.id() + " of " + server.name() + " " + why);
     }
+  }
+
+  /**
+   * Stops renewing {@code leases} once this leader has waited its longest, and says whether all
+   * have run out since. That is left to {@link #check}, the one place that decides an expiry.
+   */
+  boolean outwait(List<Long> leases) {
+    if (!clock.passed(Patience.LONGEST, 0)) {
+      return false;
+    }
+    List<ServerRecord> silent = leases.stream().map(id -> Objects.requireNonNull(get(id))).toList();
+    silent.forEach(server -> doom(server, "is no longer renewed, since it is silent"));
+    return silent.stream().allMatch(server -> server.ending);
   }
 
   /** Ends the lease of a server that is leaving, once nothing names it. */
@@ -214,7 +231,7 @@ final class Leases {
   }
 
   private void check() {
-    boolean deaf = clock.passed(SILENCE, anyHeardNanos);
+    boolean deaf = isDeaf();
     long now = clock.nanos();
     int silent = (int) all().stream().filter(this::isSilentOnOpenSession).count();
     for (ServerRecord server : all()) {
@@ -227,11 +244,6 @@ final class Leases {
         leaderTerm.commit(new Command.Expire(server.id()));
       }
       retireIfEmpty(server);
-    }
-    // Servers that crash close their sessions. Open but silent ones point at this machine's links.
-    if (deaf && !abdicated && all().stream().filter(server -> server.link != null).count() > 1) {
-      abdicated = true;
-      leaderTerm.abdicate("this controller hears no cache server");
     }
   }
 }

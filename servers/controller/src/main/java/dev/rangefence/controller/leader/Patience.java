@@ -17,7 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 final class Patience {
   /** From the last renewal, or from the start of this leader's term. */
-  private static final Duration LONGEST = Duration.ofSeconds(6);
+  static final Duration LONGEST = Duration.ofSeconds(6);
 
   /** How long a sign of trouble counts. */
   private static final Duration MEMORY = Duration.ofSeconds(20);
