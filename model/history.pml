@@ -88,11 +88,11 @@ end:
        assert(!lost) }
   :: d_step { /* A restore on the same timeline. */
        faults < FAULTS && inBackup[0] <= logged[0] && inBackup[1] <= logged[1] ->
-       faults++; instance++;
-       if
-       :: life = backupLife
-       :: backupLife == markLife -> life = markLife + 1; lineage++  /* begun, and never admitted */
-       fi;
+       faults++; instance++; life = backupLife;
+       goBackTo(0, inBackup[0]); goBackTo(1, inBackup[1]) }
+  :: d_step { /* An older copy takes over, in which a life was begun and never admitted. */
+       faults < FAULTS && inBackup[0] <= logged[0] && inBackup[1] <= logged[1] ->
+       faults++; instance++; lineage++; life = markLife + 1;
        goBackTo(0, inBackup[0]); goBackTo(1, inBackup[1]) }
   od
 }
