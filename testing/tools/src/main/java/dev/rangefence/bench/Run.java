@@ -84,6 +84,8 @@ final class Run {
   }
 
   private RunResult measureAt(double rate) throws IOException {
+    // A generator takes its first order only once it has connected, which can take many seconds.
+    generator.run(new Step("connecting", Mode.FULL, rate, 0));
     step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUpLeft().toMillis() / 1000.0));
     return result(
         step(new Step("measuring", options.flood ? Mode.FLOOD : Mode.FULL, rate, seconds)),

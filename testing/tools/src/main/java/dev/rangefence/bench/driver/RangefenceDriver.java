@@ -17,10 +17,12 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** The Java client. Its clients share a loop for each core. */
 final class RangefenceDriver implements Driver {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final int READY_ATTEMPTS = 12;
 
   private final Setup setup;
   private final Traffic traffic;
@@ -47,7 +49,7 @@ final class RangefenceDriver implements Driver {
             .copies(setup.copies())
             .copyMemoryBytes(setup.copyBytes())
             .build();
-    client.ready().join();
+    awaitReady(client);
     clients.add(client);
     return switch (setup.caller()) {
       case ON_LOOP -> new RangefenceLoadClient(client, loop, traffic);
@@ -55,6 +57,15 @@ final class RangefenceDriver implements Driver {
       case BATCHED -> new BlockingLoadClient(client, traffic, Runnable::run, true);
       case VIRTUAL -> new BlockingLoadClient(client, traffic, Thread::startVirtualThread, false);
     };
+  }
+
+  /** Many generators that start on one machine are slower than one read's timeout. */
+  private static void awaitReady(RangefenceClient client) {
+    CompletableFuture<Void> ready = client.ready();
+    for (int i = 1; i < READY_ATTEMPTS; i++) {
+      ready = ready.exceptionallyCompose(_ -> client.ready());
+    }
+    ready.join();
   }
 
   @Override
