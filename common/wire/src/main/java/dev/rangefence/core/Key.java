@@ -2,14 +2,10 @@ package dev.rangefence.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import dev.rangefence.core.internal.KeyHashes;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +17,6 @@ import org.jspecify.annotations.Nullable;
  * stored on disk, so this function can never change.
  */
 public final class Key implements Payload, Comparable<Key> {
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-
   private final byte[] array;
   private final long position;
   private final int hash;
@@ -35,12 +26,10 @@ public final class Key implements Payload, Comparable<Key> {
       throw new IllegalArgumentException(
           "the key has " + array.length + " bytes; the limit is " + Limits.MAX_KEY_BYTES);
     }
-    long whole = HASHER.hashBytesToLong(array);
-    int tagStart = indexOf(array, '{', 0) + 1;
-    int tagLength = tagLength(array, tagStart);
+    long whole = KeyHashes.whole(array, 0, array.length);
     this.array = array;
-    this.position = tagLength > 0 ? HASHER.hashBytesToLong(array, tagStart, tagLength) : whole;
-    this.hash = Long.hashCode(whole);
+    this.position = KeyHashes.position(array, 0, array.length, whole);
+    this.hash = KeyHashes.hash(whole);
   }
 
   /**
@@ -62,34 +51,13 @@ public final class Key implements Payload, Comparable<Key> {
     return new Key(array);
   }
 
-  /** Returns 0 unless a closing brace ends the text that begins at {@code start}. */
-  private static int tagLength(byte[] array, int start) {
-    int end = indexOf(array, '}', start);
-    return end < array.length ? end - start : 0;
-  }
-
   boolean hasTag() {
-    return tagLength(array, indexOf(array, '{', 0) + 1) > 0;
+    return KeyHashes.hasTag(array);
   }
 
   boolean startsWith(Key start) {
     int length = start.array.length;
     return length <= array.length && Arrays.equals(array, 0, length, start.array, 0, length);
-  }
-
-  private static int indexOf(byte[] array, char wanted, int from) {
-    int at = from;
-    // Eight bytes at a time, up to the word that has it.
-    for (; at + Long.BYTES <= array.length; at += Long.BYTES) {
-      long differences = (long) WORDS.get(array, at) ^ (wanted * LOW_BITS);
-      if (((differences - LOW_BITS) & ~differences & (LOW_BITS << 7)) != 0) {
-        break;
-      }
-    }
-    while (at < array.length && array[at] != wanted) {
-      at++;
-    }
-    return at;
   }
 
   public long position() {

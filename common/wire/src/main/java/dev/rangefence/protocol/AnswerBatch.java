@@ -38,6 +38,11 @@ public final class AnswerBatch {
     DECLINED
   }
 
+  /** Values that a server keeps in their form on the wire: version, length and bytes. */
+  public interface ReadyValues {
+    void writeTo(long handle, ByteBuf out);
+  }
+
   private static final Kind[] KINDS = Kind.values();
   private static final Refusal[] REFUSALS = Refusal.values();
   private static final Codec<Refusal> REFUSAL = Codec.of(Refusal.class);
@@ -48,25 +53,45 @@ public final class AnswerBatch {
   private static final int LEASED = 1 << 13;
   private static final int INDEX = LEASED - 1;
 
-  // A row: the head above the age or the refusal; the version; the value's offset above its length.
+  // A row: the head above the age or the refusal; the version; the value's offset above its length,
+  // or its handle among the ready values.
   private static final int HEAD = 0;
   private static final int VERSION = 1;
   private static final int PLACE = 2;
   private static final int ROW = 3;
 
   private final @Nullable ByteBuf frame;
+  private final @Nullable ReadyValues ready;
   private long[] rows;
   private Payload[] attached = NO_VALUES;
   private int size;
 
   /** Grows past {@code expectedSize} as needed. */
   public AnswerBatch(int expectedSize) {
-    this(expectedSize, null);
+    this(expectedSize, null, null);
   }
 
-  private AnswerBatch(int expectedSize, @Nullable ByteBuf frame) {
+  /** A batch to send, whose values all come from {@code ready}. */
+  public AnswerBatch(ReadyValues ready) {
+    this(0, null, ready);
+  }
+
+  private AnswerBatch(int expectedSize, @Nullable ByteBuf frame, @Nullable ReadyValues ready) {
     this.rows = new long[expectedSize * ROW];
     this.frame = frame;
+    this.ready = ready;
+  }
+
+  /** Empties a batch that has been sent, to fill it again. */
+  public AnswerBatch clear() {
+    size = 0;
+    attached = NO_VALUES;
+    return this;
+  }
+
+  public AnswerBatch foundReady(
+      int index, boolean leased, long ageNanos, long version, long handle) {
+    return add(head(Kind.FOUND, leased, index), micros(ageNanos), version, handle);
   }
 
   public AnswerBatch found(int index, boolean leased, long ageNanos, long version, Payload value) {
@@ -191,7 +216,9 @@ public final class AnswerBatch {
       } else {
         out.writeInt(low(row, HEAD));
       }
-      if (kind == Kind.FOUND) {
+      if (kind == Kind.FOUND && ready != null) {
+        ready.writeTo(rows[row * ROW + PLACE], out);
+      } else if (kind == Kind.FOUND) {
         Payload value = value(row);
         Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
       }
@@ -200,7 +227,7 @@ public final class AnswerBatch {
 
   private static AnswerBatch readFrom(ByteBuf in) {
     int count = Lengths.read(in, Limits.MAX_KEYS_PER_READ, Short.BYTES);
-    AnswerBatch answers = new AnswerBatch(count, in);
+    AnswerBatch answers = new AnswerBatch(count, in, null);
     for (int row = 0; row < count; row++) {
       int head = in.readUnsignedShort();
       switch (KINDS[head >>> KIND_SHIFT]) {

@@ -1,9 +1,9 @@
 package dev.rangefence.protocol;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
@@ -16,17 +16,26 @@ import org.jspecify.annotations.Nullable;
  * The keys of one read, as columns. A key is known by its <em>index</em> here, which its answer
  * repeats.
  *
+ * <p>A received batch leaves its keys in the frame, from where they go into an {@link AskTable}. It
+ * is valid only until the receiver's {@code onMessage} returns, unless it is {@linkplain #keep
+ * kept}. Asking it about any one key keeps it.
+ *
  * <p>On the wire it is a count, and for each key 16 bits (three flags and the key's length), the
  * version that the client holds if it holds one, and the key.
  */
 public final class AskBatch {
   public static final Codec<AskBatch> CODEC = Codec.of(AskBatch::writeTo, AskBatch::readFrom);
 
-  private static final int WANTS_LEASE = 1 << 15;
-  private static final int HOLDS_VERSION = 1 << 14;
-  private static final int RETRIED = 1 << 13;
-  private static final int KEY_LENGTH = RETRIED - 1;
+  static final int WANTS_LEASE = 1 << 15;
+  static final int HOLDS_VERSION = 1 << 14;
+  static final int RETRIED = 1 << 13;
+  static final int KEY_LENGTH = RETRIED - 1;
 
+  private static final AskBatch NONE = new AskBatch(0);
+
+  private @Nullable ByteBuf frame;
+  private int frameOffset;
+  private int frameBytes;
   private Key[] keys;
   private long[] held;
   private boolean[] wantsLease;
@@ -38,6 +47,51 @@ public final class AskBatch {
     keys = new Key[expectedSize];
     held = new long[expectedSize];
     wantsLease = new boolean[expectedSize];
+  }
+
+  private AskBatch(int size, ByteBuf frame, int frameOffset) {
+    this.keys = NONE.keys;
+    this.held = NONE.held;
+    this.wantsLease = NONE.wantsLease;
+    this.size = size;
+    this.frame = frame;
+    this.frameOffset = frameOffset;
+    this.frameBytes = frame.readerIndex() - frameOffset;
+  }
+
+  /** Replaces what {@code table} holds with these keys. */
+  public void copyTo(AskTable table) {
+    table.clear();
+    if (frame != null) {
+      table.addEncoded(frame, frameOffset, frameBytes);
+    } else {
+      for (int i = 0; i < size; i++) {
+        table.add(keys[i], held[i], wantsLease[i]);
+      }
+    }
+  }
+
+  /** Takes the keys out of the frame, if they are still in it. */
+  public void keep() {
+    if (frame != null) {
+      unpack();
+    }
+  }
+
+  private void unpack() {
+    AskTable table = new AskTable();
+    copyTo(table);
+    frame = null;
+    keys = new Key[size];
+    held = new long[size];
+    wantsLease = new boolean[size];
+    size = 0;
+    for (int i = 0; i < table.size(); i++) {
+      add(table.copyKey(i), table.heldVersion(i), table.wantsLease(i));
+      if (table.isRetried(i)) {
+        markRetried();
+      }
+    }
   }
 
   /**
@@ -63,6 +117,7 @@ public final class AskBatch {
   }
 
   public boolean isRetried(int index) {
+    keep();
     return retried != null && retried.get(index);
   }
 
@@ -71,23 +126,28 @@ public final class AskBatch {
   }
 
   public Key key(int index) {
+    keep();
     return keys[index];
   }
 
   /** A view of all the keys. */
   public List<Key> keys() {
+    keep();
     return Arrays.asList(keys).subList(0, size);
   }
 
   public long heldVersion(int index) {
+    keep();
     return held[index];
   }
 
   public boolean wantsLease(int index) {
+    keep();
     return wantsLease[index];
   }
 
   private void writeTo(ByteBuf out) {
+    keep();
     Lengths.write(size, out);
     for (int i = 0; i < size; i++) {
       out.writeShort(
@@ -104,17 +164,17 @@ public final class AskBatch {
 
   private static AskBatch readFrom(ByteBuf in) {
     int count = Lengths.read(in, Limits.MAX_KEYS_PER_READ, Short.BYTES);
-    AskBatch asks = new AskBatch(count);
+    int start = in.readerIndex();
+    int at = start;
     for (int i = 0; i < count; i++) {
-      int head = in.readUnsignedShort();
-      long held = (head & HOLDS_VERSION) == 0 ? 0 : new Version(in.readLong()).value();
-      byte[] key = new byte[head & KEY_LENGTH];
-      in.readBytes(key);
-      asks.add(Key.wrap(key), held, (head & WANTS_LEASE) != 0);
-      if ((head & RETRIED) != 0) {
-        asks.markRetried();
+      int head = in.getUnsignedShort(at);
+      at += Short.BYTES;
+      boolean holds = (head & HOLDS_VERSION) != 0;
+      if ((head & KEY_LENGTH) > Limits.MAX_KEY_BYTES || (holds && in.getLong(at) < 0)) {
+        throw new MalformedException("a key that is too long, or a negative version");
       }
+      at += (holds ? Long.BYTES : 0) + (head & KEY_LENGTH);
     }
-    return asks;
+    return new AskBatch(count, in.readerIndex(at), start);
   }
 }

@@ -11,13 +11,16 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.AnswerBatch.Kind;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.Chars;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
+import net.jqwik.api.constraints.StringLength;
 
 final class ReadCodecsTest {
   private static final Codec<CacheMessage> CODEC = CacheMessage.PROTOCOL.codec();
@@ -34,6 +37,38 @@ final class ReadCodecsTest {
     assertThat(got.keys()).containsExactly(Key.wrap(key), longest);
     assertThat(List.of(got.heldVersion(0), got.heldVersion(1))).containsExactly(held, 0L);
     assertThat(List.of(got.wantsLease(0), got.wantsLease(1))).containsExactly(lease, !lease);
+  }
+
+  @Property
+  void keysInAFrameGetThePositionsAndHashesOfKeys(
+      @ForAll List<@Chars({'{', '}', 'a', 'b'}) @StringLength(max = 30) String> names) {
+    List<Key> keys = names.stream().map(Key::of).toList();
+    AskBatch sent = new AskBatch(0);
+    keys.forEach(key -> sent.add(key, key.length() % 3, key.length() % 2 == 0));
+    AskTable table = new AskTable();
+
+    AskBatch.CODEC.decode(AskBatch.CODEC.encode(sent)).copyTo(table);
+
+    assertThat(table.size()).isEqualTo(keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      assertThat(table.copyKey(i)).isEqualTo(keys.get(i));
+      assertThat(table.position(i)).isEqualTo(keys.get(i).position());
+      assertThat(table.hash(i)).isEqualTo(keys.get(i).hashCode());
+      assertThat(table.heldVersion(i)).isEqualTo(sent.heldVersion(i));
+      assertThat(table.wantsLease(i)).isEqualTo(sent.wantsLease(i));
+    }
+  }
+
+  @Example
+  void aReadThatIsKeptOutlivesItsFrame() {
+    byte[] frame = AskBatch.CODEC.encode(new AskBatch(1).add(Key.of("k"), 7, true).markRetried());
+    AskBatch got = AskBatch.CODEC.decode(frame);
+
+    got.keep();
+    Arrays.fill(frame, (byte) 0);
+
+    assertThat(got.keys()).containsExactly(Key.of("k"));
+    assertThat(got.isRetried(0)).isTrue();
   }
 
   @Property

@@ -125,7 +125,7 @@ final class LocalReads {
       if (i >= fetched.length || fetched[i] == null) {
         sought++;
         long place = hits.locate(keys, i);
-        if (place != NOWHERE && hits.sinceNanos(keys.get(i), place) - startNanos <= 0) {
+        if (place != NOWHERE && hits.sinceNanos(keys.get(i).position(), place) - startNanos <= 0) {
           local.set(i, cache.entries().at(place));
           found++;
         }

@@ -94,7 +94,7 @@ final class Hints {
    */
   private boolean needsCheck(Entry entry) {
     Tenure tenure = shard.unbrokenTenureAt(entry.position());
-    if (tenure == null || Hits.belongsTo(entry, tenure)) {
+    if (tenure == null || Hits.belongsTo(entry, tenure.id())) {
       return false;
     }
     Arrival arrival = shard.transfers().arrivalLabelled(entry.tenureId());
@@ -252,6 +252,7 @@ final class Hints {
   }
 
   private boolean isCurrent(Entry entry) {
-    return Hits.belongsTo(entry, shard.ownership().tenureAt(entry.position()));
+    Tenure tenure = shard.ownership().tenureAt(entry.position());
+    return tenure != null && Hits.belongsTo(entry, tenure.id());
   }
 }

@@ -3,9 +3,8 @@ package dev.rangefence.cache.keys;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
-import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
+import dev.rangefence.protocol.AskTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,7 @@ public final class Hits implements AutoCloseable {
   private final Entries entries;
   private final Lease lease;
   private final int pin;
-  private final Guesses guesses = Guesses.fresh();
+  private final Lookups lookups = Lookups.fresh();
 
   Hits(Shared shared) {
     this.shared = shared;
@@ -33,11 +32,12 @@ public final class Hits implements AutoCloseable {
    * next. Give every call the same list, and begin no other query on this thread in between.
    */
   public long locate(List<Key> keys, int index) {
-    Key key = keys.get(index);
-    if (keys.size() == 1) {
-      return locate(key);
-    }
-    return used(shared.vouchFor(key, entries.confirm(key, guesses.placeOf(keys, index, shared))));
+    return keys.size() == 1 ? locate(keys.get(index)) : used(lookups.placeOf(keys, index, shared));
+  }
+
+  /** The same for the keys of a request. */
+  public long locate(AskTable keys, int index) {
+    return used(lookups.placeOf(keys, index, shared));
   }
 
   /** Returns what is known of the key in the tenure that still holds it, if anything. */
@@ -58,23 +58,22 @@ public final class Hits implements AutoCloseable {
   }
 
   /**
-   * Since when the key has been as it was just {@linkplain #locate located} (S1). All that is found
+   * Since when a key has been as it was just {@linkplain #locate located} (S1). All that is found
    * after an instant, and has been so since before it, was storage's latest at that instant (S3).
    */
-  public long sinceNanos(Key key, long place) {
+  public long sinceNanos(long position, long place) {
     return place == Entries.ABSENT
-        ? shared.keySets().absentSinceNanos(key)
+        ? shared.keySets().absentSinceNanos(position)
         : entries.at(place).sinceNanos();
   }
 
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */
-  public boolean mayLease(Key key, Version version) {
-    Tenure tenure = shared.ownership().tenureAt(key.position());
-    Entry entry = shared.find(key);
-    return entry != null
-        && tenure != null
-        && entry.version().equals(version)
-        && tenure.phaseAt(key.position()) == Tenure.Phase.SERVING;
+  public boolean mayLease(AskTable keys, int index, long version) {
+    long position = keys.position(index);
+    long place = shared.vouchFor(position, keys.hash(index), entries.locate(keys, index));
+    return place != Entries.NOWHERE
+        && entries.at(place).versionValue() == version
+        && shared.ownership().isServing(position);
   }
 
   /** Ask after the lookups: the process may pause between the two. */
@@ -87,7 +86,7 @@ public final class Hits implements AutoCloseable {
     entries.unpin(pin);
   }
 
-  static boolean belongsTo(Entry entry, @Nullable Tenure tenure) {
-    return tenure != null && tenure.id() == entry.tenureId();
+  static boolean belongsTo(Entry entry, long tenureId) {
+    return tenureId == entry.tenureId();
   }
 }

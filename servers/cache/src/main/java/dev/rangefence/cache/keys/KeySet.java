@@ -5,6 +5,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hashes of all keys that may have a value, in one part of one slice, in one tenure. One thread
@@ -15,25 +16,20 @@ final class KeySet {
   private static final int MIN_SLOTS = 8;
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
-  // Bare numbers, since each further object would be one more miss in the processor's cache.
-  private final long first;
-  private final long last;
-  private final long tenureId;
-
+  private final Interval part;
   private final Tenure tenure;
   private volatile int[] hashes = new int[MIN_SLOTS];
   private volatile boolean complete;
   private int size;
+  private Runnable onNewTable = () -> {};
 
   KeySet(Interval part, Tenure tenure) {
-    this.first = part.first();
-    this.last = part.last();
-    this.tenureId = tenure.id();
+    this.part = part;
     this.tenure = tenure;
   }
 
   Interval part() {
-    return new Interval(first, last);
+    return part;
   }
 
   Tenure tenure() {
@@ -41,16 +37,26 @@ final class KeySet {
   }
 
   boolean covers(KeySet other) {
-    return tenureId == other.tenureId && part().contains(other.part());
+    return tenure.id() == other.tenure.id() && part.contains(other.part);
   }
 
-  /** Whether {@code key} certainly has no value, given that {@code current} is its tenure. */
-  boolean rulesOut(Key key, Tenure current) {
-    if (!complete || current.id() != tenureId || !part().contains(key.position())) {
-      return false;
-    }
-    int[] table = hashes;
-    int hash = hashOf(key.hashCode());
+  /** Tells {@code listener} whenever {@link #completeTable} has changed. */
+  void watch(Runnable listener) {
+    onNewTable = listener;
+  }
+
+  /** Null until the set is complete. The caller must not change it. */
+  int @Nullable [] completeTable() {
+    return complete ? hashes : null;
+  }
+
+  /** Whether a key certainly has no value, given the id of its tenure. */
+  boolean rulesOut(long position, int keyHash, long tenureId) {
+    return complete && tenure.id() == tenureId && part.contains(position) && lacks(hashes, keyHash);
+  }
+
+  static boolean lacks(int[] table, int keyHash) {
+    int hash = hashOf(keyHash);
     int mask = table.length - 1;
     for (int at = hash & mask; ; at = (at + 1) & mask) {
       int found = (int) SLOT.getVolatile(table, at);
@@ -60,10 +66,9 @@ final class KeySet {
     }
   }
 
-  /** Loads the slot at which the search for {@code key} would start. */
-  int touch(Key key) {
-    int[] table = hashes;
-    return table[hashOf(key.hashCode()) & (table.length - 1)];
+  /** Loads the slot at which the search for a key would start. */
+  static int touch(int[] table, int keyHash) {
+    return table[hashOf(keyHash) & (table.length - 1)];
   }
 
   void add(Key key) {
@@ -81,6 +86,7 @@ final class KeySet {
         }
       }
       hashes = larger;
+      onNewTable.run();
     }
   }
 
@@ -121,6 +127,7 @@ final class KeySet {
   /** The scan of storage has ended, or the last owner's set has been inherited. */
   void complete() {
     complete = true;
+    onNewTable.run();
   }
 
   boolean isComplete() {

@@ -135,7 +135,8 @@ final class KeyState {
     shard.hints().willWrite(key);
     Entry entry = shard.entries().find(key);
     mark =
-        new Mark(shard, this, entry != null && Hits.belongsTo(entry, tenure) ? entry : null, next);
+        new Mark(
+            shard, this, entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null, next);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();

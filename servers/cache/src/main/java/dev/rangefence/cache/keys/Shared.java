@@ -5,7 +5,6 @@ import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Ownership;
-import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.cache.stats.Latencies;
 import dev.rangefence.cache.stats.ReadSamples;
@@ -40,18 +39,19 @@ public record Shared(
    * tenure is looked at last.
    */
   long locate(Key key) {
-    return vouchFor(key, entries.locate(key));
+    return vouchFor(key.position(), key.hashCode(), entries.locate(key));
   }
 
   /** The same, given the {@code place} that the index has just given for the key. */
-  long vouchFor(Key key, long place) {
-    Tenure tenure = ownership.tenureAt(key.position());
-    if (tenure == null) {
+  long vouchFor(long position, int hash, long place) {
+    long tenureId = ownership.unbrokenTenureIdAt(position);
+    if (tenureId == 0) {
       return Entries.NOWHERE;
-    } else if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), tenure)) {
+    } else if (place != Entries.NOWHERE && Hits.belongsTo(entries.at(place), tenureId)) {
       return place;
     }
-    return keySets.ruleOut(key, tenure) && tenure.isUnbroken(key.position())
+    return keySets.ruleOut(position, hash, tenureId)
+            && ownership.unbrokenTenureIdAt(position) == tenureId
         ? Entries.ABSENT
         : Entries.NOWHERE;
   }

@@ -2,7 +2,6 @@ package dev.rangefence.cache.leases;
 
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Loop;
@@ -76,12 +75,12 @@ public final class ReadLeaseHolder {
   }
 
   /**
-   * Lists this holder for {@code key}. If that succeeds, the caller checks that its value is still
+   * Lists this holder for a key. If that succeeds, the caller checks that its value is still
    * current, and sends the grant in this same turn of the loop (R3).
    */
-  public boolean register(Key key) {
-    long id = ReadLeases.idOf(key);
-    Grant grant = isBarred(loop.clock().nanos()) ? Grant.REFUSED : table.add(id, this);
+  public boolean register(long position, int hash, long nowNanos) {
+    long id = ReadLeases.idAt(position, hash);
+    Grant grant = isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
     if (grant == Grant.REFUSED) {
       return false;
     } else if (grant != Grant.ALREADY_HELD) {

@@ -128,7 +128,11 @@ public final class ReadLeases {
   }
 
   static long idOf(Key key) {
-    return idOf(Slices.of(key.position()), key.hashCode());
+    return idAt(key.position(), key.hashCode());
+  }
+
+  static long idAt(long position, int hash) {
+    return idOf(Slices.of(position), hash);
   }
 
   private static long idOf(int slice, int hash) {

@@ -3,6 +3,7 @@ package dev.rangefence.cache.memory;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Touch;
+import dev.rangefence.protocol.AskTable;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.ArrayList;
@@ -82,22 +83,21 @@ public final class Entries {
     return index.locate(key);
   }
 
+  public long locate(AskTable keys, int index) {
+    return this.index.locate(keys, index);
+  }
+
   /** The entry at a place other than {@link #NOWHERE}. A place is good as long as its entry. */
   public Entry at(long place) {
     return index.entryOf(place);
   }
 
   /**
-   * Finds the first {@code count} keys' likely places, and loads the entries there, in stages whose
-   * loads overlap (see {@link Touch}). A guess may be another key's place: {@link #confirm} it.
+   * Locates {@code count} keys from {@code first} on, and loads their entries, in stages whose
+   * loads overlap (see {@link Touch}).
    */
-  public void guess(Key[] keys, int count, long[] places) {
-    index.guess(keys, count, places);
-  }
-
-  /** What {@link #locate} would have given at some moment since {@code guess} was made. */
-  public long confirm(Key key, long guess) {
-    return index.confirm(key, guess);
+  public void locateAll(AskTable keys, int first, int count, long[] places) {
+    index.locateAll(keys, first, count, places);
   }
 
   /**

@@ -4,15 +4,18 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
+import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.protocol.AnswerBatch;
 import io.netty.buffer.ByteBuf;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +42,22 @@ public final class Entry implements Payload.OffHeap {
    */
   private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
+  private static final ValueLayout.OfLong WIRE_LONG = JAVA_LONG_UNALIGNED.withOrder(BIG_ENDIAN);
+  private static final ValueLayout.OfInt WIRE_INT = JAVA_INT_UNALIGNED.withOrder(BIG_ENDIAN);
+
+  private static final int TENURE = 0;
+  private static final int SINCE = 8;
+  private static final int POSITION = 16;
+  private static final int HASH = 24;
+  private static final int KEY_LENGTH = 28;
+  private static final int USES = 30;
+  private static final int REMOVED = 31;
+  private static final int KEY = 32;
+
+  // After the key comes the answer as it is sent.
   private static final int VERSION = 0;
-  private static final int TENURE = 8;
-  private static final int SINCE = 16;
-  private static final int POSITION = 24;
-  private static final int HASH = 32;
-  private static final int VALUE_LENGTH = 36;
-  private static final int KEY_LENGTH = 40;
-  private static final int USES = 42;
-  private static final int REMOVED = 43;
-  private static final int KEY = 44;
+  private static final int VALUE_LENGTH = 8;
+  private static final int VALUE = 12;
 
   private final long address;
   private final int segmentId;
@@ -68,16 +77,16 @@ public final class Entry implements Payload.OffHeap {
   }
 
   static int size(int keyLength, int valueLength) {
-    return (KEY + keyLength + valueLength + ALIGNMENT - 1) & -ALIGNMENT;
+    return (KEY + keyLength + VALUE + valueLength + ALIGNMENT - 1) & -ALIGNMENT;
   }
 
   void write(Key key, Version version, Bytes value, long sinceNanos, long tenureId, int uses) {
     MEMORY.set(JAVA_LONG_UNALIGNED, address + SINCE, sinceNanos);
-    MEMORY.set(JAVA_LONG_UNALIGNED, address + VERSION, version.value());
     MEMORY.set(JAVA_LONG_UNALIGNED, address + POSITION, key.position());
     MEMORY.set(JAVA_INT_UNALIGNED, address + HASH, key.hashCode());
-    MEMORY.set(JAVA_INT_UNALIGNED, address + VALUE_LENGTH, value.length());
     MEMORY.set(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH, (short) key.length());
+    MEMORY.set(WIRE_LONG, answerAddress() + VERSION, version.value());
+    MEMORY.set(WIRE_INT, answerAddress() + VALUE_LENGTH, value.length());
     MEMORY.set(JAVA_BYTE, address + REMOVED, (byte) 0);
     setTenureId(tenureId);
     setUses(uses);
@@ -91,7 +100,11 @@ public final class Entry implements Payload.OffHeap {
 
   /** {@link Version#ABSENT} records that the key has no value. */
   public Version version() {
-    return new Version(MEMORY.get(JAVA_LONG_UNALIGNED, address + VERSION));
+    return new Version(versionValue());
+  }
+
+  public long versionValue() {
+    return MEMORY.get(WIRE_LONG, answerAddress() + VERSION);
   }
 
   /** A time, on this server's clock, by which this had become storage's latest (S1). */
@@ -136,7 +149,17 @@ public final class Entry implements Payload.OffHeap {
 
   /** Where the value lies in the process's memory. */
   public long valueAddress() {
+    return answerAddress() + VALUE;
+  }
+
+  /** What {@link #writeAnswer} takes. */
+  public long answerAddress() {
     return address + KEY + keyLength();
+  }
+
+  /** Appends an entry's version, length and value, as an {@link AnswerBatch} has them. */
+  public static void writeAnswer(long answerAddress, ByteBuf out) {
+    write(answerAddress, VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH), out);
   }
 
   /** The value where it lies, read-only. */
@@ -146,18 +169,21 @@ public final class Entry implements Payload.OffHeap {
 
   @Override
   public int length() {
-    return MEMORY.get(JAVA_INT_UNALIGNED, address + VALUE_LENGTH);
+    return MEMORY.get(WIRE_INT, answerAddress() + VALUE_LENGTH);
   }
 
   @Override
   public void writeTo(ByteBuf out) {
-    int length = length();
+    write(valueAddress(), length(), out);
+  }
+
+  private static void write(long from, int length, ByteBuf out) {
     if (out.ensureWritable(length).hasMemoryAddress()) {
       int at = out.writerIndex();
-      MemorySegment.copy(MEMORY, valueAddress(), MEMORY, out.memoryAddress() + at, length);
+      MemorySegment.copy(MEMORY, from, MEMORY, out.memoryAddress() + at, length);
       out.writerIndex(at + length);
     } else {
-      out.writeBytes(value().asByteBuffer());
+      out.writeBytes(MEMORY.asSlice(from, length).asByteBuffer());
     }
   }
 
@@ -171,22 +197,28 @@ public final class Entry implements Payload.OffHeap {
   }
 
   /** Static, as it is too large to inline, and would force each entry onto the heap. */
-  static boolean hasKey(long address, Key key) {
-    byte[] wanted = Raw.array(key);
-    if (MEMORY.get(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH) != wanted.length) {
+  static boolean hasKey(long address, byte[] array, int offset, int length) {
+    if (MEMORY.get(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH) != length) {
       return false;
     }
-    MemorySegment words = MemorySegment.ofArray(wanted);
     long difference = 0;
-    int at = 0;
-    for (; at <= wanted.length - Long.BYTES; at += Long.BYTES) {
-      difference |=
-          MEMORY.get(JAVA_LONG_UNALIGNED, address + KEY + at) ^ words.get(JAVA_LONG_UNALIGNED, at);
-    }
-    for (; at < wanted.length; at++) {
-      difference |= MEMORY.get(JAVA_BYTE, address + KEY + at) ^ wanted[at];
+    if (length < Long.BYTES) {
+      for (int at = 0; at < length; at++) {
+        difference |= MEMORY.get(JAVA_BYTE, address + KEY + at) ^ array[offset + at];
+      }
+    } else {
+      int last = length - Long.BYTES; // The last word may overlap the one before it.
+      difference = wordsDiffer(address + KEY + last, array, offset + last);
+      for (int at = 0; at < last; at += Long.BYTES) {
+        difference |= wordsDiffer(address + KEY + at, array, offset + at);
+      }
     }
     return difference == 0;
+  }
+
+  private static long wordsDiffer(long address, byte[] array, int offset) {
+    return MEMORY.get(JAVA_LONG_UNALIGNED, address)
+        ^ MemorySegment.ofArray(array).get(JAVA_LONG_UNALIGNED, offset);
   }
 
   int segmentId() {

@@ -3,7 +3,9 @@ package dev.rangefence.cache.memory;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.internal.Touch;
+import dev.rangefence.protocol.AskTable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -43,7 +45,7 @@ final class Index {
 
   private final AtomicReferenceArray<long[]> tables = new AtomicReferenceArray<>(Slices.COUNT);
 
-  /** Each table's length less one, which spares {@link #guess} a wait. It may lag behind. */
+  /** Each table's length less one, which spares {@link #locateAll} a wait. It may lag behind. */
   private final int[] masks = new int[Slices.COUNT];
 
   private final int[] counts = new int[Slices.COUNT];
@@ -64,25 +66,39 @@ final class Index {
 
   /** Returns what the key's slot holds, or 0. */
   long locate(Key key) {
-    long[] table = tables.get(Slices.of(key.position()));
+    return locate(key.position(), key.hashCode(), Raw.array(key), 0, key.length());
+  }
+
+  long locate(AskTable keys, int index) {
+    return locate(
+        keys.position(index),
+        keys.hash(index),
+        keys.bytes(),
+        keys.offset(index),
+        keys.length(index));
+  }
+
+  private long locate(long position, int keyHash, byte[] array, int offset, int length) {
+    long[] table = tables.get(Slices.of(position));
     int mask = table.length - 1;
-    int hash = hashBits(key.hashCode());
+    int hash = hashBits(keyHash);
     for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getVolatile(table, at);
-      if (slot == 0 || (hashOf(slot) == hash && Entry.hasKey(addressOf(slot), key))) {
+      if (slot == 0
+          || (hashOf(slot) == hash && Entry.hasKey(addressOf(slot), array, offset, length))) {
         return slot;
       }
     }
   }
 
   /**
-   * See {@link Entries#guess}. The loops that wait for memory are short and have no branch that
+   * See {@link Entries#locateAll}. The loops that wait for memory are short and have no branch that
    * depends on what they load, so that the processor runs many of their turns at once.
    */
-  void guess(Key[] keys, int count, long[] places) {
+  void locateAll(AskTable keys, int first, int count, long[] places) {
     for (int i = 0; i < count; i++) {
-      int slice = Slices.of(keys[i].position());
-      int home = home(hashBits(keys[i].hashCode()), masks[slice]);
+      int slice = Slices.of(keys.position(first + i));
+      int home = home(hashBits(keys.hash(first + i)), masks[slice]);
       places[i] = ((long) slice << Integer.SIZE) | home;
     }
     long touched = 0;
@@ -91,23 +107,27 @@ final class Index {
       touched += (int) places[i] < table.length ? table[(int) places[i]] : 0;
     }
     for (int i = 0; i < count; i++) {
-      places[i] = guess(keys[i]);
+      places[i] = guess(keys.position(first + i), keys.hash(first + i));
     }
     for (int i = 0; i < count; i++) {
       touched += Entry.touch(addressOf(places[i])); // An empty slot leads to the absent entry.
     }
     Touch.keep(touched);
-  }
-
-  long confirm(Key key, long guess) {
-    return guess == 0 || Entry.hasKey(addressOf(guess), key) ? guess : locate(key);
+    byte[] array = keys.bytes();
+    for (int i = 0; i < count; i++) {
+      int index = first + i;
+      if (places[i] != 0
+          && !Entry.hasKey(addressOf(places[i]), array, keys.offset(index), keys.length(index))) {
+        places[i] = locate(keys, index);
+      }
+    }
   }
 
   /** As {@link #locate}, but by the hash alone, so that it reads no entry. */
-  private long guess(Key key) {
-    long[] table = tables.get(Slices.of(key.position()));
+  private long guess(long position, int keyHash) {
+    long[] table = tables.get(Slices.of(position));
     int mask = table.length - 1;
-    int hash = hashBits(key.hashCode());
+    int hash = hashBits(keyHash);
     for (int at = home(hash, mask); ; at = (at + 1) & mask) {
       long slot = (long) SLOT.getVolatile(table, at);
       if (slot == 0 || hashOf(slot) == hash) {

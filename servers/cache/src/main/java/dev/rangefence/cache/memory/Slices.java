@@ -20,6 +20,12 @@ public final class Slices {
     return (int) ((position ^ Long.MIN_VALUE) >>> SHIFT);
   }
 
+  /** Whether {@code interval} has all of the slice that it starts in. */
+  public static boolean isWhole(Interval interval) {
+    long inSlice = (1L << SHIFT) - 1;
+    return (interval.first() & inSlice) == 0 && interval.last() >= interval.first() + inSlice;
+  }
+
   /** Cuts {@code interval} wherever a slice ends. */
   public static List<Interval> cut(Interval interval) {
     List<Interval> parts = new ArrayList<>();

@@ -77,6 +77,12 @@ final class HeldTenure implements Tenure {
     return guardedSinceNanos;
   }
 
+  boolean servesAll(Interval window) {
+    List<Span<Phase>> spans = phases.spans(window);
+    return phases.gaps(window).isEmpty()
+        && spans.stream().allMatch(s -> s.value() == Phase.SERVING);
+  }
+
   List<Interval> unbrokenIn(Interval window) {
     return phases.spans(window).stream()
         .map(Span::interval)

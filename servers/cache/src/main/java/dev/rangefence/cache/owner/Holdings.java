@@ -80,6 +80,10 @@ final class Holdings implements GuardInstaller.Listener {
     return tenures.at(position);
   }
 
+  long servingWholeSlice(long position) {
+    return tenures.servingWholeSlice(position);
+  }
+
   /** For any thread. */
   @Nullable Interval rangeAt(long position) {
     HeldRange range = ranges.get(position);

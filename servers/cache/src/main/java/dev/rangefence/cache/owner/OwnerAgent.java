@@ -170,6 +170,17 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public long unbrokenTenureIdAt(long position) {
+    long id = holdings.servingWholeSlice(position);
+    return id != 0 ? id : Ownership.super.unbrokenTenureIdAt(position);
+  }
+
+  @Override
+  public boolean isServing(long position) {
+    return holdings.servingWholeSlice(position) != 0 || Ownership.super.isServing(position);
+  }
+
+  @Override
   public @Nullable Version nextVersion(Tenure tenure, long position) {
     return holdings.nextVersion(tenure, position);
   }

@@ -27,6 +27,17 @@ public interface Ownership extends AutoCloseable {
   /** The tenure at {@code position}, or null if it has ended or there never was one. */
   @Nullable Tenure tenureAt(long position);
 
+  /** The id of the tenure that is {@linkplain Tenure#isUnbroken unbroken} there, or 0. */
+  default long unbrokenTenureIdAt(long position) {
+    Tenure tenure = tenureAt(position);
+    return tenure != null && tenure.isUnbroken(position) ? tenure.id() : 0;
+  }
+
+  default boolean isServing(long position) {
+    Tenure tenure = tenureAt(position);
+    return tenure != null && tenure.phaseAt(position) == Tenure.Phase.SERVING;
+  }
+
   /**
    * Returns a version above every one given to {@code position} before (G5). Returns null if no
    * write may be sent now: the tenure is not serving, the lease has lapsed (L4), or a fresh token

@@ -1,11 +1,13 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.protocol.map.PositionTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,31 @@ import org.jspecify.annotations.Nullable;
 final class Tenures {
   private volatile PositionTable<HeldTenure> table = PositionTable.empty();
   private long lastId;
+
+  /** Set after a slice's positions have begun to serve, and cleared before any of them stops. */
+  private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
+
+  /**
+   * The id of the tenure that serves all of the position's slice, or 0 if {@link #at} must be
+   * asked. Nearly every hit gets its answer here, without waiting for a tenure to come from memory.
+   */
+  long servingWholeSlice(long position) {
+    return servingBySlice.get(Slices.of(position));
+  }
+
+  private void noteServing(Interval part, HeldTenure tenure) {
+    for (Interval slice : Slices.cut(part)) {
+      if (Slices.isWhole(slice) && tenure.servesAll(slice)) {
+        servingBySlice.set(Slices.of(slice.first()), tenure.id());
+      }
+    }
+  }
+
+  private void forgetServing(Interval interval) {
+    for (int slice = Slices.of(interval.first()); slice <= Slices.of(interval.last()); slice++) {
+      servingBySlice.set(slice, 0);
+    }
+  }
 
   @Nullable Tenure at(long position) {
     return table.get(position);
@@ -35,10 +62,12 @@ final class Tenures {
   boolean guarded(Interval interval, long nowNanos) {
     boolean[] began = {false};
     table.forEach(interval, (part, tenure) -> began[0] |= tenure.guarded(part, nowNanos));
+    table.forEach(interval, this::noteServing);
     return began[0];
   }
 
   void advance(Interval interval, Phase from, Phase to) {
+    forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
   }
 
@@ -69,6 +98,7 @@ final class Tenures {
     if (table.values(interval).isEmpty()) {
       return false;
     }
+    forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.end(part));
     table = table.with(interval, null);
     return true;

@@ -10,10 +10,10 @@ import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
@@ -22,7 +22,6 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 
 /**
@@ -43,6 +42,13 @@ final class ReadCall {
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
   private static final int MISSES_WHEN_SLOW = 2;
 
+  /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
+  private record Scratch(AskTable keys, AnswerBatch answers) {}
+
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(
+          () -> new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer)));
+
   private final ClientSession session;
   private final Shared shared;
   private final Link<CacheMessage> link;
@@ -52,6 +58,9 @@ final class ReadCall {
   private final BitSet toLookUp;
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
+  private int nextSample;
+  private int unchanged;
+  private int leasesGranted;
   private boolean awaitingRoom;
   private boolean replied;
   private boolean timed;
@@ -71,12 +80,9 @@ final class ReadCall {
   void start() {
     int size = asks.size();
     shared.counters().add(Count.READS, size);
-    int firstSample = link.loop().random().nextInt(SAMPLE_ONE_IN);
-    timed = firstSample == 0;
+    nextSample = link.loop().random().nextInt(SAMPLE_ONE_IN);
+    timed = nextSample == 0;
     startNanos = shared.clock().nanos();
-    for (int i = firstSample; i < size; i += SAMPLE_ONE_IN) {
-      shared.samples().record(asks.key(i), SAMPLE_ONE_IN);
-    }
     toLookUp.set(0, size);
     resume();
   }
@@ -117,6 +123,7 @@ final class ReadCall {
   /** A read that cannot be answered at once keeps all of its keys on the heap until it is. */
   private boolean mayWait() {
     if (heldBytes == 0) {
+      asks.keep();
       long bytes = 0;
       for (int i = 0; i < asks.size(); i++) {
         bytes += asks.key(i).length() + OVERHEAD_BYTES_PER_KEY;
@@ -128,30 +135,41 @@ final class ReadCall {
 
   private void sendFrame() {
     int frameBytes = link.hasRoomFor(FRAME_BYTES) ? FRAME_BYTES : SCARCE_FRAME_BYTES;
-    AnswerBatch answers = new AnswerBatch(toLookUp.cardinality());
+    Scratch scratch = SCRATCH.get();
+    AskTable keys = scratch.keys();
+    AnswerBatch answers = scratch.answers().clear();
+    asks.copyTo(keys);
+    for (; nextSample < keys.size(); nextSample += SAMPLE_ONE_IN) {
+      shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
+    }
     BitSet misses = new BitSet();
     int missCount = 0;
     long instantNanos = shared.clock().nanos();
     try (Hits hits = shared.hits()) {
       int bytes = 0;
       int index = toLookUp.nextSetBit(0);
-      List<Key> keys = asks.keys();
       while (index >= 0 && bytes < frameBytes && missesOut + missCount < missesAllowed) {
-        toLookUp.clear(index);
-        Key key = asks.key(index);
         long place = hits.locate(keys, index);
-        long sinceNanos = place == Entries.NOWHERE ? 0 : hits.sinceNanos(key, place);
+        long sinceNanos =
+            place == Entries.NOWHERE ? 0 : hits.sinceNanos(keys.position(index), place);
         // S3: an entry that another loop made after the frame's instant goes the way of a miss.
         if (place == Entries.NOWHERE || sinceNanos - instantNanos > 0) {
           misses.set(index);
           missCount++;
         } else {
           Entry entry = shared.entries().at(place);
+          long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
-          bytes += answer(answers, index, entry.version(), entry, ageNanos, hits);
+          boolean leased = keys.wantsLease(index) && grantLease(keys, index, version, hits);
+          if (!answerWithNoValue(
+              answers, index, keys.heldVersion(index), version, entry.length(), leased, ageNanos)) {
+            answers.foundReady(index, leased, ageNanos, version, entry.answerAddress());
+            bytes += entry.length();
+          }
         }
-        index = toLookUp.nextSetBit(index);
+        index = toLookUp.nextSetBit(index + 1);
       }
+      toLookUp.clear(0, index < 0 ? keys.size() : index);
       long leaseNanosLeft = hits.leaseNanosLeft();
       if (leaseNanosLeft <= 0) {
         for (int row = 0; row < answers.size(); row++) {
@@ -167,34 +185,36 @@ final class ReadCall {
     }
   }
 
-  /** Adds one answer, and returns how many bytes of value it carries. */
-  private int answer(
-      AnswerBatch answers, int index, Version version, Payload value, long ageNanos, Hits hits) {
-    boolean leased = asks.wantsLease(index) && grantLease(asks.key(index), version, hits);
-    if (version.isAbsent()) {
+  /** Adds the answer and returns true, unless its value has to be sent. */
+  private boolean answerWithNoValue(
+      AnswerBatch answers,
+      int index,
+      long held,
+      long version,
+      int length,
+      boolean leased,
+      long ageNanos) {
+    if (version == Version.ABSENT.value()) {
       answers.absent(index, leased, ageNanos);
-      return 0;
-    } else if (version.value() == asks.heldVersion(index)) {
-      shared.counters().add(Count.UNCHANGED);
+    } else if (version == held) {
+      unchanged++;
       answers.unchanged(index, leased, ageNanos);
-      return 0;
-    }
-    if (!link.hasRoomFor(value.length())) {
+    } else if (!link.hasRoomFor(length)) {
       shared.counters().add(Count.SHED);
       answers.declined(index, Refusal.OVERLOADED);
-      return 0;
+    } else {
+      return false;
     }
-    answers.found(index, leased, ageNanos, version.value(), value);
-    return value.length();
+    return true;
   }
 
   /** The second look is the one that counts: a write may have come and gone before registering. */
-  private boolean grantLease(Key key, Version version, Hits hits) {
+  private boolean grantLease(AskTable keys, int row, long version, Hits hits) {
     boolean granted =
-        hits.mayLease(key, version)
-            && session.holder().register(key)
-            && hits.mayLease(key, version);
-    shared.counters().add(Count.LEASES_GRANTED, granted ? 1 : 0);
+        hits.mayLease(keys, row, version)
+            && session.holder().register(keys.position(row), keys.hash(row), startNanos)
+            && hits.mayLease(keys, row, version);
+    leasesGranted += granted ? 1 : 0;
     return granted;
   }
 
@@ -226,6 +246,10 @@ final class ReadCall {
   /** A grant counts only together with the lease time in its frame, which may be none. */
   private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft, long trace) {
     replied = true;
+    shared.counters().add(Count.UNCHANGED, unchanged);
+    shared.counters().add(Count.LEASES_GRANTED, leasesGranted);
+    unchanged = 0;
+    leasesGranted = 0;
     link.send(
         call,
         new Reply.Answers(
@@ -291,9 +315,21 @@ final class ReadCall {
       Bytes value = Objects.requireNonNullElse(stored.value(), Bytes.EMPTY);
       AnswerBatch one = new AnswerBatch(1);
       try (Hits hits = shared.hits()) {
-        answer(one, index, stored.version(), value, ageNanos, hits);
+        long version = stored.version().value();
+        boolean leased = asks.wantsLease(index) && grantLease(alone(), 0, version, hits);
+        if (!answerWithNoValue(
+            one, index, asks.heldVersion(index), version, value.length(), leased, ageNanos)) {
+          one.found(index, leased, ageNanos, version, value);
+        }
         send(one, false, hits.leaseNanosLeft(), trace());
       }
+    }
+
+    private AskTable alone() {
+      AskTable table = SCRATCH.get().keys();
+      table.clear();
+      table.add(key(), 0, true);
+      return table;
     }
 
     void done() {

@@ -19,6 +19,7 @@ public final class PausedReader {
   }
 
   public boolean rulesOut(Key key) {
-    return Arrays.stream(sets).anyMatch(set -> set.rulesOut(key, tenure));
+    return Arrays.stream(sets)
+        .anyMatch(set -> set.rulesOut(key.position(), key.hashCode(), tenure.id()));
   }
 }

@@ -36,7 +36,7 @@ final class LeaseRacesTest {
     ReadLeases table = new ReadLeases(1 << 20);
     Races.HeldLoop loop = new Races.HeldLoop();
     ReadLeaseHolder holder = new ReadLeaseHolder(table, new IdleLink(loop), new Counters());
-    holder.register(KEY);
+    holder.register(KEY.position(), KEY.hashCode(), loop.clock().nanos());
 
     table.tenureEnded(Interval.ALL);
 
