@@ -92,7 +92,7 @@ groups:
         annotations: {summary: "The certificate of {{ $labels.node }} runs out within 30 days"}
 
       - alert: BackupOld
-        expr: time() - max by (cluster) (max_over_time(rangefence_storage_backup_timestamp_seconds[2d])) > 26 * 3600
+        expr: time() - max by (cluster) (rangefence_controller_backup_timestamp_seconds) > 26 * 3600
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.cluster }} has had no whole backup for over a day"}

@@ -243,7 +243,7 @@ class SecurityIT {
     assertThat(logs)
         .containsPattern("Audit - act by user admin .*SetSharder\\[on=true]: Done")
         .containsPattern("Audit - denied to user reader .*SetSharder")
-        .containsPattern("Audit - denied to user reader .*: Write");
+        .containsPattern("Audit - denied to user reader at 127.0.0.1 .*: Write");
   }
 
   @Test
@@ -260,6 +260,7 @@ class SecurityIT {
             Waiting.until(
                 PATIENCE, () -> Web.get(cache.http("/health")).body().contains("runs out at")))
         .isTrue();
+    assertThat(ADMIN.ok("status").out()).contains("problem: cache-1: certificate: it runs out at");
     ADMIN.ok("certs", KEYRING.path());
     CLUSTER.node("cache-3").stop();
     CLUSTER.up();

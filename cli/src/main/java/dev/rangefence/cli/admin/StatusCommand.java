@@ -1,8 +1,6 @@
 package dev.rangefence.cli.admin;
 
 import static dev.rangefence.launcher.Output.label;
-import static java.util.stream.Collectors.counting;
-import static java.util.stream.Collectors.groupingBy;
 
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cluster.ClusterAccess;
@@ -17,10 +15,14 @@ import dev.rangefence.launcher.Output;
 import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,6 +38,7 @@ public final class StatusCommand extends TargetedCommand {
 
   private @Nullable ClusterStatus control;
   private @Nullable StorageOverview storage;
+  private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
   record Node(
@@ -57,6 +60,7 @@ public final class StatusCommand extends TargetedCommand {
       @Nullable Integer unsettled,
       @Nullable Boolean sharder,
       @Nullable String clusterId,
+      @Nullable String lastBackup,
       List<String> problems) {}
 
   @Override
@@ -73,10 +77,12 @@ public final class StatusCommand extends TargetedCommand {
     Integer tablets = storage == null ? null : storage.tablets().size();
     String clusterId = target.access().clusterId().orElse(null);
     List<String> problems =
-        status == null || storage == null ? List.of(problem) : problemsOf(status, storage);
+        status == null || storage == null ? List.of(problem) : problemsOf(nodes, storage);
+    String lastBackup =
+        storage == null ? null : storage.lastBackup().map(Instant::toString).orElse(null);
     Report report =
         status == null
-            ? new Report(nodes, null, tablets, null, null, null, clusterId, problems)
+            ? new Report(nodes, null, tablets, null, null, null, clusterId, lastBackup, problems)
             : new Report(
                 nodes,
                 status.ranges(),
@@ -85,11 +91,15 @@ public final class StatusCommand extends TargetedCommand {
                 status.unsettledRanges(),
                 status.sharderOn(),
                 clusterId,
+                lastBackup,
                 problems);
     if (json) {
       Output.json(report);
     } else {
       print(report);
+      if (storage != null && !storage.groups().isEmpty()) {
+        System.out.println("last backup: " + Objects.requireNonNullElse(lastBackup, "none"));
+      }
       if (storage != null) {
         problems.forEach(each -> System.out.println("problem: " + each));
       }
@@ -99,26 +109,21 @@ public final class StatusCommand extends TargetedCommand {
     }
   }
 
-  /** Storage puts its own zones right. Where controllers run is the operator's choice. */
-  private List<String> problemsOf(ClusterStatus status, StorageOverview overview) {
-    List<String> problems = new ArrayList<>(overview.problems());
-    List<CompletableFuture<String>> zones =
-        status.controllers().stream()
-            .map(at ->
-                target.access().about(at).handle((about, _) -> about == null ? "" : about.zone()))
-            .toList();
-    zones.stream()
-        .map(zone -> zone.completeOnTimeout("", 1, TimeUnit.SECONDS).join())
-        .collect(groupingBy(zone -> zone, counting()))
-        .forEach((zone, count) -> {
-          if (!zone.isEmpty() && 2 * count >= zones.size()) {
-            problems.add(
-                "without zone "
-                    + zone
-                    + " the controllers have no majority: replace some of its "
-                    + count);
-          }
-        });
+  /** Storage's problems, the controllers' zones, and what each node's own health says. */
+  private List<String> problemsOf(List<Node> nodes, StorageOverview overview) {
+    List<String> problems = new ArrayList<>(overview.problems(Instant.now()));
+    StorageOverview.vitalZone(
+            nodes.stream()
+                .filter(node -> node.role().equals(Role.CONTROLLER.label()))
+                .map(node -> Objects.requireNonNullElse(node.zone(), ""))
+                .toList())
+        .ifPresent(
+            zone -> problems.add("without zone " + zone + " the controllers have no majority"));
+    complaints.forEach((node, lines) ->
+        lines.stream()
+            .filter(line -> problems.stream().noneMatch(line::endsWith))
+            .toList()
+            .forEach(line -> problems.add(node + ": " + line)));
     return problems;
   }
 
@@ -137,8 +142,11 @@ public final class StatusCommand extends TargetedCommand {
         .map(node -> {
           Long pid = node.pid().stream().boxed().findFirst().orElse(null);
           String http = node.http("/").toString();
-          return describe(
-              node.name(), node.role(), node.address(), "", pid, node.state().label(), http);
+          NodeState state = node.state();
+          if (state != NodeState.PAUSED && state != NodeState.UNREACHABLE) {
+            complaints.put(node.name(), node.problems());
+          }
+          return describe(node.name(), node.role(), node.address(), "", pid, state.label(), http);
         })
         .toList();
   }
@@ -159,6 +167,10 @@ public final class StatusCommand extends TargetedCommand {
     return target
         .access()
         .about(address)
+        .thenApply(about -> {
+          complaints.put(about.name(), about.problems());
+          return about;
+        })
         .handle((about, _) ->
             about == null
                 ? describe(knownName, role, address, "", null, ifSilent, null)

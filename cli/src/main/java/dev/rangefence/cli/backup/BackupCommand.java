@@ -65,6 +65,18 @@ public final class BackupCommand extends TargetedCommand {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
       Manifest manifest = copyUntilWhole(draft);
       System.out.println("saved " + manifest.describe(draft.number));
+      tellCluster(manifest);
+    }
+  }
+
+  /** The backup is whole either way, so a failure here is not the command's. */
+  private void tellCluster(Manifest manifest) {
+    try {
+      target.storage().noteBackup(Instant.parse(manifest.instant())).join();
+    } catch (CompletionException e) {
+      System.err.println(
+          "the cluster will go on showing an older backup, since "
+              + StorageAdminException.in(e).why());
     }
   }
 
@@ -95,8 +107,8 @@ public final class BackupCommand extends TargetedCommand {
     PartCopier.Source source = new PacedSource(view, bytesPerSecond);
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
-    Manifest manifest = null;
     try {
+      draft.begin();
       Parts.forEach(
           Math.min(MAX_THREADS, 2 * PacedSource.READS_PER_GROUP * overview.groups().size()),
           index -> {
@@ -105,10 +117,9 @@ public final class BackupCommand extends TargetedCommand {
             progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
           });
       progress.report();
-      manifest = draft.finish(instant);
-      return manifest;
+      return draft.finish(instant);
     } finally {
-      view.close(manifest != null).join();
+      view.close().join();
     }
   }
 }

@@ -20,16 +20,19 @@ final class Draft {
   private long advancedNanos = System.nanoTime();
   private long savedNanos = System.nanoTime();
 
-  /** Begins the next backup in {@code folder}, or takes up the last if that is not whole. */
+  /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
     this.folder = folder;
     this.cluster = cluster;
     List<Integer> numbers = folder.numbers();
     int last = numbers.isEmpty() ? 0 : numbers.getLast();
     number = last == 0 || folder.isWhole(last) ? last + 1 : last;
-    Manifest base = baseOf(folder, numbers, cluster);
-    parts = new ArrayList<>(base.parts());
-    folder.saveDraft(number, base);
+    parts = new ArrayList<>(baseOf(folder, numbers, cluster).parts());
+  }
+
+  /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
+  synchronized void begin() throws IOException {
+    folder.saveDraft(number, manifest(""));
   }
 
   synchronized Part part(int index) {

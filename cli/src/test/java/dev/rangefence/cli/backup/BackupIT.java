@@ -61,6 +61,7 @@ final class BackupIT {
       assertThat(new NothingTorn().check(recorder.history()).violations()).isEmpty();
 
       Cli.on(cluster).ok("backup", path);
+      assertThat(Cli.on(cluster).ok("status").out()).containsPattern("last backup: 2\\d{3}-");
       client.put(Key.of("late"), Bytes.wrap(new byte[16 << 20]));
       client.delete(RING.getFirst());
       Cli.on(cluster).ok("backup", path);

@@ -287,7 +287,11 @@ public final class Controller {
     }
     CompletableFuture<AdminMessage> reply = carryOut(request);
     if (!looks && caller.user() != null) {
-      reply.thenAccept(outcome -> Audit.act(caller.describe(), request, outcome));
+      reply.thenAccept(outcome -> {
+        if (!(outcome instanceof AdminMessage.NotLeader)) {
+          Audit.act(caller.describe(), request, outcome);
+        }
+      });
     }
     Timer timeout =
         loop.schedule(

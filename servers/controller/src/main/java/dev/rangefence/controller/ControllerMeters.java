@@ -52,6 +52,12 @@ final class ControllerMeters {
         .register(registry);
   }
 
+  static void watchBackups(MeterRegistry registry, Supplier<StorageOverview> storage) {
+    Gauge.builder(PREFIX + "backup.timestamp.seconds", () -> storage.get().backupMillis() / 1000)
+        .description("On one controller, the instant of the last whole backup, since 1970; else 0")
+        .register(registry);
+  }
+
   void update(ControllerState state, @Nullable Leader leader) {
     figures =
         new Figures(

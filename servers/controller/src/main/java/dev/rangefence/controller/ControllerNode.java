@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -126,8 +127,10 @@ public final class ControllerNode implements RunningNode {
     if (node.placement != null) {
       Placement own = node.placement;
       host.addHealthCheck("placement", () -> own.trouble().filter(_ -> !unfounded.getAsBoolean()));
+      ControllerMeters.watchBackups(host.meters(), node::storage);
     }
-    host.addHealthNote("storage", () -> node.storage().problems().stream().findFirst());
+    host.addHealthNote(
+        "storage", () -> node.storage().problems(Instant.now()).stream().findFirst());
     ControllerMeters.watchStorage(host.meters(), node::storage, node::awaitsOperator);
     host.advertiseCacheServers(node::cacheServers);
     return node;

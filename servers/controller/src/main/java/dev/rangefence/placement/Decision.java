@@ -35,4 +35,7 @@ sealed interface Decision {
   @Tag(6)
   record Witnessed(List<GroupMark> marks, List<String> joined, List<String> left)
       implements Decision {}
+
+  @Tag(7)
+  record NoteBackup(long instantMillis) implements Decision {}
 }

@@ -45,7 +45,7 @@ final class Overviews {
             .toList();
     List<Node> nodes =
         reports.plan.nodes.values().stream().map(node -> describe(node, groups, reports)).toList();
-    return new StorageOverview(nodes, groups, tablets, settled);
+    return new StorageOverview(nodes, groups, tablets, settled, reports.plan.backupMillis());
   }
 
   private static Node describe(Plan.Node node, List<Group> groups, NodeReports reports) {

@@ -48,7 +48,8 @@ final class Plan implements StateMachine<Decision, Boolean> {
       List<TabletRoute> tablets,
       List<Integer> ended,
       List<GroupMark> marks,
-      List<String> witnesses) {}
+      List<String> witnesses,
+      long backupMillis) {}
 
   /** It had no marks, and took any group that it did not list below {@code nextGroup} for ended. */
   private record Format1(
@@ -64,7 +65,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
               .boxed()
               .toList();
       return new Image(
-          FORMAT_VERSION, nextGroup, nodes, groups, tablets, ended, List.of(), List.of());
+          FORMAT_VERSION, nextGroup, nodes, groups, tablets, ended, List.of(), List.of(), 0);
     }
   }
 
@@ -76,6 +77,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
   final Set<String> witnesses = new TreeSet<>();
   private final Consumer<Boolean> onLeading;
   private int nextGroup = 1;
+  private long backupMillis;
 
   Plan(Consumer<Boolean> onLeading) {
     this.onLeading = onLeading;
@@ -84,6 +86,11 @@ final class Plan implements StateMachine<Decision, Boolean> {
   /** Ids are never used twice. */
   int nextGroup() {
     return nextGroup;
+  }
+
+  /** The instant of the last whole backup, since 1970, or 0. */
+  long backupMillis() {
+    return backupMillis;
   }
 
   Address addressOf(String node) {
@@ -112,7 +119,15 @@ final class Plan implements StateMachine<Decision, Boolean> {
   public void open(Path folder) {
     load(
         new Image(
-            FORMAT_VERSION, 1, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
+            FORMAT_VERSION,
+            1,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0));
   }
 
   @Override
@@ -145,6 +160,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
         left.forEach(witnesses::remove);
       }
       case Learn(List<TabletRoute> tablets) -> tablets.forEach(directory::learn);
+      case Decision.NoteBackup(long instantMillis) -> backupMillis = instantMillis;
     }
   }
 
@@ -189,7 +205,8 @@ final class Plan implements StateMachine<Decision, Boolean> {
             directory.routes(Interval.ALL),
             List.copyOf(ended),
             List.copyOf(marks.values()),
-            List.copyOf(witnesses));
+            List.copyOf(witnesses),
+            backupMillis);
     return folder -> Files.write(folder.resolve(FILE), IMAGE.encode(image));
   }
 
@@ -215,6 +232,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
     marks.clear();
     witnesses.clear();
     nextGroup = image.nextGroup();
+    backupMillis = image.backupMillis();
     image.nodes().forEach(node -> nodes.put(node.name(), node));
     image.groups().forEach(this::put);
     image.tablets().forEach(directory::learn);

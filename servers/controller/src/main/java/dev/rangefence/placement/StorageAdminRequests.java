@@ -72,6 +72,8 @@ final class StorageAdminRequests {
       case MoveTablet(long position, int group) -> move(position, group);
       case DropGuards(boolean floorToo) -> dropGuards(floorToo);
       case SetDraining(String node, boolean draining) -> setDraining(node, draining);
+      case PlacementMessage.NoteBackup(long instantMillis) ->
+          outcomeOf(leader.decide(new Decision.NoteBackup(instantMillis)));
       case GetRefusals(long position) -> refusals(position);
       default -> fail(Kind.REFUSED, "not a request");
     };

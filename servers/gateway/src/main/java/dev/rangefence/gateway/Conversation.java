@@ -22,6 +22,7 @@ final class Conversation {
   private final KeyReads reads;
   private final Transaction transaction;
   private final long id;
+  private final String host;
   private Set<Right> rights;
   private Predicate<Key> keys = Peer.ALL_KEYS;
   private String user = "";
@@ -33,7 +34,8 @@ final class Conversation {
   private boolean wantedOtherDatabaseAtMulti;
   private boolean over;
 
-  Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id) {
+  Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id, String host) {
+    this.host = host;
     this.reads = reads;
     this.memory = memory;
     this.shard = shard;
@@ -70,7 +72,7 @@ final class Conversation {
   BadCommand deny(String right) {
     if (!denied) {
       denied = true;
-      Audit.denial("user " + user + " (Redis)", right);
+      Audit.denial(Audit.who("user " + user, host, "Redis"), right);
     }
     return new BadCommand("NOPERM this user has no right to " + right);
   }
@@ -179,7 +181,7 @@ final class Conversation {
     }
     Set<Right> granted = accounts.rightsOf(login);
     if (granted.isEmpty()) {
-      Audit.denial("user " + login.user() + " (Redis)", "a login");
+      Audit.denial(Audit.who("user " + login.user(), host, "Redis"), "a login");
       over = ++failedLogins >= MAX_FAILED_LOGINS;
       throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
     }

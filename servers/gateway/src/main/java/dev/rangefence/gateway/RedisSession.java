@@ -1,6 +1,7 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.internal.Causes;
+import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -86,7 +87,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shard = shard;
     this.memory = shard.memory().newAccount();
-    this.conversation = new Conversation(shard, memory, new KeyReads(channel, shard, memory), id);
+    this.conversation =
+        new Conversation(
+            shard, memory, new KeyReads(channel, shard, memory), id, Sockets.remoteHost(channel));
     this.reader = new CommandReader(memory, conversation::loggedIn);
     this.stalls = new Stalls(shard.memory());
     this.replies = new Replies(channel, memory, shard.meters(), this::advance);

@@ -58,7 +58,6 @@ public final class StorageServer {
   private final PlacementCaller queries;
   private final WitnessReporter witnessReporter;
   private final Reporter reporter;
-  private volatile long backedUpMillis;
 
   private StorageServer(
       GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
@@ -134,11 +133,6 @@ public final class StorageServer {
         "Tablets of the groups that this node leads",
         () -> led().mapToInt(led -> led.tablets().size()).sum(),
         meters);
-    gauge(
-        "backup.timestamp.seconds",
-        "When a backup that this process took part in last ended whole, since 1970",
-        () -> backedUpMillis / 1000,
-        meters);
   }
 
   private static void gauge(String name, String help, Supplier<Number> value, MeterRegistry to) {
@@ -194,8 +188,6 @@ public final class StorageServer {
     }
     if (asked.step() instanceof BackupMessage.Confirm) {
       Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
-    } else if (asked.step() instanceof BackupMessage.Close(boolean saved) && saved) {
-      backedUpMillis = loop.clock().wallMillis();
     }
     Group group = groups.get(asked.group());
     return group == null

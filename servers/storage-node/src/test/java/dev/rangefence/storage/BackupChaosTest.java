@@ -152,7 +152,7 @@ final class BackupChaosTest {
       page.entries().forEach(entry -> found.put(entry.key(), entry.version().sequence()));
       cursor = page.next();
     }
-    world.await(operator.call(() -> view.close(false)));
+    world.await(operator.call(view::close));
     for (int i = 0; cursor == null && i < writers.size(); i++) {
       List<Integer> ring = writers.get(i).keys.stream().map(found::get).sorted().toList();
       assertThat(ring.getLast() - ring.getFirst()).as("%s", ring).isEqualTo(RING - 1);

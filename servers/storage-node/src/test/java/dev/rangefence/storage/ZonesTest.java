@@ -10,6 +10,7 @@ import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.StorageOverview;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -38,9 +39,13 @@ final class ZonesTest {
     }
     storage.world.runFor(SimStorage.GONE_AFTER);
     assertEveryGroupSpans(2);
+    assertThat(storage.overview().problems(Instant.EPOCH))
+        .hasSameSizeAs(storage.overview().groups())
+        .allMatch(problem -> problem.contains("cannot lose zone"));
 
     nodes.subList(0, 3).forEach(storage::start);
     assertEveryGroupSpans(3);
+    assertThat(storage.overview().problems(Instant.EPOCH)).isEmpty();
   }
 
   private void assertEveryGroupSpans(int zones) {

@@ -111,7 +111,7 @@ public final class HttpEndpoint implements AutoCloseable {
     channel.pipeline().addLast(new HttpServerCodec(), new Exchange(loopback));
   }
 
-  private CompletableFuture<Response> answer(HttpRequest request, boolean loopback) {
+  private CompletableFuture<Response> answer(HttpRequest request, boolean loopback, String host) {
     if (request.decoderResult().isFailure()) {
       return completedFuture(Response.text(400, "not an HTTP request\n"));
     }
@@ -130,7 +130,7 @@ public final class HttpEndpoint implements AutoCloseable {
     if (open || (login != null && maySee(login, page.audience()))) {
       return page.content().get();
     } else if (login != null) {
-      Audit.denial("user " + login.user(), "the page " + request.uri());
+      Audit.denial(Audit.who("user " + login.user(), host, "HTTP"), "the page " + request.uri());
     }
     String right = page.audience() == Audience.LOGIN ? "read every key" : "monitor";
     return completedFuture(
@@ -197,7 +197,7 @@ public final class HttpEndpoint implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, HttpRequest request) {
       if (!asked) {
         asked = true;
-        answer(request, loopback)
+        answer(request, loopback, Sockets.remoteHost(context.channel()))
             .exceptionally(failure -> Response.text(503, failure.getMessage() + "\n"))
             .thenAccept(response -> send(context.channel(), response));
       }

@@ -50,9 +50,9 @@ public sealed interface BackupMessage {
   @Tag(3)
   record Keep() implements Step {}
 
-  /** Ends the pause, if there is one, and the view. {@code saved} says that the backup is whole. */
+  /** Ends the pause, if there is one, and the view. */
   @Tag(4)
-  record Close(boolean saved) implements Step {}
+  record Close() implements Step {}
 
   /** The next keys and versions. The cursor lies within one of the view's tablets. */
   @Tag(5)

@@ -68,7 +68,7 @@ public final class ClusterView {
                 .thenApply(_ -> view)
                 .whenComplete((opened, _) -> {
                   if (opened == null) {
-                    view.close(false);
+                    view.close();
                   }
                 }));
   }
@@ -107,9 +107,9 @@ public final class ClusterView {
   }
 
   /** Never fails: a node that does not hear of it closes its view by itself. */
-  public CompletableFuture<Void> close(boolean saved) {
+  public CompletableFuture<Void> close() {
     loop.run(() -> keeper.cancel());
-    return tellAll(new BackupMessage.Close(saved)).exceptionally(_ -> null).thenRun(caller::close);
+    return tellAll(new BackupMessage.Close()).exceptionally(_ -> null).thenRun(caller::close);
   }
 
   private void findLeaders(StorageOverview overview) {

@@ -86,6 +86,10 @@ public sealed interface PlacementMessage {
   record NotLeader(@Nullable Address leader, List<Address> controllers)
       implements PlacementMessage {}
 
+  /** Says that a backup as of this instant, since 1970, has been saved whole. */
+  @Tag(15)
+  record NoteBackup(long instantMillis) implements PlacementMessage {}
+
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)
   record FindGroup(int group) implements PlacementMessage {}

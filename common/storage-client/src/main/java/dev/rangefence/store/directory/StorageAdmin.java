@@ -16,6 +16,7 @@ import dev.rangefence.store.directory.PlacementMessage.SetDraining;
 import dev.rangefence.store.directory.PlacementMessage.SplitTablet;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,6 +67,12 @@ public final class StorageAdmin implements AutoCloseable {
 
   public CompletableFuture<Void> undrain(String node) {
     return ask(new SetDraining(node, false), Done.class, true).thenAccept(_ -> {});
+  }
+
+  /** Has the cluster remember a whole backup, so that it can say when the next is overdue. */
+  public CompletableFuture<Void> noteBackup(Instant instant) {
+    return ask(new PlacementMessage.NoteBackup(instant.toEpochMilli()), Done.class, true)
+        .thenAccept(_ -> {});
   }
 
   /** The recent writes to {@code position} that were refused, by any node that can be reached. */

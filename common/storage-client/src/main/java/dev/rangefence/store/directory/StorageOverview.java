@@ -1,18 +1,35 @@
 package dev.rangefence.store.directory;
 
+import static java.util.stream.Collectors.toMap;
+
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Storage as placement's leader sees it, from reports that are a fraction of a second old. */
+/**
+ * Storage as placement's leader sees it, from reports that are a fraction of a second old.
+ *
+ * @param backupMillis the instant of the last whole backup, since 1970, or 0 if there was none
+ */
 public record StorageOverview(
-    List<Node> nodes, List<Group> groups, List<TabletInfo> tablets, boolean settled) {
+    List<Node> nodes,
+    List<Group> groups,
+    List<TabletInfo> tablets,
+    boolean settled,
+    long backupMillis) {
   public static final StorageOverview EMPTY =
-      new StorageOverview(List.of(), List.of(), List.of(), false);
+      new StorageOverview(List.of(), List.of(), List.of(), false, 0);
+
+  /** A daily backup, and two hours for it to run. The alert BackupOld has the same limit. */
+  private static final Duration BACKUP_OVERDUE = Duration.ofHours(26);
 
   /** What placement makes of a node. */
   public enum NodeState {
@@ -96,12 +113,32 @@ public record StorageOverview(
   }
 
   /** What is amiss, in an operator's words. */
-  public List<String> problems() {
-    return Stream.concat(
-            leaderless().stream()
-                .map(group -> describe(group, "has no leader, so its keys are out")),
-            degraded().stream().map(group -> describe(group, "cannot lose another node")))
-        .toList();
+  public List<String> problems(Instant now) {
+    List<String> problems = new ArrayList<>();
+    leaderless().forEach(it -> problems.add(describe(it, "has no leader, so its keys are out")));
+    degraded().forEach(it -> problems.add(describe(it, "cannot lose another node")));
+    Map<String, String> zones = nodes.stream().collect(toMap(Node::name, Node::zone));
+    if (zones.values().stream().filter(zone -> !zone.isEmpty()).distinct().count() > 1) {
+      for (Group group : groups) {
+        vitalZone(group.members().stream().map(name -> zones.getOrDefault(name, "")).toList())
+            .ifPresent(zone -> problems.add(describe(group, "cannot lose zone " + zone)));
+      }
+    }
+    lastBackup()
+        .filter(instant -> instant.plus(BACKUP_OVERDUE).isBefore(now))
+        .ifPresent(instant -> problems.add("the last backup is of " + instant));
+    return problems;
+  }
+
+  public Optional<Instant> lastBackup() {
+    return backupMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(backupMillis));
+  }
+
+  /** Given each voter's zone, or "" if it has none, the one without which they lack a majority. */
+  public static Optional<String> vitalZone(List<String> zones) {
+    return zones.stream()
+        .filter(zone -> !zone.isEmpty() && 2 * Collections.frequency(zones, zone) >= zones.size())
+        .findFirst();
   }
 
   private boolean hasTablets(Group group) {

@@ -10,6 +10,11 @@ public final class Audit {
 
   private Audit() {}
 
+  /** Names the other end. Nobody has checked {@code program}, which is what it calls itself. */
+  public static String who(String identity, String host, String program) {
+    return identity + " at " + host + " (program " + program + ")";
+  }
+
   public static void act(String who, Object what, Object outcome) {
     LOG.log(Level.INFO, () -> "act by " + plain(who) + ": " + plain(what) + ": " + plain(outcome));
   }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param clusterId null if it belonged to no cluster when the link opened
  * @param user whom a client has logged in as, if anybody
+ * @param host where the link comes from
  * @param keys those that its rights to read and to write apply to, chosen by their prefixes
  */
 public record Peer(
@@ -20,6 +21,7 @@ public record Peer(
     Role role,
     Set<Right> rights,
     @Nullable String user,
+    String host,
     Predicate<Key> keys) {
   public static final Predicate<Key> ALL_KEYS = key -> true;
 
@@ -27,11 +29,11 @@ public record Peer(
   private static final Key EMPTY = Key.of("");
 
   public Peer(String cluster, String name, Role role, Set<Right> rights) {
-    this(cluster, null, name, role, rights, null, ALL_KEYS);
+    this(cluster, null, name, role, rights, null, "", ALL_KEYS);
   }
 
   public Peer in(@Nullable ClusterId id) {
-    return new Peer(cluster, id, name, role, rights, user, keys);
+    return new Peer(cluster, id, name, role, rights, user, host, keys);
   }
 
   /** A peer with every right. */
@@ -56,8 +58,8 @@ public record Peer(
     return may(Right.MONITOR) || may(Right.READ) || may(Right.ADMIN);
   }
 
-  /** For a log: the proven user, and then the name that the peer chose for itself. */
+  /** For a log: the proven user, its address, and the name that the peer chose for itself. */
   public String describe() {
-    return (user == null ? role.label() : "user " + user) + " (" + name + ")";
+    return Audit.who(user == null ? role.label() : "user " + user, host, name);
   }
 }

@@ -52,7 +52,8 @@ final class AcceptedHandshake extends FramedHandler {
     Offer<?> offer = offers.get(hello.protocol());
     boolean certified = access.security().enabled() && Certified.as(hello.caller().role(), channel);
     AccessCheck.Verdict verdict =
-        access.judge(hello, offer == null ? null : offer.protocol(), certified);
+        access.judge(
+            hello, offer == null ? null : offer.protocol(), certified, Sockets.remoteHost(channel));
     if (verdict instanceof AccessCheck.TurnedAway turnedAway) {
       dismiss(turnedAway.why());
     } else if (offer != null && verdict instanceof AccessCheck.Admitted admit) {

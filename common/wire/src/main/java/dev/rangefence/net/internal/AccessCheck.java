@@ -30,16 +30,15 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
    * @param protocol what this node serves under the name that was asked for, if anything
    * @param certified whether the caller has a certificate for the role that it claims
    */
-  Verdict judge(Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified) {
+  Verdict judge(
+      Control.Hello hello, @Nullable Protocol<?> protocol, boolean certified, String host) {
     Identity caller = hello.caller();
     Set<Right> rights = rightsOf(hello, certified);
     Login login = caller.role() == Role.CLIENT && security.enabled() ? hello.login() : null;
     if (rights.isEmpty()) {
       Audit.denial(
-          (login == null ? caller.role().label() : "user " + login.user())
-              + " ("
-              + caller.name()
-              + ")",
+          Audit.who(
+              login == null ? caller.role().label() : "user " + login.user(), host, caller.name()),
           "a login");
       return rejected(
           caller.role() == Role.CLIENT
@@ -77,6 +76,7 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
             caller.role(),
             rights,
             login == null ? null : login.user(),
+            host,
             login == null ? Peer.ALL_KEYS : Tls.of(security).accounts().keysOf(login));
     return new Admitted(peer, budgetOf(hello), cluster);
   }

@@ -44,6 +44,13 @@ public final class Sockets {
     return new NioEventLoopGroup(count, threads);
   }
 
+  /** The other end's IP address, for a log. It never looks a name up. */
+  public static String remoteHost(Channel channel) {
+    return channel.remoteAddress() instanceof InetSocketAddress remote
+        ? remote.getHostString()
+        : "an unknown address";
+  }
+
   /** Returns a socket that is set up, but neither registered nor connected. */
   public static SocketChannel newChannel() {
     SocketChannel channel = EPOLL ? new EpollSocketChannel() : new NioSocketChannel();

@@ -19,6 +19,7 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -146,7 +147,7 @@ final class StatusGatherer {
         hotKeys(asked),
         storage.nodes().stream().map(StatusGatherer::storage).toList(),
         controllers,
-        storage.problems());
+        storage.problems(Instant.now()));
   }
 
   /** The owner at each column of the page's strip, which may be far fewer than the ranges. */

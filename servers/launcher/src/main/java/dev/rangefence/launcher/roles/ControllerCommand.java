@@ -108,7 +108,8 @@ public final class ControllerCommand extends MemberCommand {
    */
   private static PlacementMessage withoutStorage(PlacementMessage request) {
     return request instanceof PlacementMessage.GetOverview
-        ? new PlacementMessage.Overview(new StorageOverview(List.of(), List.of(), List.of(), true))
+        ? new PlacementMessage.Overview(
+            new StorageOverview(List.of(), List.of(), List.of(), true, 0))
         : new PlacementMessage.Failed(
             Kind.REFUSED, "this cluster keeps its data in PostgreSQL, and has no tablets");
   }
