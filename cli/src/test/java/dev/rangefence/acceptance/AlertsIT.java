@@ -72,6 +72,7 @@ final class AlertsIT {
         controller.wipe();
         controller.start();
         awaitFiring(names -> names.contains("AwaitingOperator"));
+        assertThat(Cli.on(cluster).run("status").err()).contains("rangefence recover");
       } finally {
         prometheus.destroyForcibly().onExit().join();
       }

@@ -12,6 +12,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output;
+import dev.rangefence.node.About;
 import dev.rangefence.store.directory.StorageOverview;
 import java.io.IOException;
 import java.time.Duration;
@@ -133,8 +134,21 @@ public final class StatusCommand extends TargetedCommand {
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
-      problem = "the controllers did not answer: " + ClusterAccess.messageOf(e);
+      problem = "the controllers did not answer: " + ClusterAccess.messageOf(e) + theirOwnReason();
     }
+  }
+
+  /** Controllers that wait for their operator lead nothing, but their health says what to do. */
+  private String theirOwnReason() {
+    ClusterAccess access = target.access();
+    return access.controllers().stream()
+        .map(at -> access.about(at).thenApply(About.Answer::problems).exceptionally(_ -> List.of()))
+        .toList()
+        .stream()
+        .flatMap(asked -> asked.join().stream())
+        .findFirst()
+        .map(reason -> ". One of them says: " + reason)
+        .orElse("");
   }
 
   private List<Node> localNodes() {

@@ -95,10 +95,12 @@ final class BackupIT {
     try (Load load = new Load("app", "k", Traffic.USUAL, 1, cluster::clientBuilder, recorder);
         Churner _ = Churner.start(cluster.access(), 500, 1, _ -> {})) {
       load.start();
+      Runnable lap = () -> RING.forEach(key -> load.put(load.clients().getFirst(), key).join());
+      lap.run();
       Runnable writeInTurn =
           () -> {
             while (running.get()) {
-              RING.forEach(key -> load.put(load.clients().getFirst(), key).join());
+              lap.run();
             }
           };
       CompletableFuture<Void> ring = CompletableFuture.runAsync(writeInTurn);
