@@ -40,9 +40,13 @@ final class Connection implements Receiver<CacheMessage> {
 
   private static final int PROBE_TICKS = 2;
   private static final int SILENT_TICKS = 7;
+  private static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
 
   /** A link that has been silent for five seconds may be half dead, and is replaced. */
   private static final int GIVE_UP_TICKS = 250;
+
+  /** Half of the time after which a server may close a link whose replies nobody reads. */
+  private static final long STALL_NANOS = 250_000_000;
 
   private static final int PURGE_TICKS = 50;
   private static final long NOT_AWAITING = Long.MAX_VALUE;
@@ -69,6 +73,11 @@ final class Connection implements Receiver<CacheMessage> {
   private int ticks;
   private boolean ticking;
   private boolean pinging;
+  private long lookedNanos;
+
+  /** After a stall of this client, the ping whose reply shows that the link has outlived it. */
+  private @Nullable Ping proof;
+
   private long awaitedEpoch = NOT_AWAITING;
   private int number = Integer.MAX_VALUE;
 
@@ -152,7 +161,7 @@ final class Connection implements Receiver<CacheMessage> {
   void startRead(Call read) {
     enqueue(read, waitingReads);
     if (waitingReads.isEmpty()) {
-      window.backlogIs(0);
+      window.backlogIs(0, 0);
     } else {
       read.heldNanos = clock.nanos();
     }
@@ -206,6 +215,7 @@ final class Connection implements Receiver<CacheMessage> {
   private void beBusy() {
     if (!ticking) {
       ticking = true;
+      lookedNanos = clock.nanos();
       listener.onBusy(this);
     }
   }
@@ -243,13 +253,31 @@ final class Connection implements Receiver<CacheMessage> {
         window.sent(lastCall, read.sentNanos);
       }
     }
-    while (state == State.OPEN && !writes.waiting().isEmpty() && link.writable()) {
+    while (!writes.waiting().isEmpty() && mayWrite()) {
       Call write = writes.take();
       if (write == null) {
         break;
       }
       send(write);
     }
+  }
+
+  private boolean mayWrite() {
+    noteStall();
+    return state == State.OPEN && link.writable() && proof == null;
+  }
+
+  /**
+   * While this client stood still with calls open, the server may have closed the link. The outcome
+   * of a write that left on it would be unknown, so writes wait for the reply to a new ping.
+   */
+  private void noteStall() {
+    long nowNanos = clock.nanos();
+    if (ticking && nowNanos - lookedNanos > STALL_NANOS && !sent.isEmpty()) {
+      proof = new Ping();
+      send(proof);
+    }
+    lookedNanos = nowNanos;
   }
 
   /** Only the newest read can still grow. */
@@ -325,6 +353,7 @@ final class Connection implements Receiver<CacheMessage> {
       ticking = false;
       return false;
     }
+    noteStall();
     if (++ticks % PURGE_TICKS == 0) {
       waiting.removeIf(Call::abandoned);
       waitingReads.removeIf(Call::abandoned);
@@ -332,14 +361,17 @@ final class Connection implements Receiver<CacheMessage> {
       sent.values().removeIf(Connection::purge);
     }
     boolean backlog = state == State.OPEN && !waitingReads.isEmpty();
-    window.backlogIs(backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
+    window.backlogIs(
+        waitingReads.size(), backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
     if (quietTicks >= PROBE_TICKS) {
       ping();
     }
-    // A distant server gets two round trips more.
-    long silentTicks = SILENT_TICKS + 2 * window.fastestReplyNanos() / Ticker.TICK_NANOS;
+    // A distant server gets two round trips more, and a slow one four times its usual wait.
+    long slowness = Math.min(MAX_SLOWNESS_NANOS, 4 * window.usualWaitNanos());
+    long silentTicks =
+        SILENT_TICKS + Math.max(2 * window.fastestReplyNanos(), slowness) / Ticker.TICK_NANOS;
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
     } else if (quietTicks >= silentTicks && problem == null) {
@@ -362,7 +394,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
   void stopTicking() {
-    window.backlogIs(0);
+    window.backlogIs(0, 0);
     quietTicks = 0;
     ticking = false;
   }
@@ -444,6 +476,10 @@ final class Connection implements Receiver<CacheMessage> {
     @Override
     boolean onReply(Reply reply) {
       pinging = false;
+      if (equals(proof)) {
+        proof = null;
+        lookedNanos = repliedNanos;
+      }
       return true;
     }
 

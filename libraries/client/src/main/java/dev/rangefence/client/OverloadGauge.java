@@ -18,7 +18,13 @@ final class OverloadGauge {
 
   private static final int MIN_SAMPLE = 64;
 
+  /** One read that may wait for ever must not outweigh all the others. */
+  private static final long MAX_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
+
   private final BooleanSupplier idle;
+
+  /** A moving mean of the time that reads have left when they join the line. */
+  private long patienceNanos;
 
   private boolean lasting;
   private long periodSinceNanos;
@@ -70,9 +76,15 @@ final class OverloadGauge {
     placed++;
   }
 
-  /** The first refusal is of a read that has waited in vain or would have, so this is no burst. */
-  void refused(long nowNanos) {
-    if (!lasting) {
+  /** A read has found no place, with {@code leftNanos} until its deadline. */
+  void waits(long leftNanos) {
+    long capped = Math.min(MAX_PATIENCE_NANOS, leftNanos);
+    patienceNanos = patienceNanos == 0 ? capped : patienceNanos + (capped - patienceNanos) / 16;
+  }
+
+  /** A read with a shorter timeout than most says nothing of what the others can wait out. */
+  void refused(long waitedNanos, long nowNanos) {
+    if (!lasting && waitedNanos >= patienceNanos / 3) {
       lasting = true;
       allMiss = false;
       beginPeriod(nowNanos);

@@ -18,8 +18,8 @@ import java.util.Queue;
  *       time, so that a long link stays full, and shrinks while they are late.
  * </ul>
  *
- * <p>If requests wait here for a quarter of a second, the link is <em>swamped</em>. Further reads
- * are then paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
+ * <p>If several requests wait here for a quarter of a second, the link is <em>swamped</em>. Further
+ * reads are then paced by the {@link RetryWindow}, or each would leave with its time nearly spent.
  */
 final class ReadWindow {
   /**
@@ -37,10 +37,17 @@ final class ReadWindow {
   private static final int MIN_KEYS = 16;
   private static final int MAX_KEYS = 128;
 
+  /** If the few requests that a slow server may have were no larger, they would set its pace. */
+  private static final int MAX_KEYS_WHEN_SLOW = 512;
+
+  private static final long SLOW_NANOS = 50_000_000;
+
   /** A shorter queue is a burst, which passes soonest if nothing is held back. */
   private static final long MIN_LATE_NANOS = 4_000_000;
 
   private static final long SWAMPED_NANOS = 250_000_000;
+
+  private static final long QUEUE_NANOS = 100_000_000;
 
   private record Read(long call, long sentNanos) {}
 
@@ -54,8 +61,9 @@ final class ReadWindow {
 
   /** How many keys make a request full, going by the sizes of recent answers. */
   int keysPerRequest() {
-    return meanAnswerBytes <= TARGET_REPLY_BYTES / MAX_KEYS
-        ? MAX_KEYS
+    int most = usualWaitNanos > SLOW_NANOS ? MAX_KEYS_WHEN_SLOW : MAX_KEYS;
+    return meanAnswerBytes <= TARGET_REPLY_BYTES / most
+        ? most
         : Math.max(MIN_KEYS, TARGET_REPLY_BYTES / meanAnswerBytes);
   }
 
@@ -101,10 +109,18 @@ final class ReadWindow {
     return usualWaitNanos;
   }
 
-  /** Takes how long the oldest request that has not left has waited. */
-  void backlogIs(long nanos) {
-    backlogNanos = nanos;
-    swamped |= nanos >= SWAMPED_NANOS;
+  /**
+   * Takes how many requests have not left, and how long the oldest has waited. So few that they
+   * leave with the next replies are no backlog, however slow the server is.
+   */
+  void backlogIs(int requests, long nanos) {
+    backlogNanos = requests > MIN_UNANSWERED ? nanos : 0;
+    swamped |= backlogNanos >= SWAMPED_NANOS;
+  }
+
+  /** Whether more requests wait than it takes to keep the server busy. */
+  boolean hasQueue() {
+    return backlogNanos > QUEUE_NANOS;
   }
 
   boolean isSwamped() {

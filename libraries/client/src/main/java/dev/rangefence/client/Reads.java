@@ -158,6 +158,9 @@ final class Reads {
     if (retryWindow.isCalm()) {
       swamped.window().calmDown();
     }
+    if (query.hasPlace() && swamped.window().hasQueue()) {
+      retryWindow.metQueue();
+    }
     return swamped.window().isSwamped() && !query.hasPlace();
   }
 
@@ -228,7 +231,8 @@ final class Reads {
 
   private ReadCall call(Connection connection, boolean backup) {
     ReadCall call = connection.gathering(backup);
-    if (call == null || call.full() || call.mapEpoch != router.epoch()) {
+    // Keys join across a change of the map, or many moves would fill the window with tiny requests.
+    if (call == null || call.full()) {
       call = new ReadCall(connection, backup, router.epoch());
       connection.gather(backup, call);
       sendSoon(call);

@@ -14,19 +14,17 @@ import java.util.Set;
  * short of storage's time gives it only to keys that ask again. So this is where the surplus is
  * chosen, and it is chosen by whole reads: none gets some of its keys from storage in vain.
  *
- * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. There are more
- * places while such reads are quick, and fewer while they are slow. With no place free it waits in
- * line, which gets a burst through. Once a read has waited for half of its time, or would, the
- * overload is no burst, and until it is over those that find no place soon are refused.
+ * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. {@link
+ * PlaceLimit} says how many there are. With no place free it waits in line, for as long as it could
+ * still be answered in time. That gets a burst through, and a passing shortage of CPU. Once reads
+ * have waited in vain, the overload is a lasting one, and until it is over those that find no place
+ * soon are refused.
  *
  * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
  * too. So while next to none are, a new read needs a place before it is sent at all, and only a
  * sample of the others goes to find out whether that is still so.
  */
 final class RetryWindow {
-  /** Long enough to keep a queue at the server, and well short of the wait at which it sheds. */
-  private static final long QUEUE_NANOS = Duration.ofMillis(100).toNanos();
-
   /** A place is freed after this, so that one dead server cannot hold up the reads of others. */
   private static final long STALLED_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -34,14 +32,12 @@ final class RetryWindow {
   private static final long BRIEF_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final Duration CALL_PAUSE = Duration.ofMillis(2);
-  private static final long FIRST_BYTES = 256L * Operation.BASE_WEIGHT_BYTES;
 
-  /** So few keys are not the cause of a queue. A flood of hits beside them may be. */
-  private static final long MIN_BYTES = 32L * Operation.BASE_WEIGHT_BYTES;
+  /** A long line is refused in parts, so that the loop sees to its links in between. */
+  private static final int MAX_REFUSALS_PER_CALL = 4096;
 
-  // A round of quick reads raises the limit by a quarter, and one of nearly slow reads by a 32nd.
-  private static final int QUICK_GROWTH_DIVISOR = 4;
-  private static final int GROWTH_DIVISOR = 32;
+  /** A read that leaves the line needs this much time, beyond what others have taken. */
+  private static final long SPARE_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final Failure SURPLUS =
       new Failure(Reason.OVERLOADED, "the servers are shedding load, and this client's reads miss");
@@ -51,25 +47,17 @@ final class RetryWindow {
   private final OverloadGauge overload = new OverloadGauge(this::isIdle);
   private final Queue<Ticket> line = new ArrayDeque<>();
 
-  private final Queue<Ticket> briefLine = new ArrayDeque<>();
-
   /** The tickets that count against the limit, oldest first. */
   private final Set<Ticket> places = new LinkedHashSet<>();
 
-  private long limitBytes = FIRST_BYTES;
+  private final PlaceLimit limit;
   private long placedBytes;
-  private long placedEver;
-  private long shrunkNanos;
-  private long stalledNanos;
-  private long fastestNanos = STALLED_NANOS;
-  private long usualNanos;
   private boolean callDue;
 
   RetryWindow(Loop loop, Retries retries) {
     this.loop = loop;
     this.retries = retries;
-    this.shrunkNanos = loop.clock().nanos();
-    this.stalledNanos = shrunkNanos;
+    this.limit = new PlaceLimit(loop.clock().nanos());
   }
 
   /** Whether an overload has lasted, or had at the last look. If so, ask {@link #screen}. */
@@ -110,11 +98,19 @@ final class RetryWindow {
       missed(read);
       ticket = issueTicket(read, why, loop.clock().nanos());
     }
-    if (ticket.placed && earlierRefusals > 0) {
-      retries.backOff(earlierRefusals - 1, attempt);
+    // Unless it was screened, each key's first attempt was made without the place.
+    int refusalsWithPlace = earlierRefusals + (SURPLUS.equals(ticket.why) ? 1 : 0);
+    if (ticket.placed && refusalsWithPlace > 0) {
+      metQueue();
+      retries.backOff(refusalsWithPlace - 1, attempt);
     } else {
       ticket.oncePlaced(attempt);
     }
+  }
+
+  /** A read with a place has been turned away, or has joined a long queue for a link. */
+  void metQueue() {
+    limit.shrink(loop.clock().nanos());
   }
 
   private Ticket issueTicket(Operation<?> read, Failure why, long nowNanos) {
@@ -124,24 +120,16 @@ final class RetryWindow {
     if (hasPlace(nowNanos)) {
       ticket.place(nowNanos);
     } else {
-      boolean hopeless = overload.isLasting(nowNanos) || wouldWaitInVain(read, nowNanos);
-      (hopeless ? briefLine : line).add(ticket);
+      overload.waits(read.deadlineNanos - nowNanos);
+      line.add(ticket);
       callSoon();
     }
     return ticket;
   }
 
-  /** By the pace of the line, once that is known. A stall says nothing of the pace to come. */
-  private boolean wouldWaitInVain(Operation<?> read, long nowNanos) {
-    Ticket first = line.peek();
-    if (first == null || stalledNanos - first.sinceNanos > 0) {
-      return false;
-    }
-    long waitedNanos = nowNanos - first.sinceNanos;
-    long placedMeanwhile = placedEver - first.placedBefore;
-    return waitedNanos > STALLED_NANOS
-        && placedMeanwhile > 0
-        && waitedNanos / placedMeanwhile * line.size() > (read.deadlineNanos - nowNanos) / 2;
+  private boolean isTooLate(Ticket ticket, long nowNanos) {
+    return ticket.read.hasWaitedTooLong(ticket.sinceNanos, nowNanos)
+        && ticket.read.deadlineNanos - nowNanos < SPARE_NANOS + limit.usualNanos();
   }
 
   private boolean isIdle() {
@@ -149,7 +137,7 @@ final class RetryWindow {
   }
 
   private boolean nobodyWaits() {
-    return line.isEmpty() && briefLine.isEmpty();
+    return line.isEmpty();
   }
 
   private boolean hasPlace(long nowNanos) {
@@ -157,19 +145,18 @@ final class RetryWindow {
   }
 
   private boolean hasRoom(long nowNanos) {
-    while (placedBytes >= limitBytes) {
+    while (placedBytes >= limit.bytes()) {
       Ticket oldest = places.iterator().next();
       if (nowNanos - oldest.sinceNanos < STALLED_NANOS) {
         return false;
       }
       oldest.free();
-      stalledNanos = nowNanos;
     }
     return true;
   }
 
   private void refuse(Ticket ticket, long nowNanos) {
-    overload.refused(nowNanos);
+    overload.refused(nowNanos - ticket.sinceNanos, nowNanos);
     ticket.read.fail(ticket.why);
   }
 
@@ -183,43 +170,22 @@ final class RetryWindow {
 
   private void callNext() {
     long nowNanos = loop.clock().nanos();
-    call(line, Long.MAX_VALUE, nowNanos);
-    call(briefLine, BRIEF_NANOS, nowNanos);
+    int refusalsLeft = MAX_REFUSALS_PER_CALL;
+    for (Ticket first = line.peek(); first != null && refusalsLeft > 0; first = line.peek()) {
+      if (first.read.done()) {
+        line.remove();
+      } else if (!isTooLate(first, nowNanos) && hasRoom(nowNanos)) {
+        line.remove().place(nowNanos);
+      } else if (isTooLate(first, nowNanos)
+          || (nowNanos - first.sinceNanos >= BRIEF_NANOS && overload.isLasting(nowNanos))) {
+        refusalsLeft--;
+        refuse(line.remove(), nowNanos);
+      } else {
+        break;
+      }
+    }
     callDue = false;
     callSoon();
-  }
-
-  private void call(Queue<Ticket> waiting, long patienceNanos, long nowNanos) {
-    for (Ticket first = waiting.peek(); first != null; first = waiting.peek()) {
-      if (first.read.done()) {
-        waiting.remove();
-      } else if (first.read.hasWaitedTooLong(first.sinceNanos, nowNanos)) {
-        refuse(waiting.remove(), nowNanos);
-      } else if (hasRoom(nowNanos)) {
-        waiting.remove().place(nowNanos);
-      } else if (nowNanos - first.sinceNanos >= patienceNanos) {
-        refuse(waiting.remove(), nowNanos);
-      } else {
-        return;
-      }
-    }
-  }
-
-  private void adjust(Ticket ended, long nowNanos) {
-    long tookNanos = nowNanos - ended.sinceNanos;
-    fastestNanos = Math.min(fastestNanos, tookNanos);
-    usualNanos += (tookNanos - usualNanos) / 8;
-    long queuedNanos = usualNanos - fastestNanos;
-    if (queuedNanos > QUEUE_NANOS) {
-      // Once a round: the reads that were placed before the last change say nothing about it.
-      if (ended.sinceNanos - shrunkNanos >= 0 && tookNanos > QUEUE_NANOS) {
-        shrunkNanos = nowNanos;
-        limitBytes = Math.max(MIN_BYTES, limitBytes - limitBytes / 4);
-      }
-    } else if (2 * placedBytes >= limitBytes || !nobodyWaits()) {
-      boolean quick = queuedNanos < QUEUE_NANOS / 2;
-      limitBytes += ended.read.weightBytes / (quick ? QUICK_GROWTH_DIVISOR : GROWTH_DIVISOR);
-    }
   }
 
   /** One read's place, or its wait for one. */
@@ -227,7 +193,6 @@ final class RetryWindow {
     private final Operation<?> read;
     private final Failure why;
     private final List<Runnable> attempts = new ArrayList<>();
-    private final long placedBefore = placedEver;
     private boolean placed;
     private long sinceNanos;
 
@@ -249,7 +214,6 @@ final class RetryWindow {
       placed = true;
       sinceNanos = nowNanos;
       places.add(this);
-      placedEver++;
       placedBytes += read.weightBytes;
       overload.placed();
       attempts.forEach(Runnable::run);
@@ -269,7 +233,11 @@ final class RetryWindow {
     /** The read has ended, in whatever way. */
     void end() {
       if (placed) {
-        adjust(this, loop.clock().nanos());
+        long nowNanos = loop.clock().nanos();
+        if (read.deadlineNanos - nowNanos > 0) {
+          boolean scarce = 2 * placedBytes >= limit.bytes() || !nobodyWaits();
+          limit.ended(scarce ? read.weightBytes : 0, nowNanos - sinceNanos, nowNanos);
+        }
         free();
       }
     }

@@ -12,9 +12,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The server turns away each miss that has no place, and answers 2,000 others a second. */
+/**
+ * The server turns away each miss that has no place. It answers 2,000 others a second, and sheds
+ * those that would wait over 100 ms for their turn.
+ */
 class RetryWindowTest {
   private static final int CAPACITY = 2000;
+  private static final Duration LONGEST_WAIT = ofMillis(100);
   private static final Failure SHED = new Failure(Reason.OVERLOADED, "shed");
 
   private final SimWorld world = new SimWorld(1);
@@ -24,6 +28,8 @@ class RetryWindowTest {
   private final List<Long> refusalWaits = new ArrayList<>();
   private long busyUntilNanos = loop.clock().nanos();
 
+  private int capacity = CAPACITY;
+  private Duration delay = Duration.ZERO;
   private int hitsEvery;
   private boolean closedLoop;
   private int begun;
@@ -31,14 +37,22 @@ class RetryWindowTest {
   private int turnedAway;
 
   private void read() {
+    read(ofSeconds(5));
+  }
+
+  private void read(Duration timeout) {
     long beganNanos = loop.clock().nanos();
     Operation<Boolean> read =
-        new Operation<>(beganNanos + ofSeconds(5).toNanos(), Operation.BASE_WEIGHT_BYTES) {
+        new Operation<>(beganNanos + timeout.toNanos(), Operation.BASE_WEIGHT_BYTES) {
           @Override
           void start() {
             long nowNanos = loop.clock().nanos();
-            busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + 1_000_000_000 / CAPACITY;
-            loop.schedule(busyUntilNanos - nowNanos, () -> finish(true));
+            if (busyUntilNanos - nowNanos > LONGEST_WAIT.toNanos()) {
+              loop.execute(() -> window.retry(this, SHED, 1, this::start));
+            } else {
+              busyUntilNanos = Math.max(busyUntilNanos, nowNanos) + 1_000_000_000 / capacity;
+              loop.schedule(busyUntilNanos - nowNanos + delay.toNanos(), () -> finish(true));
+            }
           }
         };
     read.future.whenComplete((answer, failure) -> {
@@ -86,8 +100,40 @@ class RetryWindowTest {
   }
 
   @Test
+  void aServerThatStartsColdCostsTimeAndNoRead() {
+    capacity = CAPACITY / 10;
+    offer(CAPACITY / 2, ofSeconds(3));
+    assertThat(refusalWaits).isEmpty();
+
+    capacity = CAPACITY;
+    offer(CAPACITY / 2, ofSeconds(6));
+    assertThat(refusalWaits).isEmpty();
+    assertThat(answerWaits.get(answerWaits.size() - 1)).isLessThan(ofMillis(10).toNanos());
+  }
+
+  @Test
+  void answersThatAreSlowWithoutAQueueCostNoRead() {
+    offer(CAPACITY / 2, ofSeconds(1));
+    delay = ofMillis(400);
+    offer(CAPACITY / 2, ofSeconds(20));
+
+    assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  void aReadWithAShortTimeoutGetsNoOtherRefused() {
+    for (int i = 0; i < CAPACITY; i++) {
+      Duration timeout = i == CAPACITY / 2 ? ofMillis(1) : ofSeconds(5);
+      loop.execute(() -> read(timeout));
+    }
+    offer(CAPACITY / 2, ofSeconds(3));
+
+    assertThat(refusalWaits).hasSize(1);
+  }
+
+  @Test
   void aLastingOverloadCostsOnlyTheSurplusWhichIsRefusedSoon() {
-    offer(4 * CAPACITY, ofSeconds(6));
+    offer(4 * CAPACITY, ofSeconds(7));
 
     offer(4 * CAPACITY, ofSeconds(5));
     assertThat(answerWaits)
@@ -102,7 +148,7 @@ class RetryWindowTest {
 
   @Test
   void callersWhoTryAgainAtOnceDoNotKeepAnOverloadGoing() {
-    offer(4 * CAPACITY, ofSeconds(6));
+    offer(4 * CAPACITY, ofSeconds(7));
     world.runFor(ofMillis(200));
     closedLoop = true;
     for (int caller = 0; caller < 100; caller++) {
@@ -117,7 +163,7 @@ class RetryWindowTest {
 
   @Test
   void theSurplusStaysInTheClientOnlyWhileNextToNoReadIsAHit() {
-    offer(4 * CAPACITY, ofSeconds(5));
+    offer(4 * CAPACITY, ofSeconds(7));
     offer(4 * CAPACITY, ofSeconds(1));
     assertThat(turnedAway).isLessThan(CAPACITY / 2);
 

@@ -98,6 +98,25 @@ class WritesTest {
   }
 
   @Test
+  void aClientThatStalledWritesOnlyOnALinkThatHasAnsweredSince() {
+    world.await(client.getAsync(KEY));
+    world.wires().hold("a", "app");
+    CompletableFuture<?> open = client.getAsync(Key.of("other"));
+    world.runFor(ofMillis(5));
+    cluster.app.pause();
+    world.runFor(ofSeconds(1));
+    CompletableFuture<WriteOutcome> outcome = write();
+    cluster.app.resume();
+    world.runFor(ofMillis(5));
+    world.wires().reset("a", "app");
+    world.wires().heal();
+
+    assertThat(world.await(outcome)).isInstanceOf(Committed.class);
+    assertThat(cluster.heard(Request.Write.class)).hasSize(1);
+    world.await(open);
+  }
+
+  @Test
   void aWriteThatNeverLeftIsRefusedAndNeverLeavesLater() {
     cluster.process("a").crash();
     world.runFor(ofMillis(10));

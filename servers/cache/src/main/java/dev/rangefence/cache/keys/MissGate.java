@@ -2,7 +2,7 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Counts the reads that wait for more than a lookup, and closes to new ones while storage cannot
@@ -10,13 +10,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * that it has been turned away before. Each client chooses whole reads to send again, and no more
  * than are answered soon, so storage's time goes to reads that succeed. From any thread.
  *
- * <p>It closes only after some read has been shed, and stays closed while a queue stands.
+ * <p>It closes only after some read has been shed, and stays closed while reads queue for their
+ * turn at storage. Slow answers alone do not count: no fewer reads would make them quicker.
  */
 public final class MissGate {
   private static final int MAX_WAITING = 65_536;
 
   /** A queue stands if it takes longer than this to get through. */
   private static final long QUEUE_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** Clients send fewer reads only when some are shed, so a closed gate sheds early. */
+  private static final long FULL_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Outlasts the dips in the queue, as clients adjust their windows. */
   private static final long CLOSED_NANOS = Duration.ofMillis(500).toNanos();
@@ -25,44 +29,35 @@ public final class MissGate {
   private static final long WARY_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Clock clock;
-  private final AtomicLong entered = new AtomicLong();
-  private final AtomicLong left = new AtomicLong();
+  private final AtomicInteger waiting = new AtomicInteger();
   private volatile long closedUntilNanos;
-  private volatile long lookedNanos;
-  private long enteredAtLastLook;
 
   MissGate(Clock clock) {
     this.clock = clock;
-    this.lookedNanos = clock.nanos();
-    this.closedUntilNanos = lookedNanos - WARY_NANOS;
+    this.closedUntilNanos = clock.nanos() - WARY_NANOS;
   }
 
   /** Whether a miss that has not been turned away before should be now. */
   public boolean isClosed() {
-    long nowNanos = clock.nanos();
-    if (nowNanos - closedUntilNanos < WARY_NANOS && nowNanos - lookedNanos >= QUEUE_NANOS) {
-      look(nowNanos);
-    }
-    return closedUntilNanos - nowNanos > 0 && entered.get() > left.get();
+    return closedUntilNanos - clock.nanos() > 0 && waiting.get() > 0;
   }
 
-  private synchronized void look(long nowNanos) {
-    if (nowNanos - lookedNanos >= QUEUE_NANOS) {
-      if (left.get() < enteredAtLastLook) {
-        closedUntilNanos = nowNanos + CLOSED_NANOS;
-      }
-      lookedNanos = nowNanos;
-      enteredAtLastLook = entered.get();
+  /** Whether a read may join a queue for storage whose head has waited for {@code headNanos}. */
+  boolean mayQueue(long headNanos, long nowNanos) {
+    long openNanos = nowNanos - closedUntilNanos;
+    if (headNanos > QUEUE_NANOS && openNanos > -CLOSED_NANOS / 2 && openNanos < WARY_NANOS) {
+      closedUntilNanos = nowNanos + CLOSED_NANOS;
     }
+    return openNanos >= 0 || headNanos <= FULL_QUEUE_NANOS;
   }
 
   /** Says whether the read may wait. Either way it must {@link #leave}. */
   boolean enter() {
-    return entered.incrementAndGet() - left.get() <= MAX_WAITING;
+    return waiting.incrementAndGet() <= MAX_WAITING;
   }
 
   void leave() {
-    left.incrementAndGet();
+    waiting.decrementAndGet();
   }
 
   /** A read was refused for overload behind the gate. */

@@ -44,15 +44,23 @@ final class ReadBudget {
 
   private final Loop loop;
   private final Store store;
+  private final MissGate gate;
   private final Counters counters;
   private final LongConsumer onStorageFailure;
   private final Queue<Queued> queue = new ArrayDeque<>();
   private int freePlaces;
 
-  ReadBudget(Loop loop, Store store, int places, Counters counters, LongConsumer onStorageFailure) {
+  ReadBudget(
+      Loop loop,
+      Store store,
+      int places,
+      MissGate gate,
+      Counters counters,
+      LongConsumer onStorageFailure) {
     this.loop = loop;
     this.store = store;
     this.freePlaces = places;
+    this.gate = gate;
     this.counters = counters;
     this.onStorageFailure = onStorageFailure;
   }
@@ -61,8 +69,12 @@ final class ReadBudget {
   void read(Key key, Read read) {
     if (freePlaces > 0 && queue.isEmpty()) {
       new Sent(key, read).send();
-    } else if (queue.size() < MAX_QUEUED) {
-      queue.add(new Queued(key, read, loop.clock().nanos()));
+      return;
+    }
+    long nowNanos = loop.clock().nanos();
+    long headNanos = queue.isEmpty() ? 0 : nowNanos - queue.element().sinceNanos();
+    if (queue.size() < MAX_QUEUED && gate.mayQueue(headNanos, nowNanos)) {
+      queue.add(new Queued(key, read, nowNanos));
     } else {
       loop.execute(() -> read.declined(Decline.OVERLOADED));
     }

@@ -52,7 +52,8 @@ final class Shard {
       Partition partition,
       long keySetBytes,
       ListingMemory listingMemory,
-      WriteGate writeGate) {
+      WriteGate writeGate,
+      MissGate missGate) {
     this.writeGate = writeGate;
     this.shared = shared;
     this.loop = loop;
@@ -61,15 +62,15 @@ final class Shard {
     this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
-    this.fills = budget(CONCURRENT_FILLS);
-    this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS));
+    this.fills = budget(CONCURRENT_FILLS, missGate);
+    this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS, missGate));
     this.overlaps = new Overlaps(this);
     this.listings = new Listings(this, listingMemory);
   }
 
-  private ReadBudget budget(int places) {
+  private ReadBudget budget(int places, MissGate gate) {
     return new ReadBudget(
-        loop, store, places, shared.counters(), shared.ownership()::storageFailed);
+        loop, store, places, gate, shared.counters(), shared.ownership()::storageFailed);
   }
 
   void read(Key key, Reader reader) {

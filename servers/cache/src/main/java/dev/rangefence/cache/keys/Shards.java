@@ -65,7 +65,8 @@ public final class Shards {
               shared.entries().partition(shards.size()),
               keySetBytes / loops.size(),
               listingMemory,
-              writeGate));
+              writeGate,
+              gate));
     }
   }
 

@@ -60,7 +60,7 @@ final class ThreadPriorities {
   static final Terms YIELDING = new Terms(SCHED_BATCH, 10, 10_000);
 
   private static final Pattern STORAGE_LOOP = Pattern.compile("(raft|groups|links)-\\d.*");
-  private static final Pattern BULK = Pattern.compile("(C[12] Compiler|rocksdb:).*");
+  private static final Pattern BULK = Pattern.compile("(C2 Compiler|rocksdb:).*");
 
   private final Role role;
   private final long callNumber;
@@ -93,11 +93,11 @@ final class ThreadPriorities {
 
   /**
    * Null leaves the thread as it is. The collector keeps its full share, since every thread stops
-   * if it falls behind. So do the compilers beside loops that can fill their cores: those would
-   * stay slow for being slow.
+   * if it falls behind. So does the first compiler, without which code is interpreted, and the
+   * second beside loops that can fill their cores: those would stay slow for being slow.
    */
   static @Nullable Terms termsOf(Role role, String threadName) {
-    if (threadName.startsWith("ZWorker")) {
+    if (threadName.startsWith("ZWorker") || threadName.startsWith("C1 Compiler")) {
       return PATIENT;
     } else if (BULK.matcher(threadName).matches()) {
       return role == Role.STORAGE || role == Role.CONTROLLER ? YIELDING : PATIENT;

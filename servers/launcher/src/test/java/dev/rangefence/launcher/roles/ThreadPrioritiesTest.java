@@ -22,6 +22,7 @@ class ThreadPrioritiesTest {
     assertThat(termsOf(Role.STORAGE, "raft-disk-3")).as("it stores votes").isNull();
     assertThat(termsOf(Role.STORAGE, "ZWorkerYoung#0")).isEqualTo(PATIENT);
     assertThat(termsOf(Role.CACHE, "C2 CompilerThre")).isEqualTo(PATIENT);
+    assertThat(termsOf(Role.STORAGE, "C1 CompilerThre")).isEqualTo(PATIENT);
     assertThat(termsOf(Role.CACHE, "lease-5-1")).isNull();
   }
 }
