@@ -3,11 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Touch;
-import dev.rangefence.protocol.map.RangeMap;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +17,15 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 final class CopyTable {
+  /** A shard's share of the limit is at most this. */
+  private static final int SHARD_BYTES = 4 << 20;
+
+  private static final int MAX_SHARDS = 1 << 12;
+
   /** Only a table of very small values gets near this share for its sketch. */
   private static final int MAX_SKETCH_SHARE = 8;
 
-  private static final int COPIES_PER_SAMPLE = 8;
+  private static final int COPIES_PER_SAMPLE = 16;
 
   /**
    * Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar.
@@ -33,6 +34,18 @@ final class CopyTable {
 
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
+
+  /** A lease costs a recall at each change, which is worth about this many requests saved. */
+  private static final float READS_TO_REPAY_A_RECALL = 4;
+
+  /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
+  private static final int REQUEST_COST_BYTES = 2048;
+
+  /** In the same unit: the cost of choosing, filing, leasing and later dropping a copy. */
+  private static final int ADMISSION_COST_BYTES = 6144;
+
+  /** A copy's share of the slots, of which some are empty. */
+  private static final int SLOTS_BYTES = CopySlots.SLOT_BYTES * 8 / 5;
 
   private static final float MIN_READS_STEP = 0.05f;
   private static final float MAX_MIN_READS = 4;
@@ -45,14 +58,15 @@ final class CopyTable {
   private final boolean leases;
   private final long limitBytes;
   private final Popularity popularity;
-  private final CopyIndex index = new CopyIndex();
-  private final List<Copy> slots = new ArrayList<>();
+  private final CopyShard[] shards;
 
   /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
   private final SplittableRandom sampler = new SplittableRandom(0);
 
-  /** The least worth keeping of the copies sampled since the last eviction. */
-  private @Nullable Copy weakest;
+  /** Where the least worth keeping of the copies sampled since the last eviction was. */
+  private @Nullable CopyShard weakestShard;
+
+  private int weakestSlot;
 
   /** What the weakest was last worth, in reads. */
   private float bar;
@@ -62,6 +76,9 @@ final class CopyTable {
 
   private int candidates;
 
+  /** The slots of all shards, which count against the limit as the sketch does. */
+  private long slotsBytes;
+
   private volatile int size;
   private volatile long usedBytes;
 
@@ -70,72 +87,106 @@ final class CopyTable {
     this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
     this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
     this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
+    long needed = Math.min(MAX_SHARDS, 1 + (limitBytes - 1) / SHARD_BYTES);
+    this.shards = new CopyShard[Integer.highestOneBit(2 * (int) needed - 1)];
+    LeaseTerms terms = new LeaseTerms();
+    Arrays.setAll(shards, number -> new CopyShard(terms));
   }
 
-  /**
-   * Loads what these keys will need, whether they have copies or must be asked for. See {@link
-   * Touch}. Any thread may call this.
-   */
-  void prepareToFind(Key[] keys, RangeMap map) {
-    if (limitBytes == 0) {
-      return;
-    }
+  /** By the low bits of the hash. Slots go by the high ones. */
+  private CopyShard shardOf(int keyHash) {
+    return shards[keyHash & (shards.length - 1)];
+  }
+
+  /** Loads what the keys of some queries will need. See {@link Touch}. Any thread may call this. */
+  void prepareToFind(Key[][] queries, int first, int end) {
     long touched = 0;
-    for (Key key : keys) {
-      touched += index.touch(key.hashCode());
+    for (int query = first; leases && query < end; query++) {
+      for (Key key : queries[query]) {
+        touched += shardOf(key.hashCode()).touchSlot(key.hashCode());
+      }
     }
-    for (Key key : keys) {
-      Copy likely = index.likely(key.hashCode());
-      touched += likely == null ? map.touch(key.position()) : likely.touch();
+    for (int query = first; leases && query < end; query++) {
+      for (Key key : queries[query]) {
+        touched += shardOf(key.hashCode()).touchCell(key.hashCode());
+      }
     }
     Touch.keep(touched);
   }
 
   /**
-   * Finds the copy that may answer the key with no message. Any thread may call this.
+   * Fills in the copy that may answer the key with no message, if there is one. Any thread may call
+   * this. On the loop, a small value is lent until the loop next hears from a server.
    *
    * <p>Takes the clocks as they were before the call. A copy found was storage's latest at that
    * time or later.
    */
-  @Nullable Copy findLeased(Key key, long nowNanos, long nowMillis) {
-    Copy copy = leases ? index.find(key) : null;
-    if (copy == null) {
-      return null;
-    }
-    LeaseTerm term = copy.term;
-    if (term == null || !term.covers(nowNanos, nowMillis)) {
-      return null;
-    }
-    term.markUsed();
-    copy.countRead(popularity.unit());
-    return copy;
+  boolean findLeased(Key key, long nowNanos, long nowMillis, boolean onLoop, Copy into) {
+    return leases
+        && shardOf(key.hashCode())
+            .findLeased(key, nowNanos, nowMillis, onLoop, popularity.unit(), into);
+  }
+
+  /** As {@link #findLeased} on the loop, but for a read that has been counted already. */
+  boolean isLeased(Key key, long nowNanos, long nowMillis, Copy into) {
+    return shardOf(key.hashCode()).findLeased(key, nowNanos, nowMillis, true, 0, into);
   }
 
   /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
   int recall(int... keyHashes) {
     int recalled = 0;
     for (int hash : keyHashes) {
-      recalled += index.endLeases(hash);
+      recalled += shardOf(hash).endLeases(hash);
     }
     return recalled;
   }
 
   /** Drops every copy, when they turn out to be another cluster's (I3). */
   void clear() {
-    List.copyOf(slots).forEach(this::remove);
+    for (CopyShard shard : shards) {
+      shard.clear();
+    }
+    weakestShard = null;
+    slotsBytes = 0;
+    size = 0;
+    usedBytes = 0;
   }
 
-  @Nullable Copy find(Key key) {
-    return index.find(key);
+  /** The key's slot, which the next two methods take until the table changes, or a negative. */
+  int find(Key key) {
+    return shardOf(key.hashCode()).find(key);
   }
 
-  /** The copy, if the server should be asked to confirm it instead of sending the value. */
-  @Nullable Copy toRevalidate(@Nullable Copy copy, int connection) {
-    return revalidates && copy != null && copy.comparableOn(connection) ? copy : null;
+  /** Fills in the copy if the server should be asked to confirm it instead of sending the value. */
+  boolean toRevalidate(Key key, int slot, int connection, Copy into) {
+    CopyShard shard = shardOf(key.hashCode());
+    if (!revalidates || slot == CopySlots.NONE || !isComparable(shard, slot, connection)) {
+      return false;
+    }
+    shard.read(slot, into);
+    return true;
   }
 
-  boolean wantsLease(@Nullable Copy copy) {
-    return leases && copy != null && copy.leasePays();
+  /**
+   * Whether a version means the same here as on the connection of this number. A cluster that is
+   * wiped and made again under its old name uses the old versions anew, for other values. A server
+   * that was connected while this copy was being confirmed cannot belong to such a successor.
+   */
+  private static boolean isComparable(CopyShard shard, int slot, int connection) {
+    return connection <= shard.cells().confirmedAt(shard.slots().cell(slot));
+  }
+
+  /**
+   * Whether the key is read often enough between changes to be worth a lease. The current version's
+   * reads count for half, since a run without a change may be chance.
+   */
+  boolean wantsLease(Key key, int slot) {
+    if (!leases || slot == CopySlots.NONE) {
+      return false;
+    }
+    CopyShard shard = shardOf(key.hashCode());
+    float earlier = shard.cells().readsPerVersion(shard.slots().cell(slot));
+    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f) >= READS_TO_REPAY_A_RECALL;
   }
 
   /** Makes it quicker to {@link #countMiss}. */
@@ -158,172 +209,189 @@ final class CopyTable {
 
   /** False for most answers to keys with no copy, which then cost the table nothing. */
   boolean mayAdmit(int valueBytes, float earlierReads) {
-    int sizeBytes = Copy.OVERHEAD_BYTES + valueBytes;
-    if (usedBytes + sizeBytes <= limitBytes - popularity.sizeBytes()) {
+    int sizeBytes = CopyShard.sizeBytes(0, valueBytes);
+    if (usedBytes + sizeBytes <= roomBytes()) {
       return true;
     }
     boolean look = ++candidates % CANDIDATES_PER_LOOK == 0;
     if (look) {
       minReads *= MIN_READS_DECAY;
     }
-    return earlierReads >= minReads && (look || Copy.worth(earlierReads, sizeBytes) > MARGIN * bar);
+    return earlierReads >= minReads && (look || worth(earlierReads, sizeBytes) > MARGIN * bar);
   }
 
   /**
    * Takes in a server's answer, with the term of its lease if it came with one.
    *
    * @param earlierReads from {@link #countMiss}, or 0
-   * @return the copy that now holds the answer, if the table keeps it
+   * @return whether the table keeps the answer, in which case it has filled in the copy
    */
-  @Nullable Copy learn(
+  boolean learn(
       Key key,
       long version,
       Payload value,
       float earlierReads,
       long arrivedNanos,
       Source source,
-      @Nullable LeaseTerm granted) {
+      @Nullable LeaseTerm granted,
+      Copy into) {
     if (limitBytes <= 0) {
-      return null;
+      return false;
     }
-    Copy copy = index.find(key);
-    if (copy != null && copy.version() == version && copy.comparableOn(source.connection())) {
-      copy.countRead(popularity.unit());
-    } else if (copy == null) {
-      copy = admit(key, version, value, earlierReads * popularity.unit(), arrivedNanos);
+    CopyShard shard = shardOf(key.hashCode());
+    int slot = shard.find(key);
+    if (slot == CopySlots.NONE) {
+      slot = admit(key, version, value, earlierReads * popularity.unit(), arrivedNanos);
+    } else if (shard.cells().version(shard.slots().cell(slot)) == version
+        && isComparable(shard, slot, source.connection())) {
+      shard.slots().countRead(slot, popularity.unit());
     } else {
       age();
-      copy = replace(copy, key, version, value, arrivedNanos);
+      slot = replace(slot, key, version, value, arrivedNanos);
     }
-    if (copy == null) {
-      return null;
+    if (slot == CopySlots.NONE) {
+      return false;
     }
-    copy.confirmedAt = Math.max(copy.confirmedAt, source.opened());
+    shard.cells().confirm(shard.slots().cell(slot), source.opened());
     if (granted != null) {
-      if (version == 0) {
-        copy.sinceNanos = arrivedNanos;
-      }
       granted.markUsed();
-      copy.term = granted;
+      shard.lease(slot, granted, arrivedNanos);
     }
-    return copy;
+    shard.read(slot, into);
+    return true;
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private @Nullable Copy admit(
-      Key key, long version, Payload value, float earlier, long arrivedNanos) {
-    int sizeBytes = Copy.sizeBytes(key, value.length());
-    float worth = Copy.worth(earlier, sizeBytes) / MARGIN;
-    if (!makeRoom(sizeBytes, worth) || !makePlace(key, worth)) {
-      return null;
+  private int admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
+    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes) / MARGIN)) {
+      return CopySlots.NONE;
     }
-    float unit = popularity.unit();
-    return add(new Copy(key, version, ReadSet.onHeap(value), arrivedNanos, earlier + unit, unit));
+    // The mean starts just high enough for a new copy to be leased.
+    return add(
+        key, version, value, arrivedNanos, earlier + popularity.unit(), READS_TO_REPAY_A_RECALL);
   }
 
-  private @Nullable Copy replace(
-      Copy old, Key key, long version, Payload value, long arrivedNanos) {
-    old.countChange();
-    remove(old);
-    float unit = popularity.unit();
-    float earlier = old.popularity(unit);
-    int sizeBytes = Copy.sizeBytes(key, value.length());
-    if (!makeRoom(sizeBytes, Copy.worth(earlier, sizeBytes))) {
-      popularity.remember(old.hash, earlier);
-      return null;
+  private int replace(int slot, Key key, long version, Payload value, long arrivedNanos) {
+    CopyShard shard = shardOf(key.hashCode());
+    float readsPerVersion = shard.cells().readsPerVersion(shard.slots().cell(slot));
+    readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
+    float earlier = shard.slots().popularity(slot, popularity.unit());
+    remove(shard, slot);
+    int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
+    if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes))) {
+      popularity.remember(key.hashCode(), earlier);
+      return CopySlots.NONE;
     }
-    Copy next = new Copy(key, version, ReadSet.onHeap(value), arrivedNanos, earlier, unit);
-    next.inheritCounts(old);
-    return add(next);
+    return add(key, version, value, arrivedNanos, earlier, readsPerVersion);
   }
 
   private void age() {
-    float scale = popularity.age(slots.size());
-    if (scale != 1) {
-      slots.forEach(copy -> copy.rescale(scale));
+    float scale = popularity.age(size);
+    for (int i = 0; scale != 1 && i < shards.length; i++) {
+      shards[i].slots().rescale(scale);
     }
   }
 
-  private boolean makeRoom(int sizeBytes, float worth) {
-    long roomBytes = limitBytes - popularity.sizeBytes();
+  private long roomBytes() {
+    return limitBytes - popularity.sizeBytes() - slotsBytes;
+  }
+
+  private boolean makeRoom(Key key, int sizeBytes, float worth) {
     float unit = popularity.unit();
-    while (usedBytes + sizeBytes > roomBytes) {
-      // The table is over its limit by itself only just after the sketch has grown.
-      boolean over = usedBytes > roomBytes;
-      if (slots.isEmpty() || (!over && sizeBytes > roomBytes)) {
+    while (usedBytes + sizeBytes > roomBytes()) {
+      // The table is over its limit by itself only just after the sketch or the slots have grown.
+      boolean over = usedBytes > roomBytes();
+      if (size == 0 || (!over && sizeBytes > roomBytes())) {
         return false;
       }
-      Copy victim = sampleWeakest(unit);
-      bar = victim.worth(unit) / unit;
-      if (!over && victim.worth(unit) >= worth) {
+      CopyShard shard = sampleWeakest(unit);
+      float least = worth(shard.slots(), weakestSlot, unit);
+      bar = least / unit;
+      if (!over && least >= worth) {
         return false;
       }
-      evict(victim, unit);
+      evict(shard, weakestSlot, unit);
     }
-    return true;
+    return shardOf(key.hashCode()).hasPlaceFor(key.hashCode());
   }
 
-  private boolean makePlace(Key key, float worth) {
-    List<Copy> rivals = index.rivals(key.hashCode());
-    if (rivals.isEmpty()) {
-      return true;
-    }
-    float unit = popularity.unit();
-    Copy victim = Collections.min(rivals, Comparator.comparingDouble(rival -> rival.worth(unit)));
-    if (victim.worth(unit) >= worth) {
-      return false;
-    }
-    evict(victim, unit);
-    return true;
-  }
-
-  private void evict(Copy victim, float unit) {
-    float loss = Math.max(-MAX_GAIN, 1 - victim.payoff());
+  private void evict(CopyShard shard, int slot, float unit) {
+    CopySlots slots = shard.slots();
+    float sizeBytes = shard.sizeBytes(slot);
+    float saved = slots.reads(slot) * (sizeBytes + REQUEST_COST_BYTES);
+    float loss = Math.max(-MAX_GAIN, 1 - saved / (sizeBytes / 2 + ADMISSION_COST_BYTES));
     minReads = Math.max(0, Math.min(MAX_MIN_READS, minReads + MIN_READS_STEP * loss));
-    remove(victim);
-    popularity.remember(victim.hash, victim.popularity(unit));
+    popularity.remember(slots.hash(slot), slots.popularity(slot, unit));
+    remove(shard, slot);
   }
 
-  /** The weakest stays on from one sample to the next, so a victim is the weakest of many. */
-  private Copy sampleWeakest(float unit) {
-    // All are drawn before any is judged, so that their cache misses overlap.
-    Copy[] sample = new Copy[COPIES_PER_SAMPLE];
-    for (int i = 0; i < sample.length; i++) {
-      sample[i] = slots.get(sampler.nextInt(slots.size()));
+  /**
+   * Leaves the victim in {@link #weakestSlot} of the shard that it returns. The weakest stays on
+   * from one sample to the next, so a victim is the weakest of many. Neighbouring slots are as good
+   * a sample as any, since hashes put them there.
+   */
+  private CopyShard sampleWeakest(float unit) {
+    int number = sampler.nextInt(shards.length);
+    while (shardOf(number).size() == 0) {
+      number++;
     }
-    Copy found = weakest == null ? sample[0] : weakest;
-    for (Copy other : sample) {
-      found = other.worth(unit) < found.worth(unit) ? other : found;
+    CopyShard shard = shardOf(number);
+    CopySlots slots = shard.slots();
+    CopyShard found = weakestShard == null ? shard : weakestShard;
+    float least =
+        weakestShard == null ? Float.POSITIVE_INFINITY : worth(found.slots(), weakestSlot, unit);
+    int slot = sampler.nextInt(slots.capacity());
+    for (int left = Math.min(COPIES_PER_SAMPLE, shard.size()); left > 0; slot = slots.next(slot)) {
+      if (!slots.isEmpty(slot)) {
+        left--;
+        float worth = worth(slots, slot, unit);
+        if (worth <= least) {
+          least = worth;
+          found = shard;
+          weakestSlot = slot;
+        }
+      }
     }
-    weakest = found;
+    weakestShard = found;
     return found;
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
-  private Copy add(Copy copy) {
-    copy.slot = slots.size();
-    slots.add(copy);
-    index.add(copy);
-    size = slots.size();
-    usedBytes += copy.sizeBytes;
-    return copy;
+  private static float worth(CopySlots slots, int slot, float unit) {
+    return worth(slots.popularity(slot, unit), slots.roughBytes(slot));
+  }
+
+  /** The work that a copy saves for each byte that it takes. */
+  private static float worth(float popularity, int sizeBytes) {
+    return popularity * (1 + (float) REQUEST_COST_BYTES / (sizeBytes + SLOTS_BYTES));
+  }
+
+  private int add(
+      Key key, long version, Payload value, long sinceNanos, float reads, float readsPerVersion) {
+    CopyShard shard = shardOf(key.hashCode());
+    int slotsBefore = shard.slots().capacity();
+    int slot = shard.add(key, version, value, sinceNanos);
+    shard.slots().setCounts(slot, reads, popularity.unit(), 0);
+    shard.cells().setReadsPerVersion(shard.slots().cell(slot), readsPerVersion);
+    account(shard, slotsBefore, 1, shard.sizeBytes(slot));
+    return slot;
+  }
+
+  private void remove(CopyShard shard, int slot) {
+    int slotsBefore = shard.slots().capacity();
+    int sizeBytes = shard.sizeBytes(slot);
+    shard.remove(slot);
+    account(shard, slotsBefore, -1, -sizeBytes);
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
-  private void remove(Copy copy) {
-    // A reader may have found the copy already, and no later recall would reach it.
-    copy.term = null;
-    index.remove(copy);
-    Copy last = slots.remove(slots.size() - 1);
-    if (copy.slot < slots.size()) {
-      last.slot = copy.slot;
-      slots.set(copy.slot, last);
+  private void account(CopyShard changed, int slotsBefore, int copies, int bytes) {
+    if (changed.equals(weakestShard)) {
+      weakestShard = null; // Its slots have shifted.
     }
-    if (copy.equals(weakest)) {
-      weakest = null;
-    }
-    size = slots.size();
-    usedBytes -= copy.sizeBytes;
+    slotsBytes += (long) (changed.slots().capacity() - slotsBefore) * CopySlots.SLOT_BYTES;
+    size += copies;
+    usedBytes += bytes;
   }
 
   long size() {

@@ -1,15 +1,18 @@
 package dev.rangefence.client;
 
 /**
- * One unbroken run of read leases on one connection. Each leased copy points to its term, so one
+ * One unbroken run of read leases on one connection. Each leased copy names its term, so one
  * store extends all of them and one store drops all of them (R1).
  *
- * <p>A term that has ended is never extended: the connection starts another, to which no older copy
- * points. The loop writes, and callers' threads read.
+ * <p>A term that has ended is never extended: the connection starts another, which no older copy
+ * names. The loop writes, and callers' threads read.
  */
 final class LeaseTerm {
   /** More would not keep the term alive for longer, and a busy term is read with no store. */
   private static final int MAX_USES = 24;
+
+  /** Given by {@link LeaseTerms} with its first lease. */
+  long number = LeaseTerms.NONE;
 
   private volatile long deadlineNanos;
   private volatile long deadlineMillis;
@@ -40,6 +43,10 @@ final class LeaseTerm {
 
   void end() {
     ended = true;
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   long remainingNanos(long nowNanos) {

@@ -44,13 +44,20 @@ abstract class Operation<T> {
 
   final void failWith(Throwable thrown) {
     leave();
-    future.completeExceptionally(thrown);
+    if (future.completeExceptionally(thrown)) {
+      onEnd(thrown);
+    }
   }
 
   final void finish(T result) {
     leave();
-    future.complete(result);
+    if (future.complete(result)) {
+      onEnd(null);
+    }
   }
+
+  /** Called once, unless the caller has cancelled it. */
+  void onEnd(@Nullable Throwable failure) {}
 
   /** True too if the caller has cancelled it. */
   final boolean done() {

@@ -37,6 +37,9 @@ final class Query<T> extends Operation<T> {
   private int round = 1;
   private @Nullable PauseRequests pauses;
 
+  /** Hears of the end, for a caller that has no use for the future. */
+  private @Nullable InPlaceRead listener;
+
   private long startNanos;
   private long firstRoundNanos;
 
@@ -70,26 +73,37 @@ final class Query<T> extends Operation<T> {
   void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
     CopyTable copies = reads.copies();
-    copies.prepareToFind(newKeys, reads.router().map());
+    boolean onLoop = reads.loop().inLoop();
+    Copy copy = new Copy();
     int first = set.size() - newKeys.length;
     try {
       for (int i = 0; i < newKeys.length; i++) {
-        Copy copy = copies.findLeased(newKeys[i], nowNanos, nowMillis);
-        if (copy == null) {
-          openCount++;
-        } else {
+        if (copies.findLeased(newKeys[i], nowNanos, nowMillis, onLoop, copy)) {
           set.record(first + i, copy, nowNanos);
+        } else {
+          openCount++;
         }
       }
     } catch (RuntimeException | Error thrown) {
       failWith(thrown);
     }
-    reads.counters().countQuery(newKeys.length - openCount, reads.loop().inLoop());
+    reads.counters().countQuery(newKeys.length - openCount, onLoop);
     if (set.hasPages()) {
       openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
     }
     if (openCount == 0 && !done() && set.isSnapshot()) {
       deliver();
+    }
+  }
+
+  void tell(InPlaceRead listener) {
+    this.listener = listener;
+  }
+
+  @Override
+  void onEnd(@Nullable Throwable failure) {
+    if (listener != null) {
+      InPlaceReads.end(listener, failure);
     }
   }
 
@@ -161,7 +175,7 @@ final class Query<T> extends Operation<T> {
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
   private void record(int slot, Copy leased, long nowNanos) {
-    record(slot, leased.version(), leased, leased.sinceNanos, nowNanos, Spans.ALONE);
+    record(slot, leased.version, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   private void record(
@@ -240,10 +254,12 @@ final class Query<T> extends Operation<T> {
 
   /** Says whether that was enough to end the query. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
+    Copy copy = new Copy();
     for (int slot = 0; slot < set.size() && !done(); slot++) {
       boolean isKey = set.pageRequest(slot) == null;
-      Copy copy = isKey && set.needsConfirming(slot) ? reads.copies().find(set.key(slot)) : null;
-      if (copy != null && copy.isLeased(nowNanos, nowMillis)) {
+      if (isKey
+          && set.needsConfirming(slot)
+          && reads.copies().isLeased(set.key(slot), nowNanos, nowMillis, copy)) {
         record(slot, copy, nowNanos);
       }
     }

@@ -28,12 +28,31 @@ final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
   private static final long WALL_SLACK_MILLIS = 2;
 
+  private static final Payload[] NO_VALUES = {};
+  private static final Timed[] NO_TIMES = {};
+
+  /**
+   * An answer's times and group, as {@link Spans} describes them.
+   *
+   * @param from like {@code until}, in nanoseconds after the start of the read
+   */
+  private record Timed(long from, long until, long group) {
+    /** A copy that was there and leased at the start. No other answer ends any earlier. */
+    static final Timed HIT = new Timed(0, 0, Spans.ALONE);
+  }
+
   private final int clusterNumber;
   private final long startNanos;
   private Key[] keys;
 
-  /** Null where there is no answer yet. A hit is the copy itself, so it allocates nothing. */
-  private @Nullable Answer[] answers;
+  /** For each slot its version, inverted so that 0 stands for no answer yet. */
+  private long[] versions;
+
+  /** Empty unless it {@link #holdsValues}. */
+  private @Nullable Payload[] values;
+
+  /** Made with the first answer that is not {@link Timed#HIT}, which null stands for. */
+  private @Nullable Timed[] times = NO_TIMES;
 
   private int found;
 
@@ -71,7 +90,8 @@ final class ReadSet {
       long startMillis) {
     this.clusterNumber = clusterNumber;
     this.keys = keys;
-    this.answers = new Answer[keys.length];
+    this.versions = new long[keys.length];
+    this.values = provisional == null ? new Payload[keys.length] : NO_VALUES;
     this.provisional = provisional;
     this.startNanos = startNanos;
     this.clockCheckNanos = startNanos;
@@ -86,7 +106,8 @@ final class ReadSet {
     int before = keys.length;
     keys = Arrays.copyOf(keys, before + more.length);
     System.arraycopy(more, 0, keys, before, more.length);
-    answers = Arrays.copyOf(answers, keys.length);
+    versions = Arrays.copyOf(versions, keys.length);
+    values = Arrays.copyOf(values, keys.length);
   }
 
   /** Returns the page's slot. */
@@ -124,19 +145,18 @@ final class ReadSet {
   }
 
   boolean isAnswered(int slot) {
-    return answers[slot] != null;
+    return versions[slot] != 0;
   }
 
   /** 0 if the key has no value, or no answer yet. */
   long version(int slot) {
-    Answer answer = answers[slot];
-    return answer == null ? 0 : answer.version();
+    return isAnswered(slot) ? ~versions[slot] : 0;
   }
 
-  /** Empty if the key has no value, or no answer yet. It may be lent, or a {@link Copy}. */
+  /** Empty if the key has no value, or no answer yet. It may still be in its frame. */
   Payload value(int slot) {
-    Answer answer = holdsValues() ? answers[slot] : null;
-    return answer == null ? Bytes.EMPTY : answer.payload();
+    Payload value = holdsValues() ? values[slot] : null;
+    return value == null ? Bytes.EMPTY : value;
   }
 
   long heldBytes() {
@@ -149,36 +169,40 @@ final class ReadSet {
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
   void record(int slot, Copy leased, long nowNanos) {
-    if (nowNanos != startNanos || isAnswered(slot)) {
-      record(slot, leased.version(), leased, leased.sinceNanos, nowNanos, Spans.ALONE);
+    long version = leased.version;
+    if (nowNanos != startNanos || leased.sinceNanos - startNanos > 0 || isAnswered(slot)) {
+      record(slot, version, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);
       return;
     }
-    answers[slot] = leased;
-    maxFrom = Math.max(maxFrom, leased.sinceNanos - startNanos);
+    versions[slot] = ~version;
+    maxFrom = Math.max(maxFrom, 0);
     minUntil = Math.min(minUntil, 0);
-    long version = leased.version();
     found += Long.signum(version);
-    if (provisional != null) {
-      show(provisional, slot, version, leased);
+    if (provisional == null) {
+      values[slot] = leased.keep();
+    } else if (version == 0) {
+      provisional.missing(slot);
+    } else {
+      provisional.found(slot, new Version(version), leased.view());
     }
   }
 
   /** Takes an answer, with the times and the group that {@link Spans} describes. */
   void record(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
-    Answer earlier = answers[slot];
+    boolean answered = isAnswered(slot);
     long from = fromNanos - startNanos;
     long until = untilNanos - startNanos;
-    if (earlier != null && earlier.version() == version) {
+    if (answered && version(slot) == version) {
       // A version never comes back, but between two absences the key may have had a value.
-      from = version == 0 ? from : Math.min(from, timed(earlier).from());
-      put(slot, version, earlier.payload(), from, until, group);
+      from = version == 0 ? from : Math.min(from, timed(slot).from());
+      put(slot, version, value(slot), from, until, group);
       return;
     }
     contradicted |= shown != null && shown.get(slot);
     found += Long.signum(version) - Long.signum(version(slot));
-    put(slot, version, holdsValues() ? value : Bytes.EMPTY, from, until, group);
+    put(slot, version, value, from, until, group);
     if (provisional != null) {
-      if (earlier != null) {
+      if (answered) {
         provisional.withdrawn(slot);
       }
       show(provisional, slot, version, value);
@@ -186,16 +210,21 @@ final class ReadSet {
   }
 
   private void put(int slot, long version, Payload value, long from, long until, long group) {
-    answers[slot] = new Answer.Timed(version, value, from, until, group);
+    versions[slot] = ~version;
+    if (holdsValues()) {
+      values[slot] = value;
+    }
+    if (times.length < keys.length) {
+      times = Arrays.copyOf(times, keys.length);
+    }
+    times[slot] = new Timed(from, until, group);
     maxFrom = Math.max(maxFrom, from);
     minUntil = Math.min(minUntil, until);
   }
 
-  /** An absence's copy may have been leased anew since. A later {@code from} is still true. */
-  private Answer.Timed timed(Answer answer) {
-    return answer instanceof Copy copy
-        ? new Answer.Timed(copy.version(), copy, copy.sinceNanos - startNanos, 0, Spans.ALONE)
-        : (Answer.Timed) answer;
+  private Timed timed(int slot) {
+    Timed timed = slot < times.length ? times[slot] : null;
+    return timed == null ? Timed.HIT : timed;
   }
 
   /**
@@ -219,16 +248,11 @@ final class ReadSet {
   /** Copies the slot's value out of its frame, if it is still there. */
   Bytes keep(int slot) {
     Bytes kept = onHeap(value(slot));
-    if (answers[slot] instanceof Answer.Timed lent && lent.payload() instanceof LentBytes) {
-      put(slot, lent.version(), kept, lent.from(), lent.until(), lent.group());
-    }
+    values[slot] = kept;
     return kept;
   }
 
   static Bytes onHeap(Payload value) {
-    if (value instanceof Copy copy) {
-      return copy.value();
-    }
     return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
   }
 
@@ -244,6 +268,11 @@ final class ReadSet {
       all[slot] = versioned(slot);
     }
     return Arrays.asList(all);
+  }
+
+  /** How many keys have a value. */
+  int found() {
+    return found;
   }
 
   /** Shows each value that it holds where it lies, and returns how many keys have one. */
@@ -263,9 +292,6 @@ final class ReadSet {
   }
 
   private static ByteBuffer view(Payload value) {
-    if (value instanceof Copy copy) {
-      return copy.view();
-    }
     return value instanceof LentBytes lent
         ? lent.view()
         : ByteBuffer.wrap(Raw.array((Bytes) value));
@@ -296,7 +322,7 @@ final class ReadSet {
     }
     spans = new Spans(keys.length);
     for (int slot = 0; slot < keys.length; slot++) {
-      Answer.Timed answer = timed(Objects.requireNonNull(answers[slot]));
+      Timed answer = timed(slot);
       spans.set(slot, answer.from(), answer.until(), answer.group());
     }
     return spans.review();
@@ -323,9 +349,8 @@ final class ReadSet {
   /** Keeps only what needs no clock: that every answer had become true by now. */
   private void forgetTimes(long now) {
     for (int slot = 0; slot < keys.length; slot++) {
-      Answer answer = answers[slot];
-      if (answer != null) {
-        put(slot, answer.version(), answer.payload(), now, Long.MIN_VALUE, timed(answer).group());
+      if (isAnswered(slot)) {
+        put(slot, version(slot), value(slot), now, Long.MIN_VALUE, timed(slot).group());
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
@@ -16,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,7 @@ final class Reads {
   /**
    * One attempt at one key or page, for one round of a query.
    *
-   * @param held the copy whose version it offers. With none, it may offer the query's own.
+   * @param held the value of the copy whose version it offers. With none, it may offer the query's own.
    * @param copied whether the key had a copy at all when it was asked for
    */
   record Want(
@@ -48,7 +48,7 @@ final class Reads {
       int slot,
       int round,
       int refusals,
-      @Nullable Copy held,
+      @Nullable Bytes held,
       int keyHash,
       boolean copied) {
     boolean needed() {
@@ -65,6 +65,7 @@ final class Reads {
   private final SecondReads secondReads;
   private final Map<Connection, ReadCall> toHelpers = new HashMap<>();
   private final Runnable flush = this::flush;
+  private final Copy copy = new Copy();
   private List<ReadCall> unsent = new ArrayList<>();
 
   /** The size of the largest recent request, so that a new one seldom has to grow. */
@@ -279,14 +280,14 @@ final class Reads {
     }
 
     void add(Query<?> query, int slot, Key key, int refusals) {
-      Copy copy = copies.find(key);
-      Copy held = copies.toRevalidate(copy, connection.number());
+      int place = copies.find(key);
       long toConfirm = query.set().version(slot);
-      if (held != null && toConfirm != 0 && held.version() != toConfirm) {
-        held = null;
-      }
-      wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), copy != null));
-      asks.add(key, held == null ? toConfirm : held.version(), !backup && copies.wantsLease(copy));
+      boolean offers =
+          copies.toRevalidate(key, place, connection.number(), copy)
+              && (toConfirm == 0 || toConfirm == copy.version);
+      Bytes held = offers ? copy.keep() : null;
+      wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0));
+      asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
       if (query.hasPlace()) {
         asks.markRetried();
       }
@@ -374,30 +375,31 @@ final class Reads {
       Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
       // Null if this confirms the query's own answer, which then needs no value.
       Payload whole = !unchanged ? value : want.held;
-      Copy copy =
-          whole == null ? null : learn(want, asks.key(index), version, whole, answers.leased(row));
+      boolean kept =
+          whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
       if (want.needed()) {
         count(want, unchanged);
+        long fromNanos = repliedNanos - answers.ageNanos(row);
+        if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
+          fromNanos = copy.sinceNanos;
+        }
+        Payload shared = kept ? copy.shared() : null;
+        Payload best = shared != null ? shared : whole != null ? whole : value;
         if (group == Spans.ALONE) {
           retryWindow.missed(want.query); // Hits come in frames that are of one instant.
         }
-        long fromNanos = repliedNanos - answers.ageNanos(row);
-        if (copy != null && version != 0 && copy.sinceNanos - fromNanos < 0) {
-          fromNanos = copy.sinceNanos;
-        }
-        Payload best = copy != null ? copy : Objects.requireNonNullElse(whole, value);
         want.query.answer(want.slot, version, best, fromNanos, this, group);
       }
     }
 
-    private @Nullable Copy learn(Want want, Key key, long version, Payload value, boolean leased) {
+    private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
       float earlierReads = want.copied ? 0 : copies.countMiss(want.keyHash);
       if (!want.copied && !copies.mayAdmit(value.length(), earlierReads)) {
-        return null;
+        return false;
       }
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.
       LeaseTerm granted = leased ? connection.leaseTerm() : null;
-      return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted);
+      return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted, copy);
     }
 
     private void count(Want want, boolean revalidated) {

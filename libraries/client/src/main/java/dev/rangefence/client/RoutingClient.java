@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RoutingClient implements RangefenceClient {
   private static final long REPORT_PAUSE_NANOS = 250_000_000;
 
+  /** Their copies are loaded side by side, and still fit the processor's cache when they are read. */
+  private static final int READS_AT_ONCE = 32;
+
   private final ClientSettings settings;
   private final Loop loop;
   private final Clock clock;
@@ -66,8 +69,45 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public CompletableFuture<Integer> readInPlace(
       List<Key> keys, ValueReader reader, Duration timeout) {
-    ProvisionalReader atOnce = reader instanceof ProvisionalReader willing ? willing : null;
-    return read(keys, atOnce, set -> set.lendTo(reader), timeout);
+    return read(keys, provisional(reader), set -> set.lendTo(reader), timeout);
+  }
+
+  private static @Nullable ProvisionalReader provisional(ValueReader reader) {
+    return reader instanceof ProvisionalReader willing ? willing : null;
+  }
+
+  @Override
+  public void readEach(List<? extends InPlaceRead> each, Duration timeout) {
+    InPlaceRead[] all = each.toArray(new InPlaceRead[0]);
+    Key[][] keys = new Key[all.length][];
+    for (int i = 0; i < all.length; i++) {
+      keys[i] = toArray(all[i].keys());
+    }
+    for (int first = 0; first < all.length; first += READS_AT_ONCE) {
+      int end = Math.min(all.length, first + READS_AT_ONCE);
+      copies.prepareToFind(keys, first, end);
+      long nowMillis = clock.wallMillis();
+      long nowNanos = clock.nanos();
+      long deadlineNanos = after(nowNanos, timeout);
+      for (int i = first; i < end; i++) {
+        InPlaceRead one = all[i];
+        ProvisionalReader atOnce = provisional(one);
+        ReadSet set = new ReadSet(keys[i], atOnce, reads.clusterNumber(), nowNanos, nowMillis);
+        Function<ReadSet, Integer> result =
+            atOnce == null ? same -> same.lendTo(one) : ReadSet::found;
+        Query<Integer> query = new Query<>(reads, set, result, null, deadlineNanos);
+        query.tell(one);
+        begin(query, keys[i], nowNanos, nowMillis);
+      }
+    }
+  }
+
+  private static Key[] toArray(List<Key> keyList) {
+    Key[] keys = keyList.toArray(new Key[0]);
+    for (Key key : keys) {
+      Objects.requireNonNull(key, "a key is null");
+    }
+    return keys;
   }
 
   private <T> CompletableFuture<T> read(
@@ -75,19 +115,23 @@ final class RoutingClient implements RangefenceClient {
       @Nullable ProvisionalReader atOnce,
       Function<ReadSet, T> result,
       Duration timeout) {
-    Key[] keys = keyList.toArray(new Key[0]);
-    for (Key key : keys) {
-      Objects.requireNonNull(key, "a key is null");
-    }
-    Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
-    if (tooMany != null) {
-      return CompletableFuture.failedFuture(tooMany.toReadException());
-    }
+    Key[] keys = toArray(keyList);
+    copies.prepareToFind(new Key[][] {keys}, 0, 1);
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
     ReadSet set = new ReadSet(keys, atOnce, reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
-    return read(query, keys, nowNanos, nowMillis);
+    begin(query, keys, nowNanos, nowMillis);
+    return query.future;
+  }
+
+  private void begin(Query<?> query, Key[] keys, long nowNanos, long nowMillis) {
+    Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
+    if (tooMany == null) {
+      read(query, keys, nowNanos, nowMillis);
+    } else {
+      query.fail(tooMany);
+    }
   }
 
   /** Answers from leased copies if they are enough, and otherwise hands the query to the loop. */

@@ -1,7 +1,7 @@
 package dev.rangefence.client;
 
 /**
- * Where and when an answer was asked for, as {@link Copy#comparableOn} needs it.
+ * Where and when an answer was asked for, which tells {@link CopyTable} whose version it has.
  *
  * @param connection the {@link Connection#number} that it came through
  * @param opened how many connections had opened when the request left

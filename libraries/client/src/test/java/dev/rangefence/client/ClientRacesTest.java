@@ -4,38 +4,34 @@ import static dev.rangefence.testkit.Races.require;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.testkit.Races;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What callers' threads share with the client's loop. */
 final class ClientRacesTest {
   private static final Key KEY = Key.of("key");
 
-  /** It falls in the same bucket of a new index. */
-  private static final Key NEIGHBOUR =
-      IntStream.range(0, 1000)
-          .mapToObj(i -> Key.of("k" + i))
-          .filter(key -> (key.hashCode() & 15) == (KEY.hashCode() & 15))
-          .findFirst()
-          .orElseThrow();
+  /** It takes over the other's cell. */
+  private static final Key SUCCESSOR = Key.of("yek");
 
   @Test
   void aCopyIsNeverTakenForAnotherKeys() {
     Races.explore(() -> {
-      CopyIndex index = Races.shared(new CopyIndex());
-      Copy old = new Copy(KEY, 1, Bytes.EMPTY, 0, 1, 1);
-      index.add(old);
+      CopyShard shard = Races.shared(new CopyShard(new LeaseTerms()));
+      LeaseTerm term = new LeaseTerm(10, 10);
+      Bytes own = Bytes.utf8("a");
+      int slot = shard.add(KEY, 1, own, 0);
+      shard.lease(slot, term, 0);
       Races.run(
           () -> {
-            index.remove(old);
-            index.add(new Copy(NEIGHBOUR, 2, Bytes.EMPTY, 0, 1, 1));
+            shard.remove(slot);
+            shard.lease(shard.add(SUCCESSOR, 2, Bytes.utf8("b"), 0), term, 0);
           },
           () -> {
-            Copy found = index.find(KEY);
-            require(found == null || found.version() == 1, "the copy is the key's own");
+            Copy copy = new Copy();
+            boolean found = shard.findLeased(KEY, 0, 0, false, 1, copy);
+            require(!found || (copy.version == 1 && copy.keep().equals(own)), "it is the key's");
           });
     });
   }
@@ -47,18 +43,19 @@ final class ClientRacesTest {
       LeaseTerm term = new LeaseTerm(10, 10);
       Source source = new Source(1, 1);
       AtomicLong committed = Races.shared(new AtomicLong(1));
-      table.learn(KEY, 1, Bytes.EMPTY, 0, 0, source, term);
+      table.learn(KEY, 1, Bytes.EMPTY, 0, 0, source, term, new Copy());
       Races.run(
           () -> {
             table.recall(KEY.hashCode());
             committed.set(2);
-            table.learn(KEY, 2, Bytes.EMPTY, 0, 0, source, term);
+            table.learn(KEY, 2, Bytes.EMPTY, 0, 0, source, term, new Copy());
           },
           () -> {
             long atLeast = committed.get();
-            table.prepareToFind(new Key[] {KEY}, RangeMap.EMPTY);
-            Copy hit = table.findLeased(KEY, 0, 0);
-            require(hit == null || hit.version() >= atLeast, "the hit is fresh");
+            table.prepareToFind(new Key[][] {{KEY}}, 0, 1);
+            Copy hit = new Copy();
+            boolean found = table.findLeased(KEY, 0, 0, false, hit);
+            require(!found || hit.version >= atLeast, "the hit is fresh");
           });
     });
   }

@@ -8,11 +8,16 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -29,7 +34,7 @@ class CopyTableTest {
   private final double[] zipf = new double[KEYS];
   private final SplittableRandom draws = new SplittableRandom(1);
   private final CopyTable table =
-      new CopyTable(Copies.BOTH, (long) ROOM_FOR * Copy.sizeBytes(keys[KEYS - 1], VALUE.length()));
+      new CopyTable(Copies.BOTH, (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
 
   CopyTableTest() {
     Arrays.setAll(zipf, rank -> Math.pow(rank + 1, -0.99));
@@ -40,8 +45,13 @@ class CopyTableTest {
     return new Versioned(Bytes.wrap(new byte[bytes]), new Version(version));
   }
 
+  /** Its bytes and its length both depend on the version. */
+  private static Versioned telling(long version) {
+    return new Versioned(Bytes.utf8((version + ",").repeat((int) (version % 7))), new Version(version));
+  }
+
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
-    boolean held = table.find(key) != null;
+    boolean held = table.find(key) >= 0;
     float earlierReads = held ? 0 : table.countMiss(key.hashCode());
     if (held || table.mayAdmit(answer.length(), earlierReads)) {
       table.learn(
@@ -51,7 +61,8 @@ class CopyTableTest {
           earlierReads,
           0,
           new Source(1, 1),
-          granted);
+          granted,
+          new Copy());
     }
   }
 
@@ -61,7 +72,7 @@ class CopyTableTest {
     for (int i = 0; i < reads; i++) {
       int rank = -Arrays.binarySearch(zipf, draws.nextDouble() * zipf[KEYS - 1]) - 1;
       Key key = keys[(hottest + rank) % KEYS];
-      held += table.find(key) == null ? 0 : 1;
+      held += table.find(key) < 0 ? 0 : 1;
       learn(table, key, VALUE, null);
     }
     return (double) held / reads / (zipf[ROOM_FOR - 1] / zipf[KEYS - 1]);
@@ -85,7 +96,7 @@ class CopyTableTest {
       learn(table, Key.of("once-" + i), VALUE, null);
     }
 
-    assertThat(Arrays.copyOf(keys, ROOM_FOR / 4)).allMatch(key -> table.find(key) != null);
+    assertThat(Arrays.copyOf(keys, ROOM_FOR / 4)).allMatch(key -> table.find(key) >= 0);
   }
 
   @Example
@@ -93,9 +104,9 @@ class CopyTableTest {
     int made = 0;
     for (int i = 0; i < 200_000; i++) {
       Key key = keys[draws.nextInt(KEYS / 4)];
-      boolean held = table.find(key) != null;
+      boolean held = table.find(key) >= 0;
       learn(table, key, VALUE, null);
-      made += i >= 100_000 && !held && table.find(key) != null ? 1 : 0;
+      made += i >= 100_000 && !held && table.find(key) >= 0 ? 1 : 0;
     }
     assertThat(made).isLessThan(3000);
 
@@ -113,29 +124,73 @@ class CopyTableTest {
       assertThat(small.usedBytes()).isBetween(0L, (long) limitBytes);
     }
 
-    assertThat(
-            Arrays.stream(keys).map(small::find).mapToLong(c -> c == null ? 0 : c.sizeBytes).sum())
-        .isEqualTo(small.usedBytes());
+    long heldBytes = 0;
+    Copy copy = new Copy();
+    for (Key key : keys) {
+      if (small.toRevalidate(key, small.find(key), 1, copy)) {
+        heldBytes += CopyShard.sizeBytes(key.length(), copy.keep().length());
+      }
+    }
+    assertThat(heldBytes).isEqualTo(small.usedBytes());
+  }
+
+  /** Sizes shift from phase to phase, so that cells are reused and both arrays grow and shrink. */
+  @Property(tries = 10)
+  void aHitIsTheKeysLatestLeasedAnswer(
+      @ForAll @IntRange(min = 20_000, max = 9_000_000) int limitBytes, @ForAll Random random) {
+    CopyTable churned = new CopyTable(Copies.BOTH, limitBytes);
+    List<LeaseTerm> terms =
+        Stream.generate(() -> new LeaseTerm(1, 1)).limit(20).collect(Collectors.toList());
+    Map<Key, Versioned> answers = new HashMap<>();
+    Map<Key, LeaseTerm> leases = new HashMap<>();
+    Copy copy = new Copy();
+    int hits = 0;
+    for (int i = 0; i < 30_000; i++) {
+      Key key = keys[random.nextInt(1 + random.nextInt(3000))];
+      int term = random.nextInt(terms.size());
+      if (churned.findLeased(key, 0, 0, random.nextBoolean(), copy)) {
+        hits++;
+        assertThat(leases.get(key).hasEnded()).isFalse();
+        assertThat(copy.view()).isEqualTo(answers.get(key).value().asBuffer());
+        assertThat(new Versioned(copy.keep(), new Version(copy.version)))
+            .isEqualTo(answers.get(key));
+      }
+      if (random.nextInt(500) == 0) {
+        terms.set(term, new LeaseTerm(1, 1)).end();
+      } else if (random.nextInt(4) == 0) {
+        churned.recall(key.hashCode());
+        leases.remove(key);
+      } else {
+        byte[] bytes = new byte[random.nextInt(1 << (4 + 3 * (i / 5000 % 4)))];
+        random.nextBytes(bytes);
+        answers.put(key, new Versioned(Bytes.wrap(bytes), new Version(1 + i)));
+        leases.put(key, terms.get(term));
+        learn(churned, key, answers.get(key), terms.get(term));
+      }
+    }
+    assertThat(hits).isPositive();
   }
 
   /**
    * One thread plays the loop: it recalls, lets the write commit, takes in a late unleased answer
-   * with the old version, and then a new grant. A reader may miss, but never sees an old version.
+   * with the old version, and then a new grant. A reader may miss, but never sees an old version,
+   * or another version's bytes.
    */
   @Example
   void aReaderOnAnotherThreadNeverSeesARecalledVersion() {
     Key one = keys[0];
     LeaseTerm endless = new LeaseTerm(CLOCK.nanos() + (1L << 60), Long.MAX_VALUE);
     AtomicLong committed = new AtomicLong(1);
-    learn(table, one, value(1, 1), endless);
+    learn(table, one, telling(1), endless);
     CompletableFuture<Void> reader =
         CompletableFuture.runAsync(
             () -> {
               for (int hits = 0; hits < 200_000; ) {
                 long atLeast = committed.get();
-                Copy answer = table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis());
-                if (answer != null) {
-                  assertThat(answer.version()).isGreaterThanOrEqualTo(atLeast);
+                Copy answer = new Copy();
+                if (table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis(), false, answer)) {
+                  assertThat(answer.version).isGreaterThanOrEqualTo(atLeast);
+                  assertThat(answer.keep()).isEqualTo(telling(answer.version).value());
                   hits++;
                 }
               }
@@ -144,9 +199,9 @@ class CopyTableTest {
     while (!reader.isDone()) {
       table.recall(one.hashCode());
       long version = committed.incrementAndGet();
-      learn(table, one, value(1, version), endless);
-      learn(table, one, value(1, version - 1), null);
-      learn(table, one, value(1, version), endless);
+      learn(table, one, telling(version), endless);
+      learn(table, one, telling(version - 1), null);
+      learn(table, one, telling(version), endless);
     }
     reader.join();
   }

@@ -6,20 +6,24 @@ import dev.rangefence.bench.load.PreciseSleep;
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
+import dev.rangefence.client.InPlaceRead;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One Rangefence client, used through its asynchronous calls. */
 final class RangefenceLoadClient implements LoadClient {
   private final RangefenceClient client;
   private final Loop loop;
   private final Traffic traffic;
+  private final List<Checker> due = new ArrayList<>();
 
   RangefenceLoadClient(RangefenceClient client, Loop loop, Traffic traffic) {
     this.client = client;
@@ -29,22 +33,32 @@ final class RangefenceLoadClient implements LoadClient {
 
   @Override
   public void read(Query query) {
-    read(client, keys(query, traffic), query);
+    due.add(new Checker(query, Arrays.asList(keys(query, traffic))));
+  }
+
+  /** The queries that are due together share a call, as they share a pipeline with the peers. */
+  @Override
+  public void flush() {
+    if (!due.isEmpty()) {
+      client.readEach(due);
+      due.clear();
+    }
   }
 
   static void read(RangefenceClient client, Key[] keys, Query query) {
-    client
-        .readInPlace(Arrays.asList(keys), new Checker(query))
-        .whenComplete((_, failure) -> {
-          if (failure == null) {
-            query.done();
-          } else {
-            query.fail(failure);
-          }
-        });
+    client.readEach(List.of(new Checker(query, Arrays.asList(keys))));
   }
 
-  private record Checker(Query query) implements ProvisionalReader {
+  private record Checker(Query query, List<Key> keys) implements InPlaceRead, ProvisionalReader {
+    @Override
+    public void ended(@Nullable Throwable failure) {
+      if (failure == null) {
+        query.done();
+      } else {
+        query.fail(failure);
+      }
+    }
+
     @Override
     public void withdrawn(int index) {
       query.withdrawn();

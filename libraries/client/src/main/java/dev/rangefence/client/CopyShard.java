@@ -1,0 +1,251 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Payload;
+import java.util.concurrent.locks.StampedLock;
+
+/**
+ * The copies of some of the keys: few enough that moving them all to new arrays is no stall.
+ *
+ * <p>The loop alone changes it, under the write lock. Any thread may {@link #findLeased}, which
+ * never waits: it reads whatever is there, and believes it only if the lock was not taken
+ * meanwhile. Otherwise it finds nothing, which is always safe.
+ */
+final class CopyShard {
+  /** The gaps among the cells stay below this share of them, and each copy is charged for that. */
+  private static final int GAP_SHARE = 8;
+
+  /** The header of a large value's array, and its {@link Bytes}. */
+  private static final int LARGE_OVERHEAD_BYTES = 40;
+
+  private static final int SPARE_WORDS = 256;
+  private static final int SPARE_SLOTS = 8;
+  private static final float MIN_LOAD = 0.3f;
+  private static final float NEW_LOAD = 0.55f;
+  private static final float MAX_LOAD = 0.7f;
+  private static final int ATTEMPTS = 2;
+
+  private final StampedLock lock = new StampedLock();
+  private final LeaseTerms terms;
+  private CopySlots slots = new CopySlots(SPARE_SLOTS);
+  private CopyCells cells = new CopyCells(0);
+  private int size;
+
+  CopyShard(LeaseTerms terms) {
+    this.terms = terms;
+  }
+
+  /** What a copy takes, apart from its slot. */
+  static int sizeBytes(int keyBytes, int valueBytes) {
+    int cellBytes = CopyCells.wordsFor(keyBytes, valueBytes) * CopyCells.WORD_BYTES;
+    boolean small = valueBytes <= CopyCells.MAX_SMALL_BYTES;
+    return cellBytes + cellBytes / GAP_SHARE + (small ? 0 : LARGE_OVERHEAD_BYTES + valueBytes);
+  }
+
+  int sizeBytes(int slot) {
+    Bytes large = slots.largeValue(slot);
+    int cell = slots.cell(slot);
+    return sizeBytes(
+        cells.keyLength(cell), large == null ? cells.valueLength(cell) : large.length());
+  }
+
+  /** For the loop, until its next change. */
+  CopySlots slots() {
+    return slots;
+  }
+
+  /** For the loop, until its next change. What a leased hit reads is changed only from here. */
+  CopyCells cells() {
+    return cells;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** The first step of a lookup that is staged: loads the key's first slot. */
+  int touchSlot(int hash) {
+    CopySlots now = slots;
+    return now.hash(now.home(hash));
+  }
+
+  /** The second step: loads the cell that is nearly always the key's, if it has one. */
+  int touchCell(int hash) {
+    CopySlots now = slots;
+    int slot = now.seek(hash, now.home(hash));
+    return slot == CopySlots.NONE ? 0 : cells.touch(now.cell(slot), now.roughBytes(slot));
+  }
+
+  /** For the loop. */
+  int find(Key key) {
+    return find(slots, cells, key);
+  }
+
+  private static int find(CopySlots slots, CopyCells cells, Key key) {
+    int hash = key.hashCode();
+    int slot = slots.seek(hash, slots.home(hash));
+    while (slot != CopySlots.NONE && !cells.isOf(slots.cell(slot), key)) {
+      slot = slots.seek(hash, slots.next(slot));
+    }
+    return slot;
+  }
+
+  /** For the loop. */
+  void read(int slot, Copy into) {
+    read(slots, cells, slot, into);
+  }
+
+  private static void read(CopySlots slots, CopyCells cells, int slot, Copy into) {
+    Bytes large = cells.read(slots.cell(slot), into) ? null : slots.largeValue(slot);
+    if (large != null) {
+      into.hold(large);
+    }
+  }
+
+  /**
+   * Fills in the key's copy and counts the read, if it has a lease that covers these clocks.
+   *
+   * @param onLoop whether a small value may be lent
+   * @param unit what the read counts for, which may be 0
+   */
+  boolean findLeased(Key key, long nowNanos, long nowMillis, boolean onLoop, float unit, Copy into) {
+    for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+      long stamp = lock.tryOptimisticRead();
+      CopySlots seenSlots = slots;
+      CopyCells seenCells = cells;
+      try {
+        int slot = find(seenSlots, seenCells, key);
+        if (slot == CopySlots.NONE) {
+          return false;
+        }
+        LeaseTerm term = terms.get(seenCells.term(seenSlots.cell(slot)));
+        if (term == null || !term.covers(nowNanos, nowMillis)) {
+          return false;
+        }
+        read(seenSlots, seenCells, slot, into);
+        if (!onLoop) {
+          into.keep();
+        }
+        if (lock.validate(stamp)) {
+          if (unit > 0) {
+            term.markUsed();
+            seenSlots.countRead(slot, unit);
+          }
+          return true;
+        }
+      } catch (IndexOutOfBoundsException torn) {
+        if (lock.validate(stamp)) {
+          throw torn;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Takes the lease off every copy with this hash, and returns how many had one. */
+  int endLeases(int hash) {
+    int ended = 0;
+    for (int slot = slots.seek(hash, slots.home(hash));
+        slot != CopySlots.NONE;
+        slot = slots.seek(hash, slots.next(slot))) {
+      if (cells.term(slots.cell(slot)) != LeaseTerms.NONE) {
+        long stamp = lock.writeLock();
+        cells.setTerm(slots.cell(slot), LeaseTerms.NONE);
+        lock.unlockWrite(stamp);
+        ended++;
+      }
+    }
+    return ended;
+  }
+
+  void lease(int slot, LeaseTerm term, long arrivedNanos) {
+    int cell = slots.cell(slot);
+    long number = terms.numberOf(term);
+    long stamp = lock.writeLock();
+    if (cells.version(cell) == 0) {
+      cells.setSince(cell, arrivedNanos);
+    }
+    cells.setTerm(cell, number);
+    lock.unlockWrite(stamp);
+  }
+
+  /** False only if the keys were chosen to collide. */
+  boolean hasPlaceFor(int hash) {
+    return slots.distance(slots.home(hash), slots.vacancy(hash)) < CopySlots.MAX_PROBES
+        && cells.usedWords() < CopySlots.MAX_CELL / 4 * 3;
+  }
+
+  /** Takes a key that has no copy, if it {@link #hasPlaceFor} it, and returns its slot. */
+  int add(Key key, long version, Payload value, long sinceNanos) {
+    int words = CopyCells.wordsFor(key.length(), value.length());
+    Bytes large = value.length() > CopyCells.MAX_SMALL_BYTES ? ReadSet.onHeap(value) : null;
+    long stamp = lock.writeLock();
+    try {
+      if (size + 1 > MAX_LOAD * slots.capacity()) {
+        moveSlots();
+      }
+      if (!cells.hasRoom(words)) {
+        moveCells(words);
+      }
+      int cell = cells.add(key, version, value);
+      cells.setSince(cell, sinceNanos);
+      int slot = slots.vacancy(key.hashCode());
+      slots.fill(slot, key.hashCode(), cell, sizeBytes(key.length(), value.length()), large);
+      size++;
+      return slot;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  void remove(int slot) {
+    long stamp = lock.writeLock();
+    try {
+      cells.remove(slots.cell(slot));
+      slots.remove(slot);
+      size--;
+      if (size + SPARE_SLOTS < MIN_LOAD * slots.capacity()) {
+        moveSlots();
+      }
+      int usedWords = cells.usedWords();
+      if (cells.capacityWords() - usedWords > usedWords / GAP_SHARE + 4 * SPARE_WORDS) {
+        moveCells(0);
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  void clear() {
+    long stamp = lock.writeLock();
+    try {
+      size = 0;
+      slots = new CopySlots(SPARE_SLOTS);
+      cells = new CopyCells(0);
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  private void moveSlots() {
+    CopySlots next = new CopySlots((int) (size / NEW_LOAD) + SPARE_SLOTS);
+    for (int slot = 0; slot < slots.capacity(); slot++) {
+      if (!slots.isEmpty(slot)) {
+        next.copy(slots, slot, next.vacancy(slots.hash(slot)));
+      }
+    }
+    slots = next;
+  }
+
+  private void moveCells(int moreWords) {
+    int words = cells.usedWords() + moreWords;
+    CopyCells next = new CopyCells(words + words / (2 * GAP_SHARE) + SPARE_WORDS);
+    for (int slot = 0; slot < slots.capacity(); slot++) {
+      if (!slots.isEmpty(slot)) {
+        slots.moveCell(slot, next.add(cells, slots.cell(slot)));
+      }
+    }
+    cells = next;
+  }
+}
