@@ -5,8 +5,7 @@ import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.core.Bytes;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
@@ -26,10 +25,6 @@ final class CopyCells {
 
   /** No cell begins here. */
   static final int NONE = 0;
-
-  private static final VarHandle LONGS = view(long[].class);
-  private static final VarHandle INTS = view(int[].class);
-  private static final VarHandle SHORTS = view(short[].class);
 
   private static final int VERSION = 0;
   private static final int SINCE = 8;
@@ -51,6 +46,7 @@ final class CopyCells {
   private static final int LINE_BYTES = 64;
 
   private final byte[] bytes;
+  private final ByteBuffer numbers;
 
   /** By size in words, the first gap. Each gap names the next. */
   private final int[] gaps = new int[MAX_REUSED_WORDS + 1];
@@ -60,10 +56,7 @@ final class CopyCells {
 
   CopyCells(int words) {
     bytes = new byte[(end + words) * WORD_BYTES];
-  }
-
-  private static VarHandle view(Class<?> type) {
-    return MethodHandles.byteArrayViewVarHandle(type, ByteOrder.nativeOrder());
+    numbers = ByteBuffer.wrap(bytes).order(ByteOrder.nativeOrder());
   }
 
   static int wordsFor(int keyBytes, int valueBytes) {
@@ -91,7 +84,7 @@ final class CopyCells {
     usedWords += words;
     if (hasGap(words)) {
       int cell = gaps[words];
-      gaps[words] = (int) INTS.get(bytes, cell * WORD_BYTES);
+      gaps[words] = numbers.getInt(cell * WORD_BYTES);
       return cell;
     }
     end += words;
@@ -104,9 +97,9 @@ final class CopyCells {
     int cell = take(wordsFor(key.length(), value.length()));
     int at = cell * WORD_BYTES;
     Arrays.fill(bytes, at, at + KEY, (byte) 0);
-    LONGS.set(bytes, at + VERSION, version);
-    SHORTS.set(bytes, at + KEY_LENGTH, (short) key.length());
-    SHORTS.set(bytes, at + VALUE_LENGTH, small ? (short) value.length() : LARGE);
+    numbers.putLong(at + VERSION, version);
+    numbers.putShort(at + KEY_LENGTH, (short) key.length());
+    numbers.putShort(at + VALUE_LENGTH, small ? (short) value.length() : LARGE);
     System.arraycopy(Raw.array(key), 0, bytes, at + KEY, key.length());
     if (small && value instanceof LentBytes lent) {
       lent.view().get(bytes, at + KEY + key.length(), value.length());
@@ -128,7 +121,7 @@ final class CopyCells {
     int words = words(cell);
     usedWords -= words;
     if (words <= MAX_REUSED_WORDS) {
-      INTS.set(bytes, cell * WORD_BYTES, gaps[words]);
+      numbers.putInt(cell * WORD_BYTES, gaps[words]);
       gaps[words] = cell;
     }
   }
@@ -138,12 +131,12 @@ final class CopyCells {
   }
 
   int keyLength(int cell) {
-    return (short) SHORTS.get(bytes, cell * WORD_BYTES + KEY_LENGTH);
+    return numbers.getShort(cell * WORD_BYTES + KEY_LENGTH);
   }
 
   /** Negative if the value is not in the cell. */
   int valueLength(int cell) {
-    return (short) SHORTS.get(bytes, cell * WORD_BYTES + VALUE_LENGTH);
+    return numbers.getShort(cell * WORD_BYTES + VALUE_LENGTH);
   }
 
   boolean isOf(int cell, Key key) {
@@ -168,35 +161,35 @@ final class CopyCells {
     int at = cell * WORD_BYTES;
     int length = valueLength(cell);
     into.version = version(cell);
-    into.sinceNanos = (long) LONGS.get(bytes, at + SINCE);
+    into.sinceNanos = numbers.getLong(at + SINCE);
     into.borrow(bytes, at + KEY + keyLength(cell), Math.max(0, length));
     return length >= 0;
   }
 
   long version(int cell) {
-    return (long) LONGS.get(bytes, cell * WORD_BYTES + VERSION);
+    return numbers.getLong(cell * WORD_BYTES + VERSION);
   }
 
   void setSince(int cell, long nanos) {
-    LONGS.set(bytes, cell * WORD_BYTES + SINCE, nanos);
+    numbers.putLong(cell * WORD_BYTES + SINCE, nanos);
   }
 
   /** Its number in {@link LeaseTerms}. None unless the owner has leased this very version. */
   long term(int cell) {
-    return (long) LONGS.get(bytes, cell * WORD_BYTES + TERM);
+    return numbers.getLong(cell * WORD_BYTES + TERM);
   }
 
   void setTerm(int cell, long number) {
-    LONGS.set(bytes, cell * WORD_BYTES + TERM, number);
+    numbers.putLong(cell * WORD_BYTES + TERM, number);
   }
 
   /** How many connections had opened when a server last gave or confirmed this value. */
   int confirmedAt(int cell) {
-    return (int) INTS.get(bytes, cell * WORD_BYTES + CONFIRMED_AT);
+    return numbers.getInt(cell * WORD_BYTES + CONFIRMED_AT);
   }
 
   void confirm(int cell, int opened) {
-    INTS.set(bytes, cell * WORD_BYTES + CONFIRMED_AT, Math.max(confirmedAt(cell), opened));
+    numbers.putInt(cell * WORD_BYTES + CONFIRMED_AT, Math.max(confirmedAt(cell), opened));
   }
 
   /** A moving mean over the key's earlier versions. */
