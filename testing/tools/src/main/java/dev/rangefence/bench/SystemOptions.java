@@ -29,6 +29,7 @@ final class SystemOptions {
   enum Interface {
     CLIENT,
     BLOCKING,
+    SERIAL,
     BATCHED,
     VIRTUAL,
     GATEWAY,
@@ -71,8 +72,9 @@ final class SystemOptions {
       names = "--interface",
       paramLabel = "KIND",
       description =
-          "How the application reaches Rangefence: client (the default: futures on its loop),"
-              + " blocking (getAll on a thread), batched (one getAll for all queries that are due,"
+          "How the application reaches Rangefence: client (the default: readEach on its loop),"
+              + " blocking (getAll on a pool of threads), serial (on one thread for each client),"
+ + " batched (one getAll for all queries that are due,"
               + " as the peers are read), virtual (getAll on a virtual thread for each query),"
               + " gateway or linked.")
   Interface reachedBy = Interface.CLIENT;
@@ -161,6 +163,7 @@ final class SystemOptions {
   Caller caller() {
     return switch (reachedBy) {
       case BLOCKING -> Caller.BLOCKING;
+      case SERIAL -> Caller.SERIAL;
       case BATCHED -> Caller.BATCHED;
       case VIRTUAL -> Caller.VIRTUAL;
       case CLIENT, GATEWAY, LINKED -> Caller.ON_LOOP;

@@ -1,6 +1,9 @@
 package dev.rangefence.bench.driver;
 
+import dev.rangefence.bench.driver.GeneratorMain.Caller;
 import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.Pacer;
+import dev.rangefence.bench.load.PreciseSleep;
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
@@ -15,36 +18,47 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.Executor;
 
 /** One Rangefence client, read through its blocking {@code getAll}. Writes do not hold it up. */
 final class BlockingLoadClient implements LoadClient {
+  /** Of all clients together: about as many as a servlet container has. */
+  private static final int POOL_THREADS = 256;
+
   private final RangefenceClient client;
   private final Traffic traffic;
-  private final Executor callers;
-  private final boolean batches;
+  private final Caller caller;
+  private final int threads;
   private List<Query> due = new ArrayList<>();
   private int dueKeys;
 
-  /**
-   * @param batches whether the queries that are due together share one call
-   */
-  BlockingLoadClient(RangefenceClient client, Traffic traffic, Executor callers, boolean batches) {
+  BlockingLoadClient(RangefenceClient client, Traffic traffic, Caller caller, int clients) {
     this.client = client;
     this.traffic = traffic;
-    this.callers = callers;
-    this.batches = batches;
+    this.caller = caller;
+    this.threads = Math.clamp(Integer.getInteger("pool", POOL_THREADS) / clients, 1, 99);
+  }
+
+  @Override
+  public void drive(Pacer pacer) {
+    if (caller == Caller.BLOCKING) {
+      PreciseSleep.drive(pacer, threads);
+    } else {
+      LoadClient.super.drive(pacer);
+    }
   }
 
   @Override
   public void read(Query query) {
-    if (dueKeys + query.size() > Limits.MAX_KEYS_PER_READ) {
-      flush();
-    }
-    due.add(query);
-    dueKeys += query.size();
-    if (!batches) {
-      flush();
+    if (caller == Caller.VIRTUAL) {
+      Thread.startVirtualThread(() -> getAll(List.of(query), query.size()));
+    } else if (caller != Caller.BATCHED) {
+      getAll(List.of(query), query.size());
+    } else {
+      if (dueKeys + query.size() > Limits.MAX_KEYS_PER_READ) {
+        flush();
+      }
+      due.add(query);
+      dueKeys += query.size();
     }
   }
 
@@ -55,7 +69,7 @@ final class BlockingLoadClient implements LoadClient {
     if (!queries.isEmpty()) {
       due = new ArrayList<>();
       dueKeys = 0;
-      callers.execute(() -> getAll(queries, keyCount));
+      getAll(queries, keyCount);
     }
   }
 

@@ -36,10 +36,12 @@ public final class GeneratorMain {
 
   /** How the application calls the Java client. */
   public enum Caller {
-    /** {@code readInPlace} on the client's own loop, as a Netty application would. */
+    /** {@code readEach} on the client's own loop, as a Netty application would. */
     ON_LOOP,
-    /** {@code getAll}, one query after another on each client's thread. */
+    /** {@code getAll}, one query at a time on each thread of a pool. */
     BLOCKING,
+    /** The same with one thread for each client, behind which its queries queue. */
+    SERIAL,
     /** One {@code getAll} for all the queries that are due, as the peers' threads pipeline them. */
     BATCHED,
     /** {@code getAll}, each query on a virtual thread of its own. */

@@ -1,5 +1,6 @@
 package dev.rangefence.bench.driver;
 
+import dev.rangefence.bench.driver.GeneratorMain.Caller;
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
@@ -51,12 +52,9 @@ final class RangefenceDriver implements Driver {
             .build();
     awaitReady(client);
     clients.add(client);
-    return switch (setup.caller()) {
-      case ON_LOOP -> new RangefenceLoadClient(client, loop, traffic);
-      case BLOCKING -> new BlockingLoadClient(client, traffic, Runnable::run, false);
-      case BATCHED -> new BlockingLoadClient(client, traffic, Runnable::run, true);
-      case VIRTUAL -> new BlockingLoadClient(client, traffic, Thread::startVirtualThread, false);
-    };
+    return setup.caller() == Caller.ON_LOOP
+        ? new RangefenceLoadClient(client, loop, traffic)
+        : new BlockingLoadClient(client, traffic, setup.caller(), setup.traffic().clients());
   }
 
   /** Many generators that start on one machine are slower than one read's timeout. */

@@ -6,6 +6,8 @@ import dev.rangefence.bench.workload.Operation.Change;
 import dev.rangefence.bench.workload.Operation.Read;
 import java.util.Iterator;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ public final class Pacer {
   private final int window;
   private final long stepNanos;
   private final Tally tally = new Tally();
+  private final AtomicInteger arrivedCallers = new AtomicInteger();
 
   private @Nullable Operation next;
   private volatile boolean ready;
@@ -96,45 +99,92 @@ public final class Pacer {
     }
     long now = System.nanoTime();
     for (; room > 0 && next != null && nextDueNanos - now <= 0; room--) {
-      if (openLoop && next instanceof Read && now - nextDueNanos > LATE_NANOS) {
-        countLateStart();
-      }
-      send(next, openLoop ? nextDueNanos : now);
+      count(next);
+      send(next, nextDueNanos, now);
       advance();
     }
     loadClient.flush();
     return next == null ? 0 : Math.max(0, nextDueNanos - System.nanoTime());
   }
 
-  private void countLateStart() {
-    synchronized (tally) {
-      tally.add(Count.LATE_STARTS, 1);
+  /**
+   * In place of {@link #turn}, for one of {@code callers} threads that each wait for their answers.
+   * A free one takes the next operation and sleeps until it is due. So an operation waits only when
+   * all are busy, and no thread has to wake another to hand it over.
+   */
+  void serve(int callers) {
+    if (arrivedCallers.incrementAndGet() == callers) {
+      ready = true;
+    }
+    while (!started) {
+      LockSupport.parkNanos(READY_PAUSE_NANOS);
+    }
+    while (!done) {
+      Due due = take();
+      if (due == null) {
+        LockSupport.parkNanos(callers * FULL_WINDOW_NANOS);
+        continue;
+      }
+      long now = System.nanoTime();
+      for (; due.nanos - now > 0; now = System.nanoTime()) {
+        LockSupport.parkNanos(due.nanos - now);
+      }
+      send(due.operation, due.nanos, now);
+      loadClient.flush();
     }
   }
 
-  // The counters are volatile for the generator to read; only the pacer's thread writes them.
+  private record Due(Operation operation, long nanos) {}
+
+  private synchronized @Nullable Due take() {
+    if (next == null || stopped) {
+      done = true;
+      return null;
+    } else if (unsettled() >= window) {
+      return null;
+    }
+    Due due = new Due(next, nextDueNanos);
+    count(next);
+    advance();
+    return due;
+  }
+
+  // The counters are volatile for the generator to read; one thread at a time writes them.
   @SuppressWarnings("NonAtomicVolatileUpdate")
-  private void send(Operation operation, long dueNanos) {
+  private void count(Operation operation) {
     switch (operation) {
       case Read read -> {
-        boolean watch = watched.test(read);
-        if (watch) {
+        if (watched.test(read)) {
           sentWatched++;
         }
         sentQueries++;
-        loadClient.read(new Query(this, check, read.keys(), dueNanos, watch));
       }
-      case Change change -> {
-        sentWrites++;
-        loadClient.write(new Write(this, check, change, dueNanos));
+      case Change _ -> sentWrites++;
+      case Operation.Changes batch -> sentWrites += batch.changes().size();
+    }
+  }
+
+  private void send(Operation operation, long dueNanos, long nowNanos) {
+    long fromNanos = openLoop ? dueNanos : nowNanos;
+    switch (operation) {
+      case Read read -> {
+        if (nowNanos - fromNanos > LATE_NANOS) {
+          countLateStart();
+        }
+        loadClient.read(new Query(this, check, read.keys(), fromNanos, watched.test(read)));
       }
-      case Operation.Changes batch -> {
-        sentWrites += batch.changes().size();
-        loadClient.writeTogether(
-            batch.changes().stream()
-                .map(change -> new Write(this, check, change, dueNanos))
-                .toList());
-      }
+      case Change change -> loadClient.write(new Write(this, check, change, fromNanos));
+      case Operation.Changes batch ->
+          loadClient.writeTogether(
+              batch.changes().stream()
+                  .map(change -> new Write(this, check, change, fromNanos))
+                  .toList());
+    }
+  }
+
+  private void countLateStart() {
+    synchronized (tally) {
+      tally.add(Count.LATE_STARTS, 1);
     }
   }
 
