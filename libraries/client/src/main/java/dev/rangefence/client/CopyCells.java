@@ -1,10 +1,10 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
-import dev.rangefence.core.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -149,11 +149,14 @@ final class CopyCells {
   /** Loads the first lines of a cell of about this size. It need not be a cell any longer. */
   int touch(int cell, int sizeBytes) {
     int at = cell * WORD_BYTES;
-    int last = Math.min(bytes.length, at + Math.min(sizeBytes, 5 * LINE_BYTES)) - 1;
-    int step = (last - at) / 4;
-    return last < at
+    int step = (sizeBytes - (sizeBytes >> 3)) >> 2 & 0x7f;
+    return at + 4 * step >= bytes.length
         ? 0
-        : bytes[at] + bytes[at + step] + bytes[at + 2 * step] + bytes[last - step] + bytes[last];
+        : bytes[at]
+            + bytes[at + step]
+            + bytes[at + 2 * step]
+            + bytes[at + 3 * step]
+            + bytes[at + 4 * step];
   }
 
   /** Fills in all but a large value, and says whether that was all. */

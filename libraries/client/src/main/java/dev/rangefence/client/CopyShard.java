@@ -70,11 +70,17 @@ final class CopyShard {
     return now.hash(now.home(hash));
   }
 
-  /** The second step: loads the cell that is nearly always the key's, if it has one. */
-  int touchCell(int hash) {
+  /** The second step: the slot that is nearly always the key's, or none if it has no copy. */
+  int guess(int hash) {
     CopySlots now = slots;
-    int slot = now.seek(hash, now.home(hash));
-    return slot == CopySlots.NONE ? 0 : cells.touch(now.cell(slot), now.roughBytes(slot));
+    return now.seek(hash, now.home(hash));
+  }
+
+  /** The third step. Whether there is a slot cannot be predicted, so it does not branch on that. */
+  int touchCell(int guess) {
+    CopySlots now = slots;
+    int slot = guess & ~(guess >> 31);
+    return slot < now.capacity() ? cells.touch(now.cell(slot), now.roughBytes(slot)) : 0;
   }
 
   /** For the loop. */
@@ -109,13 +115,18 @@ final class CopyShard {
    * @param onLoop whether a small value may be lent
    * @param unit what the read counts for, which may be 0
    */
-  boolean findLeased(Key key, long nowNanos, long nowMillis, boolean onLoop, float unit, Copy into) {
+  boolean findLeased(
+      Key key, int guess, long nowNanos, long nowMillis, boolean onLoop, float unit, Copy into) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       long stamp = lock.tryOptimisticRead();
       CopySlots seenSlots = slots;
       CopyCells seenCells = cells;
       try {
-        int slot = find(seenSlots, seenCells, key);
+        boolean guessed =
+            guess < seenSlots.capacity()
+                && !seenSlots.isEmpty(guess)
+                && seenCells.isOf(seenSlots.cell(guess), key);
+        int slot = guessed ? guess : find(seenSlots, seenCells, key);
         if (slot == CopySlots.NONE) {
           return false;
         }

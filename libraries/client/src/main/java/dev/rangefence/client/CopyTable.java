@@ -98,20 +98,29 @@ final class CopyTable {
     return shards[keyHash & (shards.length - 1)];
   }
 
-  /** Loads what the keys of some queries will need. See {@link Touch}. Any thread may call this. */
-  void prepareToFind(Key[][] queries, int first, int end) {
-    long touched = 0;
-    for (int query = first; leases && query < end; query++) {
-      for (Key key : queries[query]) {
-        touched += shardOf(key.hashCode()).touchSlot(key.hashCode());
-      }
+  /**
+   * Loads what these keys will need, on any thread. See {@link Touch}. Each step is a short loop,
+   * as the processor waits side by side only for loads that are a few hundred instructions apart.
+   *
+   * @return for each key, the slot in which {@link #findLeased} should look
+   */
+  int[] prepareToFind(int[] keyHashes) {
+    int[] guesses = new int[keyHashes.length];
+    if (!leases) {
+      return guesses;
     }
-    for (int query = first; leases && query < end; query++) {
-      for (Key key : queries[query]) {
-        touched += shardOf(key.hashCode()).touchCell(key.hashCode());
-      }
+    long touched = 0;
+    for (int hash : keyHashes) {
+      touched += shardOf(hash).touchSlot(hash);
+    }
+    for (int i = 0; i < keyHashes.length; i++) {
+      guesses[i] = shardOf(keyHashes[i]).guess(keyHashes[i]);
+    }
+    for (int i = 0; i < keyHashes.length; i++) {
+      touched += shardOf(keyHashes[i]).touchCell(guesses[i]);
     }
     Touch.keep(touched);
+    return guesses;
   }
 
   /**
@@ -121,15 +130,16 @@ final class CopyTable {
    * <p>Takes the clocks as they were before the call. A copy found was storage's latest at that
    * time or later.
    */
-  boolean findLeased(Key key, long nowNanos, long nowMillis, boolean onLoop, Copy into) {
+  boolean findLeased(Key key, int guess, long nowNanos, long nowMillis, boolean onLoop, Copy into) {
     return leases
+        && guess != CopySlots.NONE
         && shardOf(key.hashCode())
-            .findLeased(key, nowNanos, nowMillis, onLoop, popularity.unit(), into);
+            .findLeased(key, guess, nowNanos, nowMillis, onLoop, popularity.unit(), into);
   }
 
   /** As {@link #findLeased} on the loop, but for a read that has been counted already. */
   boolean isLeased(Key key, long nowNanos, long nowMillis, Copy into) {
-    return shardOf(key.hashCode()).findLeased(key, nowNanos, nowMillis, true, 0, into);
+    return shardOf(key.hashCode()).findLeased(key, 0, nowNanos, nowMillis, true, 0, into);
   }
 
   /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */

@@ -1,8 +1,8 @@
 package dev.rangefence.client;
 
 /**
- * One unbroken run of read leases on one connection. Each leased copy names its term, so one
- * store extends all of them and one store drops all of them (R1).
+ * One unbroken run of read leases on one connection. Each leased copy names its term, so one store
+ * extends all of them and one store drops all of them (R1).
  *
  * <p>A term that has ended is never extended: the connection starts another, which no older copy
  * names. The loop writes, and callers' threads read.

@@ -3,8 +3,8 @@ package dev.rangefence.client;
 /**
  * A {@link ValueReader} that takes each answer as soon as it arrives, before the snapshot is
  * proven, so that the client never has to copy a value. It suits readers that parse each value into
- * its own place. <strong>No answer is final until the read's future has completed
- * normally</strong>: don't act on one before that.
+ * its own place. <strong>No answer is final until the read has ended without a failure</strong>:
+ * don't act on one before that.
  *
  * <p>Calls come in any order, on the caller's thread or the client's loop, but never on both at
  * once.

@@ -70,7 +70,7 @@ final class Query<T> extends Operation<T> {
    * Answers the set's last slots, those of {@code newKeys}, from leased copies where it can, and
    * ends if nothing more is needed. On the caller's thread, before the query is handed in.
    */
-  void tryLocally(Key[] newKeys, long nowNanos, long nowMillis) {
+  void tryLocally(Key[] newKeys, int[] guesses, int firstGuess, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
     CopyTable copies = reads.copies();
     boolean onLoop = reads.loop().inLoop();
@@ -78,7 +78,8 @@ final class Query<T> extends Operation<T> {
     int first = set.size() - newKeys.length;
     try {
       for (int i = 0; i < newKeys.length; i++) {
-        if (copies.findLeased(newKeys[i], nowNanos, nowMillis, onLoop, copy)) {
+        if (copies.findLeased(
+            newKeys[i], guesses[firstGuess + i], nowNanos, nowMillis, onLoop, copy)) {
           set.record(first + i, copy, nowNanos);
         } else {
           openCount++;

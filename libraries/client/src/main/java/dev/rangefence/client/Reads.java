@@ -40,7 +40,8 @@ final class Reads {
   /**
    * One attempt at one key or page, for one round of a query.
    *
-   * @param held the value of the copy whose version it offers. With none, it may offer the query's own.
+   * @param held the value of the copy whose version it offers. With none, it may offer the query's
+   *     own.
    * @param copied whether the key had a copy at all when it was asked for
    */
   record Want(

@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RoutingClient implements RangefenceClient {
   private static final long REPORT_PAUSE_NANOS = 250_000_000;
 
-  /** Their copies are loaded side by side, and still fit the processor's cache when they are read. */
+  /**
+   * Their copies are loaded side by side, and still fit the processor's cache when they are read.
+   */
   private static final int READS_AT_ONCE = 32;
 
   private final ClientSettings settings;
@@ -85,7 +87,8 @@ final class RoutingClient implements RangefenceClient {
     }
     for (int first = 0; first < all.length; first += READS_AT_ONCE) {
       int end = Math.min(all.length, first + READS_AT_ONCE);
-      copies.prepareToFind(keys, first, end);
+      int[] guesses = prepare(keys, first, end);
+      int at = 0;
       long nowMillis = clock.wallMillis();
       long nowNanos = clock.nanos();
       long deadlineNanos = after(nowNanos, timeout);
@@ -97,7 +100,8 @@ final class RoutingClient implements RangefenceClient {
             atOnce == null ? same -> same.lendTo(one) : ReadSet::found;
         Query<Integer> query = new Query<>(reads, set, result, null, deadlineNanos);
         query.tell(one);
-        begin(query, keys[i], nowNanos, nowMillis);
+        begin(query, keys[i], guesses, at, nowNanos, nowMillis);
+        at += keys[i].length;
       }
     }
   }
@@ -116,19 +120,20 @@ final class RoutingClient implements RangefenceClient {
       Function<ReadSet, T> result,
       Duration timeout) {
     Key[] keys = toArray(keyList);
-    copies.prepareToFind(new Key[][] {keys}, 0, 1);
+    int[] guesses = prepare(new Key[][] {keys}, 0, 1);
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
     ReadSet set = new ReadSet(keys, atOnce, reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
-    begin(query, keys, nowNanos, nowMillis);
+    begin(query, keys, guesses, 0, nowNanos, nowMillis);
     return query.future;
   }
 
-  private void begin(Query<?> query, Key[] keys, long nowNanos, long nowMillis) {
+  private void begin(
+      Query<?> query, Key[] keys, int[] guesses, int at, long nowNanos, long nowMillis) {
     Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
     if (tooMany == null) {
-      read(query, keys, nowNanos, nowMillis);
+      read(query, keys, guesses, at, nowNanos, nowMillis);
     } else {
       query.fail(tooMany);
     }
@@ -136,10 +141,30 @@ final class RoutingClient implements RangefenceClient {
 
   /** Answers from leased copies if they are enough, and otherwise hands the query to the loop. */
   <T> CompletableFuture<T> read(Query<T> query, Key[] newKeys, long nowNanos, long nowMillis) {
+    return read(query, newKeys, prepare(new Key[][] {newKeys}, 0, 1), 0, nowNanos, nowMillis);
+  }
+
+  private int[] prepare(Key[][] keys, int first, int end) {
+    int count = 0;
+    for (int i = first; i < end; i++) {
+      count += keys[i].length;
+    }
+    int[] hashes = new int[count];
+    count = 0;
+    for (int i = first; i < end; i++) {
+      for (Key key : keys[i]) {
+        hashes[count++] = key.hashCode();
+      }
+    }
+    return copies.prepareToFind(hashes);
+  }
+
+  <T> CompletableFuture<T> read(
+      Query<T> query, Key[] newKeys, int[] guesses, int at, long nowNanos, long nowMillis) {
     if (operations.closed()) {
       query.fail(Failure.CLOSED);
     } else {
-      query.tryLocally(newKeys, nowNanos, nowMillis);
+      query.tryLocally(newKeys, guesses, at, nowNanos, nowMillis);
     }
     return query.done() ? query.future : submit(query);
   }

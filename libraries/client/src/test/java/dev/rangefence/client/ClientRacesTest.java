@@ -30,7 +30,7 @@ final class ClientRacesTest {
           },
           () -> {
             Copy copy = new Copy();
-            boolean found = shard.findLeased(KEY, 0, 0, false, 1, copy);
+            boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, copy);
             require(!found || (copy.version == 1 && copy.keep().equals(own)), "it is the key's");
           });
     });
@@ -52,9 +52,9 @@ final class ClientRacesTest {
           },
           () -> {
             long atLeast = committed.get();
-            table.prepareToFind(new Key[][] {{KEY}}, 0, 1);
+            int guess = table.prepareToFind(new int[] {KEY.hashCode()})[0];
             Copy hit = new Copy();
-            boolean found = table.findLeased(KEY, 0, 0, false, hit);
+            boolean found = table.findLeased(KEY, guess, 0, 0, false, hit);
             require(!found || hit.version >= atLeast, "the hit is fresh");
           });
     });

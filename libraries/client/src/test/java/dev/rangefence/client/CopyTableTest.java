@@ -34,7 +34,9 @@ class CopyTableTest {
   private final double[] zipf = new double[KEYS];
   private final SplittableRandom draws = new SplittableRandom(1);
   private final CopyTable table =
-      new CopyTable(Copies.BOTH, (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
+      new CopyTable(
+          Copies.BOTH,
+          (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
 
   CopyTableTest() {
     Arrays.setAll(zipf, rank -> Math.pow(rank + 1, -0.99));
@@ -47,7 +49,12 @@ class CopyTableTest {
 
   /** Its bytes and its length both depend on the version. */
   private static Versioned telling(long version) {
-    return new Versioned(Bytes.utf8((version + ",").repeat((int) (version % 7))), new Version(version));
+    return new Versioned(
+        Bytes.utf8((version + ",").repeat((int) (version % 7))), new Version(version));
+  }
+
+  private static int guess(CopyTable table, Key key) {
+    return table.prepareToFind(new int[] {key.hashCode()})[0];
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
@@ -148,7 +155,7 @@ class CopyTableTest {
     for (int i = 0; i < 30_000; i++) {
       Key key = keys[random.nextInt(1 + random.nextInt(3000))];
       int term = random.nextInt(terms.size());
-      if (churned.findLeased(key, 0, 0, random.nextBoolean(), copy)) {
+      if (churned.findLeased(key, guess(churned, key), 0, 0, random.nextBoolean(), copy)) {
         hits++;
         assertThat(leases.get(key).hasEnded()).isFalse();
         assertThat(copy.view()).isEqualTo(answers.get(key).value().asBuffer());
@@ -188,7 +195,8 @@ class CopyTableTest {
               for (int hits = 0; hits < 200_000; ) {
                 long atLeast = committed.get();
                 Copy answer = new Copy();
-                if (table.findLeased(one, CLOCK.nanos(), CLOCK.wallMillis(), false, answer)) {
+                if (table.findLeased(
+                    one, guess(table, one), CLOCK.nanos(), CLOCK.wallMillis(), false, answer)) {
                   assertThat(answer.version).isGreaterThanOrEqualTo(atLeast);
                   assertThat(answer.keep()).isEqualTo(telling(answer.version).value());
                   hits++;

@@ -74,7 +74,7 @@ final class SystemOptions {
       description =
           "How the application reaches Rangefence: client (the default: readEach on its loop),"
               + " blocking (getAll on a pool of threads), serial (on one thread for each client),"
- + " batched (one getAll for all queries that are due,"
+              + " batched (one getAll for all queries that are due,"
               + " as the peers are read), virtual (getAll on a virtual thread for each query),"
               + " gateway or linked.")
   Interface reachedBy = Interface.CLIENT;

@@ -35,7 +35,7 @@ final class BlockingLoadClient implements LoadClient {
     this.client = client;
     this.traffic = traffic;
     this.caller = caller;
-    this.threads = Math.clamp(Integer.getInteger("pool", POOL_THREADS) / clients, 1, 99);
+    this.threads = Math.max(1, POOL_THREADS / clients);
   }
 
   @Override

@@ -3,8 +3,8 @@ package dev.rangefence.bench.load;
 import java.util.List;
 
 /**
- * One client, called from the threads that {@link #drive} chooses. It settles every query and write exactly once, at once or
- * later and from any thread.
+ * One client, called from the threads that {@link #drive} chooses. It settles every query and write
+ * exactly once, at once or later and from any thread.
  */
 public interface LoadClient extends AutoCloseable {
   void read(Query query);

@@ -31,10 +31,13 @@ public final class PreciseSleep {
   /** Starts threads that share the pacer's operations, for a client whose reads wait. */
   public static void drive(Pacer pacer, int callers) {
     for (int caller = 0; caller < callers; caller++) {
-      Thread.ofPlatform().daemon().name("caller").start(() -> {
-        enable();
-        pacer.serve(callers);
-      });
+      Thread.ofPlatform()
+          .daemon()
+          .name("caller")
+          .start(() -> {
+            enable();
+            pacer.serve(callers);
+          });
     }
   }
 
