@@ -62,7 +62,9 @@ final class AlertsIT {
           awaitFiring(names ->
               names.contains("GroupWithoutLeader")
                   && (names.contains("WritesRefused") || names.contains("WritesInDoubt")));
-          assertThat(Cli.on(cluster).run("status").out()).contains("has no leader");
+          assertThat(Cli.on(cluster).run("status").out()).contains("has no leader", "writes: of ");
+          assertThat(Web.get(cluster.node("controller-1").http("/status.json")).body())
+              .contains("has no leader", "writes: of ");
           cluster.up();
           awaitFiring(List::isEmpty);
         }

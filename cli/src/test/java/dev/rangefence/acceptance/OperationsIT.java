@@ -62,14 +62,12 @@ class OperationsIT {
   @Test
   void healthSaysWhatANodeLacks() {
     LocalNode cache = CLUSTER.node("cache-1");
-    CLUSTER
-        .nodes()
-        .forEach(node -> assertThat(Web.get(node.http("/health")).body()).isEqualTo("up\n"));
+    CLUSTER.nodes().forEach(OperationsIT::assertIsSound);
 
     CLUSTER.node("controller-1").kill();
     Waiting.sleep(Duration.ofSeconds(3)); // Its term is over, and storage renews its lease (L10).
     Waiting.until(Duration.ofSeconds(30), () -> Web.get(cache.http("/health")).statusCode() == 200);
-    assertThat(Web.get(cache.http("/health")).body()).isEqualTo("up\n");
+    assertIsSound(cache);
 
     CLUSTER.node("storage-1").kill();
     Waiting.until(Duration.ofSeconds(30), () -> Web.get(cache.http("/health")).statusCode() == 503);
@@ -80,6 +78,11 @@ class OperationsIT {
 
     CLUSTER.up();
     CLUSTER.nodes().forEach(LocalNode::awaitReady);
+  }
+
+  private static void assertIsSound(LocalNode node) {
+    assertThat(Web.get(node.http("/health")).body()).startsWith("up\n");
+    assertThat(node.causes()).isEmpty();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.rangefence.cache;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.owner.OwnerAgent;
+import dev.rangefence.cache.stats.FailedWrites;
 import dev.rangefence.cache.warmup.Rehearsal;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
@@ -55,6 +56,9 @@ public final class CacheNode implements RunningNode {
   public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
     CacheNode node = new CacheNode(host, settings, storage);
     host.addHealthCheck("lease", node.member::trouble);
+    FailedWrites failed = new FailedWrites(count -> node.cache().count(count));
+    node.leaseLoop.execute(() -> node.leaseLoop.every(FailedWrites.SAMPLE_PAUSE, failed::sample));
+    host.addHealthNote("writes", failed::problem);
     host.advertiseCacheServers(() ->
         node.member.life().agent().map().servers().stream().map(CacheServer::address).toList());
     return node;

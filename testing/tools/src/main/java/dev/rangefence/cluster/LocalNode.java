@@ -105,6 +105,11 @@ public final class LocalNode {
     }
   }
 
+  /** Its {@link #problems} but for the count of failed writes, which follows from any of them. */
+  public List<String> causes() {
+    return problems().stream().filter(line -> !line.startsWith("writes: ")).toList();
+  }
+
   /** The node's state, and then a line for each of its problems. */
   private String health() throws IOException {
     var request = (HttpURLConnection) http("/health").toURL().openConnection(Proxy.NO_PROXY);

@@ -25,10 +25,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers what the status page shows. A node that does not answer leaves a gap, not an error. */
 final class StatusGatherer {
+  private static final int MOST_PROBLEMS = 20;
   private static final Duration PATIENCE = Duration.ofSeconds(2);
   private static final Duration SERVER_PATIENCE = Duration.ofMillis(700);
   private static final List<Interval> COLUMNS = Interval.ALL.divide(1024);
@@ -97,10 +99,11 @@ final class StatusGatherer {
         .thenCompose(status -> {
           var asked = status.servers().stream().map(this::ask).toList();
           var controllers = status.controllers().stream().map(at -> ask(at, status)).toList();
+          var complaints = storage.thenCompose(overview -> complaints(status, overview));
           return CompletableFuture.allOf(
                   CompletableFuture.allOf(controllers.toArray(CompletableFuture<?>[]::new)),
                   ranges,
-                  storage,
+                  complaints,
                   CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new)))
               .thenApply(_ ->
                   view(
@@ -108,7 +111,8 @@ final class StatusGatherer {
                       ranges.join(),
                       storage.join(),
                       asked.stream().map(CompletableFuture::join).toList(),
-                      controllers.stream().map(CompletableFuture::join).toList()));
+                      controllers.stream().map(CompletableFuture::join).toList(),
+                      complaints.join()));
         });
   }
 
@@ -129,12 +133,34 @@ final class StatusGatherer {
                 : new Controller(controller.toString(), "no answer", leads, List.of()));
   }
 
+  /** What the health of cache servers and storage nodes says. */
+  private CompletableFuture<List<String>> complaints(
+      ClusterStatus status, StorageOverview storage) {
+    List<CompletableFuture<List<String>>> asked =
+        Stream.concat(
+                status.servers().stream().map(ClusterStatus.Server::address),
+                storage.nodes().stream().map(StorageOverview.Node::address))
+            .map(node ->
+                nodes
+                    .call(node, new About.Ask(), SERVER_PATIENCE)
+                    .handle((reply, _) ->
+                        reply instanceof About.Answer about
+                            ? about.problems().stream()
+                                .map(line -> about.name() + ": " + line)
+                                .toList()
+                            : List.<String>of()))
+            .toList();
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> asked.stream().flatMap(each -> each.join().stream()).toList());
+  }
+
   private View view(
       ClusterStatus status,
       List<RangeInfo> ranges,
       StorageOverview storage,
       List<Asked> asked,
-      List<Controller> controllers) {
+      List<Controller> controllers,
+      List<String> complaints) {
     return new View(
         host.clusterName(),
         System.currentTimeMillis(),
@@ -147,7 +173,9 @@ final class StatusGatherer {
         hotKeys(asked),
         storage.nodes().stream().map(StatusGatherer::storage).toList(),
         controllers,
-        storage.problems(Instant.now()));
+        Stream.concat(storage.problems(Instant.now()).stream(), complaints.stream())
+            .limit(MOST_PROBLEMS)
+            .toList());
   }
 
   /** The owner at each column of the page's strip, which may be far fewer than the ranges. */

@@ -91,7 +91,7 @@ public final class Failover implements Scenario {
     Steps.giveTimeToErr(run);
     List<String> problems =
         run.cluster().nodes(CONTROLLER, CACHE).stream()
-            .flatMap(node -> node.problems().stream())
+            .flatMap(node -> node.causes().stream())
             .toList();
     run.expect(
         "a node says why the database is refused",

@@ -71,18 +71,18 @@ final class Steps {
 
   /** Requires that a node which cannot safely serve is not ready, and that it gives a reason. */
   static void expectExplains(Run run, LocalNode node, String situation) {
-    boolean waits = Waiting.until(ELECTION, () -> !node.problems().isEmpty());
+    boolean waits = Waiting.until(ELECTION, () -> !node.causes().isEmpty());
     List<String> reasons = new ArrayList<>();
     boolean explains = waits && Waiting.until(ALL_TIMERS, () -> reasons.addAll(reasonsOf(node)));
     run.expect(
         node + ", " + situation + ", says why it waits",
         explains,
-        explains ? reasons.getFirst() : "it is " + node.state().label() + ": " + node.problems());
+        explains ? reasons.getFirst() : "it is " + node.state().label() + ": " + node.causes());
   }
 
   /** Leaves out what every node says for a moment, which tells an operator nothing. */
   private static List<String> reasonsOf(LocalNode node) {
-    return node.problems().stream()
+    return node.causes().stream()
         .filter(problem -> !problem.endsWith(": starting") && !problem.endsWith(": catching up"))
         .toList();
   }
