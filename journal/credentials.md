@@ -32,3 +32,11 @@ Two things came up while we built it:
 - `scp` does not replace a file atomically. A node that read half of the list would have emptied the rights
   of everybody in the other half, for the life of their connections. The file now ends with a marker, and
   `FileAccountsTest` tries every prefix.
+
+## Who may reach storage
+
+Storage nodes take data and orders only from other nodes, never from a user or a gateway. The one exception is a backup, which would otherwise pass all
+data through the cache servers. It needs `admin` as well as `read`, since it can pause writes.
+
+Secrets come from files or the environment and never from flags, which other users of a machine can see. Nodes keep only a secret's SHA-256, and `certs`
+makes each file readable by its owner alone.
