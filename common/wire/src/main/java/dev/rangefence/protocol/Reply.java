@@ -93,7 +93,15 @@ public sealed interface Reply extends CacheMessage
    * @param removed the deleted keys that had a value, if the write asked for them
    */
   @Tag(66)
-  record Committed(Version version, List<Key> removed) implements Reply {}
+  record Committed(Version version, List<Key> removed) implements Reply {
+    private static final Codec<List<Key>> KEYS = Codec.listOf(Key.class, Limits.MAX_BATCH_KEYS);
+
+    /** By hand, for speed. The format is the derived one. */
+    static final Codec<Committed> CODEC =
+        Codec.of(
+            (reply, out) -> KEYS.write(reply.removed, out.writeLong(reply.version.value())),
+            in -> new Committed(new Version(in.readLong()), KEYS.read(in)));
+  }
 
   /**
    * A check did not hold, and nothing was written.

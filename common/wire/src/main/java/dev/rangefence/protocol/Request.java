@@ -36,7 +36,13 @@ public sealed interface Request extends CacheMessage {
    * @param mapEpoch the epoch of the map that the client routed by
    */
   @Tag(2)
-  record Write(long mapEpoch, Transaction transaction) implements Request {}
+  record Write(long mapEpoch, Transaction transaction) implements Request {
+    /** By hand, for speed. The format is the derived one. */
+    static final Codec<Write> CODEC =
+        Codec.of(
+            (write, out) -> write.transaction.writeTo(out.writeLong(write.mapEpoch)),
+            in -> new Write(in.readLong(), Transaction.readFrom(in)));
+  }
 
   /**
    * Gets {@link Reply.Listed}.

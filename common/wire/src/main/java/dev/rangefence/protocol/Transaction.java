@@ -4,8 +4,10 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
+import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -29,6 +31,23 @@ public record Transaction(
 
   /** Holds if the keys under the prefix, with their versions, have this fingerprint. */
   public record PrefixCheck(Prefix prefix, Fingerprint expected) {}
+
+  private static final Codec<List<KeyCheck>> KEY_CHECKS =
+      Codec.listOf(KeyCheck.class, Limits.MAX_BATCH_KEYS);
+  private static final Codec<List<PrefixCheck>> PREFIX_CHECKS =
+      Codec.listOf(PrefixCheck.class, Limits.MAX_BATCH_PREFIXES);
+
+  void writeTo(ByteBuf out) {
+    KEY_CHECKS.write(keyChecks, out);
+    PREFIX_CHECKS.write(prefixChecks, out);
+    Change.writeAll(changes, out);
+    out.writeBoolean(reportsRemovals);
+  }
+
+  static Transaction readFrom(ByteBuf in) {
+    return new Transaction(
+        KEY_CHECKS.read(in), PREFIX_CHECKS.read(in), Change.readAll(in), in.readBoolean());
+  }
 
   public Transaction {
     String excess = excess(keyChecks, prefixChecks, changes);

@@ -4,8 +4,11 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
+import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
@@ -23,6 +26,7 @@ import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.TabletRoute;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +45,22 @@ public sealed interface StorageMessage {
 
   /** A leader's reply, and the position in its log that the reply rests on (G11). */
   @Tag(31)
-  record FromLeader(GroupMark position, Reply reply) implements StorageMessage {}
+  record FromLeader(GroupMark position, Reply reply) implements StorageMessage {
+    private static final Codec<Reply> REPLY = Codec.of(Reply.class);
+
+    /** By hand, for speed. The format is the derived one. */
+    static final Codec<FromLeader> CODEC = Codec.of(FromLeader::writeTo, FromLeader::readFrom);
+
+    private void writeTo(ByteBuf out) {
+      out.writeInt(position.group()).writeLong(position.term()).writeLong(position.index());
+      REPLY.write(reply, out.writeLong(position.promisedTerm()));
+    }
+
+    private static FromLeader readFrom(ByteBuf in) {
+      return new FromLeader(
+          new GroupMark(in.readInt(), in.readLong(), in.readLong(), in.readLong()), REPLY.read(in));
+    }
+  }
 
   /** What one group is asked. Only its leader acts on it. */
   sealed interface Request {}
@@ -63,7 +82,15 @@ public sealed interface StorageMessage {
   record Scan(Cursor cursor, boolean values) implements Request {}
 
   @Tag(4)
-  record Apply(Write write) implements Request {}
+  record Apply(Write write) implements Request {
+    /** By hand, for speed. The format is the derived one. */
+    static final Codec<Apply> CODEC =
+        Codec.of(
+            (apply, out) ->
+                Change.writeAll(
+                    apply.write.changes(), out.writeLong(apply.write.version().value())),
+            in -> new Apply(new Write(new Version(in.readLong()), Change.readAll(in))));
+  }
 
   /** It enters the Raft log in this same form. */
   @Tag(5)

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -32,6 +33,11 @@ public interface Codec<T> {
   @SuppressWarnings("unchecked") // Derivation.of gives each class the codec of that class.
   static <T> Codec<T> of(Class<T> type) {
     return (Codec<T>) Derivation.of(type);
+  }
+
+  /** For a codec that is written by hand, and has a list in it. */
+  static <T> Codec<List<T>> listOf(Class<T> type, int limit) {
+    return Derivation.list(of(type), limit);
   }
 
   static <T> Codec<T> of(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {

@@ -92,17 +92,20 @@ final class Derivation {
         });
   }
 
-  private static Codec<List<Object>> list(Codec<Object> element, int limit) {
+  static <T> Codec<List<T>> list(Codec<T> element, int limit) {
     return Codec.of(
         (list, out) -> {
           Lengths.write(list.size(), out);
-          for (Object value : list) {
+          for (T value : list) {
             element.write(value, out);
           }
         },
         in -> {
           int size = Lengths.read(in, limit, 1);
-          List<Object> list = new ArrayList<>(Math.min(size, LARGEST_PRESIZE));
+          if (size == 0) {
+            return List.of();
+          }
+          List<T> list = new ArrayList<>(Math.min(size, LARGEST_PRESIZE));
           for (int i = 0; i < size; i++) {
             list.add(element.read(in));
           }

@@ -1,6 +1,7 @@
 package dev.rangefence.core.link;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Timeouts;
 import dev.rangefence.core.link.CallFailure.Kind;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
@@ -30,6 +31,7 @@ final class CallLink<M> implements Receiver.Shedding<M> {
   private final Consumer<CallLink<M>> onEnd;
   private final Map<Long, Waiting<M>> waiting = new LinkedHashMap<>();
   private final Map<Long, Sent<M>> sent = new LinkedHashMap<>();
+  private final Timeouts timeouts;
   private long lastCall;
   private boolean open;
   private boolean silent;
@@ -39,6 +41,7 @@ final class CallLink<M> implements Receiver.Shedding<M> {
       Network network, Protocol<M> protocol, Loop loop, Address to, Consumer<CallLink<M>> onEnd) {
     this.address = to;
     this.onEnd = onEnd;
+    this.timeouts = new Timeouts(loop);
     this.link = network.connect(to, protocol, loop, this);
   }
 
@@ -48,9 +51,13 @@ final class CallLink<M> implements Receiver.Shedding<M> {
       return;
     }
     long id = ++lastCall;
-    Timer timer = link.loop().schedule(timeout, () -> expire(id));
-    waiting.put(id, new Waiting<>(request, new Sent<>(reply, timer)));
-    onWritable();
+    Sent<M> call = new Sent<>(reply, timeouts.schedule(timeout.toNanos(), () -> expire(id)));
+    if (open && waiting.isEmpty() && link.writable()) {
+      send(id, request, call);
+    } else {
+      waiting.put(id, new Waiting<>(request, call));
+      onWritable();
+    }
   }
 
   void close() {

@@ -47,7 +47,9 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     this.changed = keysOf(transaction.changes());
     this.checks = new Checks(shard, transaction, this);
     this.claim =
-        shard.claims().create(tenure.id(), changed, checks.keys(), checks.prefixes(), this);
+        shard
+            .claims()
+            .create(tenure.id(), write.position(), changed, checks.keys(), checks.prefixes(), this);
   }
 
   private static Set<Key> keysOf(List<Change> changes) {
@@ -66,6 +68,10 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     } else {
       hold();
     }
+  }
+
+  boolean isUnsent() {
+    return unsent;
   }
 
   PendingWrite pending() {
@@ -191,8 +197,10 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   private void leaveUnsent() {
-    unsent = false;
-    shard.writes().left(this);
+    if (unsent) {
+      unsent = false;
+      shard.writes().left(this);
+    }
   }
 
   /** Lets the writes behind it go ahead. They block leases first, so none is granted in between. */

@@ -4,10 +4,11 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -29,11 +30,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A claim that must wait watches just one earlier claim, the nearest in some line, and looks
  * again when that is released. So releasing the head of a long line wakes one claim.
+ *
+ * <p>All that a claim names has one position, where it is usually the only claim. It then stands in
+ * no line, until a second one comes.
  */
 final class Claims {
   private final Lines changers = new Lines();
   private final Lines keyKeepers = new Lines();
   private final Lines prefixKeepers = new Lines();
+  private final Map<Long, Claim> aloneByPosition = new HashMap<>();
   private final Queue<Claim> toReview = new ArrayDeque<>();
   private long lastNumber;
   private boolean reviewing;
@@ -41,11 +46,12 @@ final class Claims {
   /** Makes a claim that does not count until it is {@linkplain Claim#submit submitted}. */
   Claim create(
       long tenureId,
+      long position,
       Set<Key> changed,
       Collection<Key> keptKeys,
       Collection<Prefix> keptPrefixes,
       Claimant claimant) {
-    return new Claim(tenureId, changed, keptKeys, keptPrefixes, claimant);
+    return new Claim(tenureId, position, changed, keptKeys, keptPrefixes, claimant);
   }
 
   /** Whoever waits for a claim. */
@@ -90,36 +96,34 @@ final class Claims {
   /** One holder's claim. */
   final class Claim implements Comparable<Claim> {
     private final long tenureId;
-    private final List<SortKey> changed;
-    private final List<SortKey> keptKeys;
-    private final List<Prefix> keptPrefixes;
+    private final long position;
+    private final Set<Key> toChange;
+    private final Collection<Key> toKeep;
+    private final Collection<Prefix> prefixesToKeep;
     private final Claimant claimant;
-    private final Set<Claim> watchers = new LinkedHashSet<>();
+
+    // The lines that it stands in.
+    private List<SortKey> changed = List.of();
+    private List<SortKey> keptKeys = List.of();
+    private List<Prefix> keptPrefixes = List.of();
+
+    private Set<Claim> watchers = Set.of();
     private @Nullable Claim watched;
     private State state = State.NEW;
     private long number;
 
     private Claim(
         long tenureId,
+        long position,
         Set<Key> changed,
         Collection<Key> keptKeys,
         Collection<Prefix> keptPrefixes,
         Claimant claimant) {
       this.tenureId = tenureId;
-      this.changed = new ArrayList<>(changed.size());
-      for (Key key : changed) {
-        this.changed.add(at(key));
-      }
-      this.keptKeys =
-          keptKeys.isEmpty()
-              ? List.of()
-              : keptKeys.stream()
-                  .filter(key -> !changed.contains(key))
-                  .distinct()
-                  .map(this::at)
-                  .toList();
-      this.keptPrefixes =
-          keptPrefixes.isEmpty() ? List.of() : keptPrefixes.stream().distinct().toList();
+      this.position = position;
+      this.toChange = changed;
+      this.toKeep = keptKeys;
+      this.prefixesToKeep = keptPrefixes;
       this.claimant = claimant;
     }
 
@@ -136,11 +140,28 @@ final class Claims {
       Invariant.check(state == State.NEW, "a claim is submitted once");
       state = State.WAITING;
       number = ++lastNumber;
+      Claim other = aloneByPosition.remove(position);
+      if (other != null) {
+        other.standInLines();
+      }
+      if (changers.anyAt(position) || keyKeepers.anyAt(position) || prefixKeepers.anyAt(position)) {
+        standInLines();
+      } else {
+        aloneByPosition.put(position, this);
+      }
+      toReview.add(this);
+      Claims.this.review();
+    }
+
+    private void standInLines() {
+      changed = toChange.stream().map(this::at).toList();
+      keptKeys =
+          toKeep.stream().filter(key -> !toChange.contains(key)).distinct().map(this::at).toList();
+      keptPrefixes = prefixesToKeep.stream().distinct().toList();
+      watchers = new LinkedHashSet<>();
       changed.forEach(key -> changers.add(key, this));
       keptKeys.forEach(key -> keyKeepers.add(key, this));
       keptPrefixes.forEach(prefix -> prefixKeepers.add(at(prefix.asKey()), this));
-      toReview.add(this);
-      Claims.this.review();
     }
 
     /** Gives it up, granted or not. Others may be granted inside this call. It can be repeated. */
@@ -149,6 +170,9 @@ final class Claims {
         return;
       }
       state = State.RELEASED;
+      if (aloneByPosition.remove(position, this)) {
+        return;
+      }
       watch(null);
       changed.forEach(key -> changers.remove(key, this));
       keptKeys.forEach(key -> keyKeepers.remove(key, this));
@@ -286,6 +310,11 @@ final class Claims {
 
     @Nullable NavigableSet<Claim> at(SortKey key) {
       return byKey.get(key);
+    }
+
+    boolean anyAt(long position) {
+      SortKey first = byKey.isEmpty() ? null : byKey.ceilingKey(SortKey.belowAll(position));
+      return first != null && first.position() == position;
     }
 
     @Nullable Claim after(SortKey key, Claim claim) {

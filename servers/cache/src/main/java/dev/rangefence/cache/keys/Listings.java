@@ -2,9 +2,12 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
+import dev.rangefence.core.internal.KeyHashes;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.PageRequest;
@@ -109,12 +112,24 @@ final class Listings {
 
   /** Call it before {@code write} is sent. */
   void willWrite(Tenure tenure, Write write) {
-    write.changes().forEach(change -> marked.add(SortKey.at(tenure.id(), change.key())));
+    for (Change change : write.changes()) {
+      if (mayBeListed(change.key())) {
+        marked.add(SortKey.at(tenure.id(), change.key()));
+      }
+    }
+  }
+
+  /** A prefix has a whole tag. */
+  private static boolean mayBeListed(Key key) {
+    return KeyHashes.hasTag(Raw.array(key));
   }
 
   /** Call it once no attempt at {@code write} can still land, or its tenure has ended. */
   void wrote(Tenure tenure, Write write, Commit.Outcome outcome) {
     for (Change change : write.changes()) {
+      if (!mayBeListed(change.key())) {
+        continue;
+      }
       SortKey key = SortKey.at(tenure.id(), change.key());
       marked.remove(key);
       if (outcome == Commit.Outcome.APPLIED) {
@@ -182,7 +197,10 @@ final class Listings {
     Lull(SortKey name, Prefix prefix) {
       this.name = name;
       this.claim =
-          shard.claims().create(name.tenureId(), Set.of(), List.of(), List.of(prefix), this);
+          shard
+              .claims()
+              .create(
+                  name.tenureId(), prefix.position(), Set.of(), List.of(), List.of(prefix), this);
     }
 
     void start() {

@@ -2,7 +2,8 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
-import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.internal.Timeouts;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -23,7 +24,7 @@ final class PendingWrite {
   private final Request.Write request;
   private final Key anyKey;
   private final Consumer<Reply> onReply;
-  private final Loop loop;
+  private final Clock clock;
   private final long deadlineNanos;
   private final Timer timer;
 
@@ -35,15 +36,16 @@ final class PendingWrite {
   PendingWrite(
       Request.Write request,
       Consumer<Reply> onReply,
-      Loop loop,
+      Clock clock,
+      Timeouts timeouts,
       Consumer<PendingWrite> onTimeUp,
       Runnable onStall) {
     this.request = request;
     this.anyKey = request.transaction().anyKey();
     this.onReply = onReply;
-    this.loop = loop;
-    this.deadlineNanos = loop.clock().nanos() + MAX_WAIT_NANOS;
-    this.timer = loop.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp, onStall));
+    this.clock = clock;
+    this.deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
+    this.timer = timeouts.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp, onStall));
   }
 
   private void timeUp(Consumer<PendingWrite> onTimeUp, Runnable onStall) {
@@ -73,7 +75,7 @@ final class PendingWrite {
 
   /** By the clock and not by the timer, which runs late in a process that was paused. */
   boolean isOverdue() {
-    return loop.clock().nanos() - deadlineNanos >= 0;
+    return clock.nanos() - deadlineNanos >= 0;
   }
 
   /** Notes how to take the write out of the place where it now waits, if its time runs out. */

@@ -40,7 +40,7 @@ final class Shard {
   private final Overlaps overlaps;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
   private final Claims claims = new Claims();
-  private final Writes writes = new Writes(this);
+  private final Writes writes;
   private final Listings listings;
   private final WriteGate writeGate;
   private boolean closed;
@@ -59,6 +59,7 @@ final class Shard {
     this.loop = loop;
     this.store = store;
     this.partition = partition;
+    this.writes = new Writes(this, loop);
     this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());

@@ -1,6 +1,8 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.core.internal.Timeouts;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -24,12 +26,14 @@ final class Writes {
   private static final Logger REFUSALS = System.getLogger("dev.rangefence.refusals");
 
   private final Shard shard;
+  private final Timeouts timeouts;
   private final Set<PendingWrite> held = new LinkedHashSet<>();
   private final Set<ClaimedWrite> unsent = new LinkedHashSet<>();
   private final AtomicBoolean retryDue = new AtomicBoolean();
 
-  Writes(Shard shard) {
+  Writes(Shard shard, Loop loop) {
     this.shard = shard;
+    this.timeouts = new Timeouts(loop);
   }
 
   void accept(Request.Write request, Consumer<Reply> onReply) {
@@ -37,7 +41,8 @@ final class Writes {
         new PendingWrite(
             request,
             onReply,
-            shard.loop(),
+            shard.loop().clock(),
+            timeouts,
             write -> refuse(write, Refusal.UNAVAILABLE),
             () -> shard.counters().add(Count.STALLED_WRITES)));
   }
@@ -60,8 +65,10 @@ final class Writes {
       hold(write);
     } else {
       ClaimedWrite claimed = new ClaimedWrite(shard, write, tenure);
-      unsent.add(claimed);
       claimed.start();
+      if (claimed.isUnsent()) {
+        unsent.add(claimed);
+      }
     }
   }
 
@@ -72,7 +79,9 @@ final class Writes {
 
   /** The write has gone to storage, or has given up its claim. */
   void left(ClaimedWrite write) {
-    unsent.remove(write);
+    if (!unsent.isEmpty()) {
+      unsent.remove(write);
+    }
   }
 
   void hold(PendingWrite write) {

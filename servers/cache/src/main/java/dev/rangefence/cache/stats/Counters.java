@@ -1,20 +1,15 @@
 package dev.rangefence.cache.stats;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.rangefence.protocol.CacheStats.Count;
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 
 /** A server's running totals, for any thread. The hit path adds once a query, not once a key. */
 public final class Counters {
-  private final Map<Count, LongAdder> adders = new EnumMap<>(Count.class);
+  private final LongAdder[] adders = new LongAdder[Count.values().length];
 
   public Counters() {
-    for (Count count : Count.values()) {
-      adders.put(count, new LongAdder());
-    }
+    Arrays.setAll(adders, _ -> new LongAdder());
   }
 
   public void add(Count count) {
@@ -31,7 +26,8 @@ public final class Counters {
     return adder(count).sum();
   }
 
+  @SuppressWarnings("EnumOrdinal") // An EnumMap would be two more waits for memory.
   private LongAdder adder(Count count) {
-    return requireNonNull(adders.get(count));
+    return adders[count.ordinal()];
   }
 }

@@ -28,7 +28,7 @@ final class ClaimsTest {
       changed = keys(random, tag, random.nextInt(3));
       kept = keys(random, tag, random.nextInt(4) / 2);
       prefixes = keys(random, tag, random.nextInt(5) / 2).stream().map(Prefix::new).toList();
-      claim = claims.create(tenureId, changed, kept, prefixes, this);
+      claim = claims.create(tenureId, Key.of(tag).position(), changed, kept, prefixes, this);
     }
 
     @Override
