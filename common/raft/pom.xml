@@ -50,6 +50,11 @@
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-server-common</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>
       <type>test-jar</type>
       <scope>test</scope>

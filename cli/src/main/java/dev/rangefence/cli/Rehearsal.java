@@ -2,7 +2,6 @@ package dev.rangefence.cli;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cluster.ClusterSpec;
-import dev.rangefence.cluster.PortClaim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Output;
@@ -10,6 +9,7 @@ import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
+import dev.rangefence.node.PortClaim;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.util.List;

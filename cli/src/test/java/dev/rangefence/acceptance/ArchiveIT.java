@@ -3,9 +3,9 @@ package dev.rangefence.acceptance;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.cluster.PortClaim;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
+import dev.rangefence.node.PortClaim;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

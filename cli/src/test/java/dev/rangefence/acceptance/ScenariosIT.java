@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.verify.scenario.Scenarios;
 import java.nio.file.Path;

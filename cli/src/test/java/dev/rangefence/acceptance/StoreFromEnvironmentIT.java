@@ -3,7 +3,7 @@ package dev.rangefence.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import java.nio.file.Files;
 import java.nio.file.Path;

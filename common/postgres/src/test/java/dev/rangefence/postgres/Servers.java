@@ -2,11 +2,10 @@ package dev.rangefence.postgres;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Real servers for the tests, which are skipped aloud where a program is missing. */
 final class Servers {
+  private static final PortClaim PORTS = PortClaim.any(200);
+
   private Servers() {}
 
   static LocalPostgres start(Path folder, String... settings) throws IOException {
@@ -55,10 +56,9 @@ final class Servers {
     }
   }
 
-  static int freePort() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return free.getLocalPort();
-    }
+  /** A port that stays free while its server is down. */
+  static int freePort() {
+    return PORTS.nextPort();
   }
 
   /** A session outside any pool, with none of its settings, on whatever instance runs now. */

@@ -1,6 +1,7 @@
 package dev.rangefence.cluster;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.node.PortClaim;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Faults;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.DataFolder;
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.PostgresAdmin;
 import java.io.IOException;
 import java.io.UncheckedIOException;

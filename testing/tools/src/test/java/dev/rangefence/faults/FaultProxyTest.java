@@ -8,6 +8,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.internal.Preamble;
+import dev.rangefence.node.PortClaim;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -43,16 +44,14 @@ class FaultProxyTest {
   private FaultProxy proxy;
   private Faults faults;
   private ServerSocket node;
-  private int port;
+  private final PortClaim ports = PortClaim.any(1);
+  private final int port = ports.port(0);
 
   @BeforeEach
   void start() throws IOException {
     proxy = FaultProxy.start(0);
     faults = new Faults(proxy.controlAddress());
     node = new ServerSocket(0, 8, LOOPBACK);
-    try (ServerSocket free = new ServerSocket(0, 8, LOOPBACK)) {
-      port = free.getLocalPort();
-    }
     faults.route(
         Route.to(
             "storage-1",
@@ -65,6 +64,7 @@ class FaultProxyTest {
   void stop() throws IOException {
     proxy.close();
     node.close();
+    ports.close();
   }
 
   @Test

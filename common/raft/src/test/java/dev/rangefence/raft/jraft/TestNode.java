@@ -8,6 +8,7 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.NettyServer;
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 /** A node with one replica, on real threads, sockets and files. Each start takes a new port. */
 final class TestNode {
   static final String GROUP = "diary";
+
+  /** No other test's node or connection can take one of these while its node is down. */
+  private static final PortClaim PORTS = PortClaim.any(800);
 
   final String name;
   final Path folder;
@@ -49,7 +53,7 @@ final class TestNode {
   }
 
   void listen() throws IOException {
-    listen(Address.loopback(0));
+    listen(Address.loopback(PORTS.nextPort()));
   }
 
   private void listen(Address address) throws IOException {

@@ -1,7 +1,6 @@
 package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.LocalCluster;
-import dev.rangefence.cluster.PortClaim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Route;
@@ -9,6 +8,7 @@ import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
+import dev.rangefence.node.PortClaim;
 
 /** Makes this process an application with a cache server linked in, behind the proxy like any. */
 final class LinkedServer {

@@ -1,7 +1,7 @@
 package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.ClusterException;
-import dev.rangefence.cluster.PortClaim;
+import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.IOException;
 import java.io.UncheckedIOException;

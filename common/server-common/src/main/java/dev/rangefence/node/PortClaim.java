@@ -1,4 +1,4 @@
-package dev.rangefence.cluster;
+package dev.rangefence.node;
 
 import dev.rangefence.core.Address;
 import java.io.IOException;
@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +31,13 @@ public final class PortClaim implements AutoCloseable {
   private static final int LASTING_BLOCKS = 36;
 
   private final int firstPort;
+  private final int count;
+  private final AtomicInteger handedOut = new AtomicInteger();
   private final List<ServerSocket> markers = new ArrayList<>();
 
-  private PortClaim(int firstPort) {
+  private PortClaim(int firstPort, int count) {
     this.firstPort = firstPort;
+    this.count = count;
   }
 
   /** Claims at least {@code count} ports anywhere, for as long as this stays open. */
@@ -45,21 +49,21 @@ public final class PortClaim implements AutoCloseable {
   }
 
   /** Claims the lowest free ports, so that a machine's only cluster always has the same ones. */
-  static PortClaim lowest(int count) {
+  public static PortClaim lowest(int count) {
     return first(count, IntStream.range(0, BLOCKS));
   }
 
   private static PortClaim first(int count, IntStream candidates) {
     int blocks = Math.ceilDiv(count, BLOCK_SIZE);
     for (int block : candidates.filter(b -> b + blocks <= BLOCKS).toArray()) {
-      PortClaim claim = new PortClaim(FIRST_PORT + block * BLOCK_SIZE);
+      PortClaim claim = new PortClaim(FIRST_PORT + block * BLOCK_SIZE, count);
       if (IntStream.range(block, block + blocks).allMatch(claim::mark)
           && IntStream.range(0, count).allMatch(i -> isFree(claim.port(i)))) {
         return claim;
       }
       claim.close();
     }
-    throw new ClusterException("found no " + count + " free ports in a row from " + FIRST_PORT);
+    throw new StartupException("found no " + count + " free ports in a row from " + FIRST_PORT);
   }
 
   private static int firstOutgoingPort() {
@@ -77,18 +81,23 @@ public final class PortClaim implements AutoCloseable {
     return firstPort + index;
   }
 
-  static void requireFree(int port) {
+  /** Each of the claim's ports in turn, and then the first again. */
+  public int nextPort() {
+    return port(handedOut.getAndIncrement() % count);
+  }
+
+  public static void requireFree(int port) {
     if (port > 65_535 || !isFree(port)) {
-      throw new ClusterException(
+      throw new StartupException(
           "port " + port + " is in use or not allowed: choose another --port");
     }
   }
 
-  static boolean isFree(int port) {
+  public static boolean isFree(int port) {
     return isFree(Address.loopback(port));
   }
 
-  static boolean isFree(Address address) {
+  public static boolean isFree(Address address) {
     ServerSocket socket = bind(address);
     if (socket == null) {
       return false;
@@ -114,7 +123,7 @@ public final class PortClaim implements AutoCloseable {
     try {
       socket.close();
     } catch (IOException e) {
-      throw new ClusterException("cannot release port " + socket.getLocalPort(), e);
+      throw new StartupException("cannot release port " + socket.getLocalPort(), e);
     }
   }
 

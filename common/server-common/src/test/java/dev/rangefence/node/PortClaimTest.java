@@ -1,4 +1,4 @@
-package dev.rangefence.cluster;
+package dev.rangefence.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
