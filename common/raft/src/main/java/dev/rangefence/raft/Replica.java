@@ -40,6 +40,12 @@ public interface Replica<C, R> {
   CompletableFuture<Boolean> barrier();
 
   /**
+   * Whether a {@link #barrier} would pass, going by the {@link LeaderLease}. It answers at once, but
+   * relies on clocks. False says nothing: the caller then needs the barrier.
+   */
+  boolean leadsByLease();
+
+  /**
    * The last entry that this replica has applied. Read after an applied outcome or a passed
    * barrier, it covers whatever the machine then shows, and is what {@link Witnesses} must
    * remember. Any thread may ask.

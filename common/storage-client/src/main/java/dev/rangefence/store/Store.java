@@ -44,6 +44,14 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<List<Stamp>> stamps(List<Key> keys);
 
+  /**
+   * Like {@link #stamps}, but quicker where storage can rely on its clocks instead of a quorum
+   * (G14). It is for a caller whose own answer rests on a lease anyway.
+   */
+  default CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
+    return stamps(keys);
+  }
+
   /** The versions of the keys' {@link #stamps}. */
   default CompletableFuture<List<Version>> versions(List<Key> keys) {
     return stamps(keys).thenApply(all -> all.stream().map(Stamp::version).toList());

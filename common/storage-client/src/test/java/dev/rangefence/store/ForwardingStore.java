@@ -31,6 +31,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
+    return real.stampsByLease(keys);
+  }
+
+  @Override
   public CompletableFuture<StampedPage> listStamped(Key prefix, @Nullable Key after, int limit) {
     return real.listStamped(prefix, after, limit);
   }

@@ -64,6 +64,11 @@ final class GatedStores implements Store.Opener {
       }
 
       @Override
+      public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
+        return stamps(keys);
+      }
+
+      @Override
       public CompletableFuture<WriteResult> write(Write write) {
         boolean lose = writeRepliesToLose > 0;
         writeRepliesToLose -= lose ? 1 : 0;

@@ -50,6 +50,7 @@ final class Nemesis {
     STOP_GRACEFULLY,
     PAUSE,
     ISOLATE,
+    CUT_STORAGE_NODE_FROM_ITS_PEERS,
     CUT_OWNER_FROM_CONTROLLERS,
     HOLD_ONE_WAY,
     STALL_WRITE,
@@ -145,6 +146,7 @@ final class Nemesis {
       case STOP_GRACEFULLY -> stopGracefully(owner());
       case PAUSE -> pause(random.nextBoolean() ? owner() : pick(everybody));
       case ISOLATE -> isolate(random.nextBoolean() ? pickNode() : pick(everybody));
+      case CUT_STORAGE_NODE_FROM_ITS_PEERS -> cutFromPeers(pick(cluster.storage));
       case CUT_OWNER_FROM_CONTROLLERS -> holdOneWay(owner(), "controller-*");
       case CUT_OWNER_UNTIL_EXPIRY -> cutUntilExpiry(owner());
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
@@ -241,6 +243,11 @@ final class Nemesis {
           world.wires().release("*", name);
           cluster.raft.reconnect(name);
         });
+  }
+
+  /** Owners still reach it, so where it led, it answers them as a deposed leader (G8, G14). */
+  private void cutFromPeers(String name) {
+    lasting(name, () -> cluster.raft.isolate(name), () -> cluster.raft.reconnect(name));
   }
 
   private void holdOneWay(String one, String other) {

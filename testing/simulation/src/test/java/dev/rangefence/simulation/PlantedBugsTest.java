@@ -74,6 +74,11 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAnEndlessLeaderLeaseAReaderOfAMarkedKeyIsStale() {
+    assertCaught("ONE_INSTANT", new Mutant("raft.LeaderLease", "hasRunOut", Mutant::returnFalse));
+  }
+
+  @Test
   void withAValueBeingWrittenGivenItsPredecessorsAgeAReadIsTorn() {
     assertCaught("ONE_INSTANT", new Mutant("cache.keys.Mark", "isNext", Mutant::returnFalse));
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.raft.LeaderLease;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter.ReadOnlyType;
@@ -29,6 +30,7 @@ final class Barriers {
   private final ReadIndexRequest request;
   private final Executor peerLoop;
   private final BooleanSupplier sameTerm;
+  private final LeaderLease lease;
   private final Loop loop;
   private final List<Round> inFlight = new ArrayList<>();
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
@@ -36,7 +38,8 @@ final class Barriers {
   /**
    * @param sameTerm whether the node is still in the term in which its machine began to lead
    */
-  Barriers(NodeImpl node, Loop loop, Executor peerLoop, BooleanSupplier sameTerm) {
+  Barriers(NodeImpl node, Loop loop, Executor peerLoop, BooleanSupplier sameTerm, LeaderLease lease) {
+    this.lease = lease;
     this.peerLoop = peerLoop;
     this.sameTerm = sameTerm;
     this.node = node;
@@ -77,6 +80,7 @@ final class Barriers {
 
   private final class Round extends RpcResponseClosureAdapter<ReadIndexResponse> {
     private final List<CompletableFuture<Boolean>> barriers;
+    private final LeaderLease.Start start = lease.start();
 
     Round(List<CompletableFuture<Boolean>> barriers) {
       this.barriers = barriers;
@@ -89,6 +93,9 @@ final class Barriers {
         if (inFlight.remove(this)) {
           startRound();
           boolean leads = confirmed && sameTerm.getAsBoolean();
+          if (leads) {
+            lease.prove(start);
+          }
           barriers.forEach(barrier -> barrier.complete(leads));
         }
       });

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.raft.LeaderLease;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.Connection;
@@ -108,7 +109,7 @@ final class Gate {
                   new Call(
                       group, roster.self().name(), to, roster.lineage(), roster.boots(), packet),
                   patience)
-              .whenComplete((reply, failure) -> deliverWhenWarm(to, request, reply, callback));
+              .whenComplete((reply, failure) -> deliverWhenDue(to, request, reply, callback));
         });
   }
 
@@ -219,8 +220,11 @@ final class Gate {
         : RequestVoteResponse.newBuilder().setTerm(vitals.term()).setGranted(true).build();
   }
 
-  /** Heartbeats, which have no data field, lead to no reading and are never held. */
-  private void deliverWhenWarm(
+  /**
+   * A vote waits until any earlier leader's lease is over (G14), and an append's answer until the
+   * entries after it have been read. Heartbeats, which have no data field, are never held.
+   */
+  private void deliverWhenDue(
       String sender, Message request, @Nullable RaftMessage answer, InvokeCallback callback) {
     if (answer instanceof Reply reply
         && reply.response().message() instanceof AppendEntriesResponse response
@@ -231,6 +235,10 @@ final class Gate {
           sender,
           append.getPrevLogIndex() + append.getEntriesCount() + 1,
           () -> deliver(sender, request, answer, callback));
+    } else if (request instanceof RequestVoteRequest vote && !vote.getPreVote()) {
+      context
+          .loop()
+          .schedule(LeaderLease.SUCCESSION, () -> deliver(sender, request, answer, callback));
     } else {
       deliver(sender, request, answer, callback);
     }

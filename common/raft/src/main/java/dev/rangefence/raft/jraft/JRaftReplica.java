@@ -55,6 +55,12 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public boolean leadsByLease() {
+    Run<C, R> run = supervisor.run();
+    return run != null && run.vitals.responsive() && run.leaderTerm.leadsByLease();
+  }
+
+  @Override
   public LogPosition position() {
     return supervisor.position();
   }

@@ -1,5 +1,7 @@
 package dev.rangefence.raft.jraft;
 
+import java.util.function.BooleanSupplier;
+import dev.rangefence.raft.LeaderLease;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -40,6 +42,7 @@ final class LeaderTerm<C, R> {
   final class Submission implements Closure {
     final C command;
     private final int bytes;
+    private final LeaderLease.Start start = lease.start();
     private final CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
 
     private Submission(C command, int bytes) {
@@ -59,6 +62,9 @@ final class LeaderTerm<C, R> {
     void settle(Outcome<R> known) {
       if (pending.remove(this)) {
         pendingBytes -= bytes;
+        if (known instanceof Outcome.Applied && sameTerm.getAsBoolean()) {
+          lease.prove(start);
+        }
         outcome.complete(known);
       }
     }
@@ -82,6 +88,8 @@ final class LeaderTerm<C, R> {
   private final StateMachine<C, R> machine;
   private final Loop loop;
   private final Barriers barriers;
+  private final BooleanSupplier sameTerm;
+  private final LeaderLease lease;
   private final Set<Submission> pending = new LinkedHashSet<>();
   private long pendingBytes;
   private long changes;
@@ -92,7 +100,9 @@ final class LeaderTerm<C, R> {
     this.node = node;
     this.machine = machine;
     this.loop = loop;
-    this.barriers = new Barriers(node, loop, peerLoop, () -> vitals.term() == leadingTerm);
+    this.sameTerm = () -> leading() && vitals.term() == leadingTerm;
+    this.lease = new LeaderLease(loop.clock(), this::barrier);
+    this.barriers = new Barriers(node, loop, peerLoop, sameTerm, lease);
   }
 
   boolean leading() {
@@ -120,6 +130,10 @@ final class LeaderTerm<C, R> {
 
   CompletableFuture<Boolean> barrier() {
     return barriers.join();
+  }
+
+  boolean leadsByLease() {
+    return sameTerm.getAsBoolean() && lease.use();
   }
 
   /** Puts a new entry through the log, if this replica leads. */
@@ -153,6 +167,7 @@ final class LeaderTerm<C, R> {
     changes++;
     if (leading()) {
       leadingTerm = 0;
+      lease.end();
       machine.onStepDown();
       barriers.failAll();
     }

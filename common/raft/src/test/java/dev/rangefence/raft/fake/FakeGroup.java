@@ -1,5 +1,6 @@
 package dev.rangefence.raft.fake;
 
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
@@ -46,6 +47,9 @@ public final class FakeGroup {
   private long leaderSeenNanos;
   private boolean commitsHeld;
 
+  /** Elections whose votes do not count yet (G14). Nobody applies anything meanwhile. */
+  private int successions;
+
   FakeGroup(FakeRaft raft, String name) {
     this.raft = raft;
     this.name = name;
@@ -73,6 +77,15 @@ public final class FakeGroup {
     leader = replicas.get(node);
     leaderSeenNanos = nanos();
     log.add(new Logged(++term, null));
+    if (term > 1) {
+      successions++;
+      raft.loop.schedule(LeaderLease.SUCCESSION, this::succeed);
+    }
+    announce();
+  }
+
+  private void succeed() {
+    successions--;
     announce();
   }
 
@@ -132,7 +145,7 @@ public final class FakeGroup {
 
   boolean mayApply(FakeReplica<?, ?> replica) {
     String node = replica.self.name();
-    return membership().hasVoter(node) && !raft.isIsolated(node) && !lagging.contains(node);
+    return successions == 0 && membership().hasVoter(node) && !raft.isIsolated(node) && !lagging.contains(node);
   }
 
   /** Whether {@code replica} really leads in {@code itsTerm}, and a majority hears it. */
@@ -184,6 +197,7 @@ public final class FakeGroup {
   private void commit() {
     if (!commitsHeld && !uncommitted.isEmpty() && leaderHasMajority()) {
       log.addAll(uncommitted);
+      leader.committed = log.size();
       uncommitted.clear();
       announce();
     }

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.fake;
 
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Entry;
@@ -25,7 +26,9 @@ import java.util.function.BooleanSupplier;
 
 /** What one replica believes, and the calls that it makes to its machine. */
 final class FakeReplica<C, R> implements Replica<C, R> {
-  private record Barrier(long index, CompletableFuture<Boolean> result) {}
+  private record Barrier(long index, LeaderLease.Start start, CompletableFuture<Boolean> result) {}
+
+  private record Submitted<R>(LeaderLease.Start start, CompletableFuture<Outcome<R>> outcome) {}
 
   private interface Step {
     void run() throws IOException;
@@ -33,11 +36,16 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   final Member self;
   final Loop loop;
+
+  /** The end of the log when this replica last committed something as its leader. */
+  long committed;
+
   private final FakeGroup group;
+  private final LeaderLease lease;
   private final StateMachine<C, R> machine;
   private final Path folder;
   private final Timer heartbeat;
-  private final Deque<CompletableFuture<Outcome<R>>> submitted = new ArrayDeque<>();
+  private final Deque<Submitted<R>> submitted = new ArrayDeque<>();
   private final List<Barrier> confirmed = new ArrayList<>();
   private Optional<Member> leaderHint = Optional.empty();
   private CompletableFuture<Void> onEveryVoter = new CompletableFuture<>();
@@ -54,6 +62,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     this.machine = machine;
     this.loop = loop;
     this.folder = folder;
+    this.lease = new LeaderLease(loop.clock(), this::barrier);
     seenNanos = group.nanos();
     heartbeat = loop.every(FakeRaft.ELECTION_TIMEOUT.dividedBy(5), () -> run(this::catchUp));
     post(this::openMachine);
@@ -73,7 +82,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   public CompletableFuture<Outcome<R>> submit(C command) {
     CompletableFuture<Outcome<R>> outcome = new CompletableFuture<>();
     if (leading()) {
-      submitted.add(outcome);
+      submitted.add(new Submitted<>(lease.start(), outcome));
       group.append(this, leadingTerm, machine.codec().encode(command));
     } else {
       loop.execute(() -> outcome.complete(new Outcome.Refused<>(Outcome.Reason.NOT_LEADER)));
@@ -83,7 +92,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
 
   @Override
   public CompletableFuture<Boolean> barrier() {
-    Barrier barrier = new Barrier(group.log.size(), new CompletableFuture<>());
+    Barrier barrier = new Barrier(group.log.size(), lease.start(), new CompletableFuture<>());
     long term = leadingTerm;
     // The answer may be stale by the time that the loop gets to it, as a real one may.
     group.raft.later(() -> {
@@ -99,6 +108,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
           }));
     });
     return barrier.result();
+  }
+
+  @Override
+  public boolean leadsByLease() {
+    return leading() && position >= committed && lease.use();
   }
 
   @Override
@@ -240,6 +254,7 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     }
     for (Barrier barrier : List.copyOf(confirmed)) {
       if (barrier.index() <= position && confirmed.remove(barrier)) {
+        lease.prove(barrier.start());
         barrier.result().complete(true);
       }
     }
@@ -277,7 +292,9 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     List<R> results = batch.isEmpty() ? List.of() : machine.apply(batch);
     for (R result : results) {
       if (first.term() == leadingTerm) {
-        submitted.remove().complete(new Outcome.Applied<>(result));
+        Submitted<R> oldest = submitted.remove();
+        lease.prove(oldest.start());
+        oldest.outcome().complete(new Outcome.Applied<>(result));
       }
     }
   }
@@ -285,10 +302,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   private void stepDown() {
     if (leading()) {
       leadingTerm = 0;
+      lease.end();
       leaderHint = Optional.empty();
       machine.onStepDown();
       while (!submitted.isEmpty()) {
-        submitted.remove().complete(new Outcome.InDoubt<>());
+        submitted.remove().outcome().complete(new Outcome.InDoubt<>());
       }
       while (!confirmed.isEmpty()) {
         confirmed.removeFirst().result().complete(false);

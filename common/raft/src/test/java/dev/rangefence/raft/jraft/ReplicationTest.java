@@ -2,6 +2,10 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
@@ -91,12 +95,66 @@ class ReplicationTest {
 
       group.write(5, 10);
       assertThat(old.passesBarrier()).isFalse();
+      assertThat(old.leadsByLease()).isFalse();
       assertThat(lost.join()).isNotInstanceOf(Outcome.Applied.class);
 
       group.cutOff.clear();
       group.awaitAgreement();
       assertThat(old.diary.lines).doesNotContain("lost");
     }
+  }
+
+  @Test
+  void aBarrierGivesOnlyTheLeaderALease() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.await(
+          "a lease", () -> group.leader().passesBarrier() && group.leader().leadsByLease());
+
+      assertThat(group.others(group.leader())).noneMatch(TestNode::leadsByLease);
+    }
+  }
+
+  /** A hand-over is the quickest election there is. */
+  @Test
+  void aSuccessorSendsNothingUntilTheLastLeaseIsOver() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode heir = group.others(group.leader()).getFirst();
+      AtomicLong termBefore = new AtomicLong(Long.MAX_VALUE);
+      CompletableFuture<Long> voteNanos = new CompletableFuture<>();
+      CompletableFuture<Long> appendNanos = new CompletableFuture<>();
+      group.losing =
+          (caller, message) -> {
+            if (caller.equals(heir) && isVote(message, termBefore.get())) {
+              voteNanos.complete(System.nanoTime());
+            } else if (caller.equals(heir) && isAppend(message, termBefore.get())) {
+              appendNanos.complete(System.nanoTime());
+            }
+            return false;
+          };
+      termBefore.set(heir.replica.status().term());
+
+      group.await(
+          "the heir's first append",
+          () -> {
+            group.leader().on(Replica::handOver).join();
+            return appendNanos.isDone();
+          });
+
+      assertThat(Duration.ofNanos(appendNanos.join() - voteNanos.join()))
+          .isGreaterThanOrEqualTo(LeaderLease.SUCCESSION);
+    }
+  }
+
+  private static boolean isVote(Object message, long afterTerm) {
+    return message instanceof RaftMessage.Reply reply
+        && reply.response().message() instanceof RequestVoteResponse vote
+        && vote.getTerm() > afterTerm;
+  }
+
+  private static boolean isAppend(Object message, long afterTerm) {
+    return message instanceof RaftMessage.Call call
+        && call.request().message() instanceof AppendEntriesRequest append
+        && append.getTerm() > afterTerm;
   }
 
   @Test

@@ -148,6 +148,10 @@ final class TestNode {
     return on(Replica::barrier).join();
   }
 
+  boolean leadsByLease() {
+    return on(it -> CompletableFuture.completedFuture(it.leadsByLease())).join();
+  }
+
   <T> CompletableFuture<T> on(Function<Replica<Diary.Line, Integer>, CompletableFuture<T>> call) {
     return CompletableFuture.supplyAsync(() -> call.apply(replica), loops.list().get(1))
         .thenCompose(Function.identity())

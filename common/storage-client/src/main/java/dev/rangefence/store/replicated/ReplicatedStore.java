@@ -120,12 +120,21 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
+    return stamps(keys, false);
+  }
+
+  @Override
+  public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
+    return stamps(keys, true);
+  }
+
+  private CompletableFuture<List<Stamp>> stamps(List<Key> keys, boolean byLease) {
     Map<Key, Stamp> found = new HashMap<>();
-    return gather(keys, found, MAX_REGROUPINGS)
+    return gather(keys, byLease, found, MAX_REGROUPINGS)
         .thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
   }
 
-  private CompletableFuture<Void> gather(List<Key> keys, Map<Key, Stamp> found, int regroupings) {
+  private CompletableFuture<Void> gather(List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
     Map<Integer, List<Key>> byGroup = new TreeMap<>();
     for (Key key : keys) {
       TabletRoute route = router.routes.directory.at(key.position());
@@ -138,16 +147,16 @@ public final class ReplicatedStore implements Store {
                 Stream.of(notInsideTheCall),
                 byGroup.values().stream()
                     .flatMap(all -> all.stream().gather(windowFixed(Limits.MAX_KEYS_PER_READ)))
-                    .map(part -> askGroup(part, found, regroupings)))
+                    .map(part -> askGroup(part, byLease, found, regroupings)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> askGroup(List<Key> keys, Map<Key, Stamp> found, int regroupings) {
+  private CompletableFuture<Void> askGroup(List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
     return router
-        .send(keys.getFirst().position(), new ReadVersions(keys))
+        .send(keys.getFirst().position(), new ReadVersions(keys, byLease))
         .thenCompose(reply -> {
           if (reply instanceof Elsewhere && regroupings > 0) {
-            return gather(keys, found, regroupings - 1);
+            return gather(keys, byLease, found, regroupings - 1);
           }
           List<Stamp> stamps = expect(Versions.class, reply).stamps();
           for (int i = 0; i < keys.size(); i++) {

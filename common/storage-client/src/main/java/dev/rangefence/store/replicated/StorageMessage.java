@@ -75,8 +75,11 @@ public sealed interface StorageMessage {
   @Tag(1)
   record Read(Key key) implements Request {}
 
+  /**
+   * @param byLease whether the leader may answer on its lease, with no quorum (G14)
+   */
   @Tag(2)
-  record ReadVersions(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys) implements Request {}
+  record ReadVersions(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys, boolean byLease) implements Request {}
 
   @Tag(3)
   record Scan(Cursor cursor, boolean values) implements Request {}

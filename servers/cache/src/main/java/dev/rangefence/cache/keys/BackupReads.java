@@ -43,7 +43,7 @@ final class BackupReads {
   BackupReads(Shard shard, ReadBudget values) {
     this.shard = shard;
     this.values = values;
-    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
+    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS, false);
   }
 
   void read(Key key, Reader reader) {

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Says that a {@link Commit} of one key is out (C4), and serves the key's readers meanwhile (C5).
  *
  * <p>Storage has either what it had before or what is being written, and a backup's reader may see
- * the change before this server hears of it. So readers ask storage which it is, which takes a
- * quorum but no disk, and get that answer or the commit's, whichever comes first. A reader shares
+ * the change before this server hears of it. So readers ask storage which it is, which takes no
+ * disk and seldom a quorum (G14), and get that answer or the commit's, whichever comes first. A reader shares
  * only a question that is sent after it arrived.
  *
  * <p>Nobody else writes while the check of C1 passes, and this server sends no other write of the

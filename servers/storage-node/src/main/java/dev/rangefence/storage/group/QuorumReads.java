@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's reads (G8). Each waits for a barrier that began after it arrived, and only then looks
  * for its tablet. A replica that is deposed or still recovering fails the barrier, so it can never
- * report a key absent that it merely has not heard of.
+ * report a key absent that it merely has not heard of. A question about versions may let the
+ * leader's lease stand in for the barrier (G14).
  */
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
@@ -84,6 +85,7 @@ final class QuorumReads {
     return admit(
         read.keys().stream().map(Key::position).toList(),
         read.keys().size() <= MAX_BRIEF_KEYS,
+        read.byLease(),
         () -> {
           List<Key> keys = read.keys();
           List<Token> guards = keys.stream().map(this::guardOf).toList();
@@ -163,7 +165,7 @@ final class QuorumReads {
 
   private CompletableFuture<Reply> admit(
       List<Long> positions, Supplier<Function<Records, Reply>> plan) {
-    return admit(positions, false, plan);
+    return admit(positions, false, false, plan);
   }
 
   /**
@@ -172,16 +174,21 @@ final class QuorumReads {
    * @param plan runs on the loop, once all of {@code positions} are known to be here
    */
   private CompletableFuture<Reply> admit(
-      List<Long> positions, boolean brief, Supplier<Function<Records, Reply>> plan) {
+      List<Long> positions, boolean brief, boolean byLease, Supplier<Function<Records, Reply>> plan) {
     if (openKeys + positions.size() > MAX_OPEN_KEYS) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
     }
-    if (arrived.isEmpty()) {
-      term.loop.execute(this::confirm);
-    }
     Open open = new Open(positions, brief, plan, new CompletableFuture<>());
-    arrived.add(open);
     openKeys += positions.size();
+    if (byLease && term.replica.leadsByLease()) {
+      answerOrQueue(open);
+      startChunks();
+    } else {
+      if (arrived.isEmpty()) {
+        term.loop.execute(this::confirm);
+      }
+      arrived.add(open);
+    }
     return open.reply().whenComplete((_, _) -> openKeys -= positions.size());
   }
 
