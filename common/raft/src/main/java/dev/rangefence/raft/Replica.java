@@ -40,8 +40,8 @@ public interface Replica<C, R> {
   CompletableFuture<Boolean> barrier();
 
   /**
-   * Whether a {@link #barrier} would pass, going by the {@link LeaderLease}. It answers at once, but
-   * relies on clocks. False says nothing: the caller then needs the barrier.
+   * Whether a {@link #barrier} would pass, going by the {@link LeaderLease}. It answers at once,
+   * but relies on clocks. False says nothing: the caller then needs the barrier.
    */
   boolean leadsByLease();
 

@@ -114,7 +114,8 @@ public final class Admission {
       return applicant.obstacle();
     }
     if (atFloor) {
-      return null;
+      // Stopped before then, the replica would come back as one whose disk is outdated.
+      return roster.isMarkStored() ? null : Obstacles.CATCHING_UP;
     }
     return loop.clock().nanos() - ledNanos > NOTICE_NANOS
         ? Obstacles.NOT_LED
@@ -144,6 +145,8 @@ public final class Admission {
       leave(replica.state().term() + 1, false);
     } else if (!atFloor) {
       approach(floor, replica.state());
+    } else if (!roster.isMarkStored()) {
+      roster.save();
     }
   }
 

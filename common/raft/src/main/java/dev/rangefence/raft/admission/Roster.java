@@ -161,6 +161,10 @@ public final class Roster {
     return disk;
   }
 
+  boolean isMarkStored() {
+    return durable.disk() == disk;
+  }
+
   boolean isForeign(long otherLineage) {
     return lineage != 0 && otherLineage != 0 && lineage != otherLineage;
   }

@@ -1,6 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import dev.rangefence.raft.LeaderLease;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter.ReadOnlyType;
@@ -8,6 +7,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LeaderLease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +38,8 @@ final class Barriers {
   /**
    * @param sameTerm whether the node is still in the term in which its machine began to lead
    */
-  Barriers(NodeImpl node, Loop loop, Executor peerLoop, BooleanSupplier sameTerm, LeaderLease lease) {
+  Barriers(
+      NodeImpl node, Loop loop, Executor peerLoop, BooleanSupplier sameTerm, LeaderLease lease) {
     this.lease = lease;
     this.peerLoop = peerLoop;
     this.sameTerm = sameTerm;

@@ -1,7 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import java.util.function.BooleanSupplier;
-import dev.rangefence.raft.LeaderLease;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.NodeImpl;
@@ -10,6 +8,7 @@ import com.alipay.sofa.jraft.error.RaftError;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Outcome.Reason;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**

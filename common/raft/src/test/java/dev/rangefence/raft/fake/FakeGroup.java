@@ -1,7 +1,7 @@
 package dev.rangefence.raft.fake;
 
-import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;
@@ -145,7 +145,10 @@ public final class FakeGroup {
 
   boolean mayApply(FakeReplica<?, ?> replica) {
     String node = replica.self.name();
-    return successions == 0 && membership().hasVoter(node) && !raft.isIsolated(node) && !lagging.contains(node);
+    return successions == 0
+        && membership().hasVoter(node)
+        && !raft.isIsolated(node)
+        && !lagging.contains(node);
   }
 
   /** Whether {@code replica} really leads in {@code itsTerm}, and a majority hears it. */

@@ -1,10 +1,10 @@
 package dev.rangefence.raft.fake;
 
-import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Membership;

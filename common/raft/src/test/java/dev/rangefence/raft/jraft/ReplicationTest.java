@@ -2,11 +2,10 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
-import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.raft.LeaderLease;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,8 +107,7 @@ class ReplicationTest {
   @Test
   void aBarrierGivesOnlyTheLeaderALease() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
-      group.await(
-          "a lease", () -> group.leader().passesBarrier() && group.leader().leadsByLease());
+      group.await("a lease", () -> group.leader().passesBarrier() && group.leader().leadsByLease());
 
       assertThat(group.others(group.leader())).noneMatch(TestNode::leadsByLease);
     }

@@ -134,7 +134,8 @@ public final class ReplicatedStore implements Store {
         .thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
   }
 
-  private CompletableFuture<Void> gather(List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
+  private CompletableFuture<Void> gather(
+      List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
     Map<Integer, List<Key>> byGroup = new TreeMap<>();
     for (Key key : keys) {
       TabletRoute route = router.routes.directory.at(key.position());
@@ -151,7 +152,8 @@ public final class ReplicatedStore implements Store {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Void> askGroup(List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
+  private CompletableFuture<Void> askGroup(
+      List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
     return router
         .send(keys.getFirst().position(), new ReadVersions(keys, byLease))
         .thenCompose(reply -> {

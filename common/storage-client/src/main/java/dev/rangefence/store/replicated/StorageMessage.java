@@ -79,7 +79,8 @@ public sealed interface StorageMessage {
    * @param byLease whether the leader may answer on its lease, with no quorum (G14)
    */
   @Tag(2)
-  record ReadVersions(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys, boolean byLease) implements Request {}
+  record ReadVersions(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys, boolean byLease)
+      implements Request {}
 
   @Tag(3)
   record Scan(Cursor cursor, boolean values) implements Request {}

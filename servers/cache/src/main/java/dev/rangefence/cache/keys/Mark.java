@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Storage has either what it had before or what is being written, and a backup's reader may see
  * the change before this server hears of it. So readers ask storage which it is, which takes no
- * disk and seldom a quorum (G14), and get that answer or the commit's, whichever comes first. A reader shares
- * only a question that is sent after it arrived.
+ * disk and seldom a quorum (G14), and get that answer or the commit's, whichever comes first. A
+ * reader shares only a question that is sent after it arrived.
  *
  * <p>Nobody else writes while the check of C1 passes, and this server sends no other write of the
  * key while the mark lasts. So the earlier state is as old as it was when the key was marked (S2),

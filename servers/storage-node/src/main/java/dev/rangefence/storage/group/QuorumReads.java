@@ -174,7 +174,10 @@ final class QuorumReads {
    * @param plan runs on the loop, once all of {@code positions} are known to be here
    */
   private CompletableFuture<Reply> admit(
-      List<Long> positions, boolean brief, boolean byLease, Supplier<Function<Records, Reply>> plan) {
+      List<Long> positions,
+      boolean brief,
+      boolean byLease,
+      Supplier<Function<Records, Reply>> plan) {
     if (openKeys + positions.size() > MAX_OPEN_KEYS) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
     }
