@@ -105,6 +105,13 @@ public sealed interface Request extends CacheMessage {
   @Tag(21)
   record RelayPause(Pause pause) implements Request {}
 
+  /**
+   * The owner of {@code position} has not answered this client for a second or more, and {@code
+   * keys} of its keys have gone to backups since the last complaint (L8). No reply.
+   */
+  @Tag(30)
+  record Complaint(long position, int keys) implements Request {}
+
   /** Ends every {@link Pause} of {@code reader}. No reply. */
   @Tag(10)
   record Resume(long reader) implements Request {}

@@ -152,6 +152,9 @@ final class Reads {
       holdBack(query, slot, refusals, BACKUPS_FULL);
     } else {
       ask(backup, true, query, slot, refusals);
+      if (owner != null && owner.problem() != null) {
+        router.complainOf(owner, key, backup);
+      }
     }
   }
 
@@ -380,6 +383,9 @@ final class Reads {
           whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
       if (want.needed()) {
         count(want, unchanged);
+        if (backup && !responsible) {
+          secondReads.onWin();
+        }
         long fromNanos = repliedNanos - answers.ageNanos(row);
         if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
           fromNanos = copy.sinceNanos;

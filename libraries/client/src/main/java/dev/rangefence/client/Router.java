@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -53,6 +54,7 @@ final class Router implements ConnectionListener {
   private final Ticker ticker;
   private final Retries retries;
   private final Connections connections;
+  private final Outages outages;
   private final Consumer<int[]> recall;
 
   private final Runnable onOtherCluster;
@@ -93,6 +95,7 @@ final class Router implements ConnectionListener {
     this.retries = retries;
     this.recall = recall;
     this.connections = new Connections(network, loop, this);
+    this.outages = new Outages(clock);
   }
 
   /** Starts at a seed of its own choice, so that many clients do not all follow one server. */
@@ -147,6 +150,18 @@ final class Router implements ConnectionListener {
   /** Any thread may ask. */
   RangeMap map() {
     return map;
+  }
+
+  /** Tells {@code backup}, which gets {@code key} instead, if its owner's outage lasts (L8). */
+  void complainOf(Connection owner, Key key, Connection backup) {
+    int keys = outages.countDiverted(owner.address());
+    if (keys > 0) {
+      backup.tell(new Request.Complaint(key.position(), keys));
+    }
+  }
+
+  Outages outages() {
+    return outages;
   }
 
   /** Whether this client has just been paused or starved. */
@@ -282,6 +297,7 @@ final class Router implements ConnectionListener {
       connections.onClosed(connection);
       return;
     }
+    outages.onReached(connection.address());
     if (source == null || source.problem() != null || retries.anyParked()) {
       source = connection;
       awaitMap();
@@ -373,6 +389,7 @@ final class Router implements ConnectionListener {
     map.servers().forEach(server -> known.add(server.address()));
     candidates = new ArrayList<>(known);
     connections.retain(known);
+    outages.onServersChanged(known);
   }
 
   @Override

@@ -148,7 +148,7 @@ final class FakeCluster {
         offerMap();
       } else if (message instanceof Request.Ping) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
-      } else if (refusing.containsKey(name)) {
+      } else if (refusing.containsKey(name) && !(message instanceof Request.Complaint)) {
         Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
         if (refusalsTake.isZero()) {
           link.send(call, refusal);

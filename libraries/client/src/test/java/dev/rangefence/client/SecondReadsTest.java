@@ -53,6 +53,11 @@ class SecondReadsTest {
   @Test
   void anOwnerThatStaysSlowCostsItsBackupsOneKeyInTwenty() {
     int reads = 20_000;
+    readThroughStutters(reads);
+    assertThat(keysAtBackups()).isBetween(reads / 25, 256 + reads / 20);
+  }
+
+  private void readThroughStutters(int reads) {
     for (int i = 0; i < reads; i++) {
       if (i % 1000 == 0) {
         cluster.process("a").resume();
@@ -62,7 +67,37 @@ class SecondReadsTest {
       client.getAsync(Key.of("key-" + i));
       world.runFor(ofMillis(1).dividedBy(10));
     }
-    assertThat(keysAtBackups()).isBetween(reads / 25, 256 + reads / 20);
+  }
+
+  @Test
+  void backupsThatDoNotAnswerFirstAreAskedForOneKeyIn200() {
+    cluster.refusing.put("b", Refusal.UNAVAILABLE);
+    cluster.refusing.put("c", Refusal.UNAVAILABLE);
+    readThroughStutters(20_000);
+    assertThat(keysAtBackups()).isBetween(256, 256 + 20_000 / 200);
+  }
+
+  @Test
+  void anOwnerIsComplainedOfOnlyOnceItHasBeenSilentForASecond() {
+    for (int stall = 0; stall < 5; stall++) {
+      readWithOwnerPaused(900);
+      cluster.process("a").resume();
+      world.runFor(ofMillis(5));
+    }
+    assertThat(keysAtBackups()).isGreaterThan(50);
+    assertThat(cluster.heard(Request.Complaint.class)).isEmpty();
+
+    readWithOwnerPaused(4000);
+    assertThat(cluster.heard(Request.Complaint.class).mapToInt(Request.Complaint::keys).sum())
+        .isBetween(250, 400);
+  }
+
+  private void readWithOwnerPaused(int millis) {
+    cluster.process("a").pause();
+    for (int i = 0; i < millis / 10; i++) {
+      client.getAsync(X);
+      world.runFor(ofMillis(10));
+    }
   }
 
   @Test

@@ -104,6 +104,29 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void anOwnerThatLosesOnlyStorageSendsItsMissesToTheBackupUntilStorageAnswers() {
+    seed("hit", "h");
+    seed("k", "v");
+    await(client.get("hit"));
+    a.owner().showBackup(b.identity());
+    Runnable letReadsReturn = a.stores().reads.shut();
+    CompletableFuture<String> first = client.get("k");
+    world.runFor(Duration.ofMillis(400));
+    assertThat(first).isNotDone();
+    world.runFor(Duration.ofMillis(150));
+    assertThat(first).isCompletedWithValue("UNAVAILABLE");
+
+    CompletableFuture<String> probe = client.get("k");
+    CompletableFuture<String> other = client.get("k");
+    settle();
+    assertThat(other).isCompletedWithValue("UNAVAILABLE");
+    assertThat(await(client.get("hit"))).isEqualTo("h");
+
+    letReadsReturn.run();
+    assertThat(await(probe)).isEqualTo("v");
+  }
+
+  @Test
   void aReaderThatJoinsAMissAfterTheLeaseLapsedIsNotGivenItsOldResult() {
     seed("k", "old");
     Runnable letReadReturn = a.stores().reads.shut();

@@ -132,10 +132,14 @@ final class ScriptedOwner implements Ownership {
   }
 
   /** Cuts it off, with {@code backup} in its map. */
-  void cutOff(CacheServer backup) {
+  void showBackup(CacheServer backup) {
     map =
         map.apply(
             new MapUpdate(map.epoch(), map.epoch() + 1, List.of(backup), List.of(), List.of()));
+  }
+
+  void cutOff(CacheServer backup) {
+    showBackup(backup);
     cutOff = true;
     setLeaseLeft(Duration.ZERO);
   }
@@ -152,7 +156,7 @@ final class ScriptedOwner implements Ownership {
   public void recordLoad(long position, int weight) {}
 
   @Override
-  public void ownerSilent(long position) {}
+  public void ownerSilent(long position, int keys) {}
 
   @Override
   public CompletableFuture<Void> leave() {

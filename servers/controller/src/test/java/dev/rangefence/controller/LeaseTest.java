@@ -287,13 +287,13 @@ class LeaseTest extends Story {
   void aServerThatMostClientsCannotReachIsEmptiedButNotOneThatAFewCannot() {
     for (int i = 0; i < 150; i++) {
       a.agent.recordLoad(POSITION, 10);
-      b.agent.ownerSilent(POSITION);
+      b.agent.ownerSilent(POSITION, 1);
       cluster.runFor(seconds(0.1));
     }
     assertThat(a.events).isEmpty();
 
     for (int i = 0; i < 100; i++) {
-      b.agent.ownerSilent(POSITION);
+      b.agent.ownerSilent(POSITION, 1);
       cluster.runFor(seconds(0.1));
     }
     assertThat(cluster.statusOf(a).state()).isEqualTo(State.UNFIT);

@@ -65,14 +65,15 @@ final class Listings {
     }
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
-    if (tenure != null && shard.isBetterAskedOfTheBackup(request.prefix().position())) {
-      reader.declined(Decline.UNAVAILABLE);
-    } else if (tenure == null || !shard.mayAnswer(tenure, request.prefix().position())) {
+    long position = request.prefix().position();
+    if (tenure == null) {
       fetches.bypass(request, reader);
+    } else if (!shard.mayAnswer(tenure, position)) {
+      shard.misses().list(position, reader, miss -> fetches.bypass(request, miss));
     } else if (found == null) {
-      fetches.fill(request, reader);
+      shard.misses().list(position, reader, miss -> fetches.fill(request, miss));
     } else if (hasMarkedKey(tenure, request, found)) {
-      awaitLull(tenure, new Asked(request, reader));
+      shard.misses().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
     } else {
       shard.counters().add(Count.LISTING_HITS);
       reader.found(found.page(), found.sinceNanos());

@@ -38,6 +38,7 @@ final class Shard {
   private final ReadBudget fills;
   private final BackupReads backupReads;
   private final Overlaps overlaps;
+  private final StalledMisses misses;
   private final Map<Key, KeyState> states = new LinkedHashMap<>();
   private final Claims claims = new Claims();
   private final Writes writes;
@@ -66,6 +67,7 @@ final class Shard {
     this.fills = budget(CONCURRENT_FILLS, missGate);
     this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS, missGate));
     this.overlaps = new Overlaps(this);
+    this.misses = new StalledMisses(loop, shared.ownership());
     this.listings = new Listings(this, listingMemory);
   }
 
@@ -82,10 +84,10 @@ final class Shard {
     Tenure tenure = unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = find(key);
-    if (tenure != null && isBetterAskedOfTheBackup(key.position())) {
-      reader.declined(Decline.UNAVAILABLE);
-    } else if (tenure == null || !mayAnswer(tenure, key.position())) {
+    if (tenure == null) {
       backupReads.read(key, reader);
+    } else if (!mayAnswer(tenure, key.position())) {
+      misses.read(key.position(), reader, miss -> backupReads.read(key, miss));
     } else if (entry != null) {
       entry.countUse();
       reader.found(
@@ -94,7 +96,7 @@ final class Shard {
               ? recentWrites.unchangedSinceNanos(key.hashCode(), tenure)
               : entry.sinceNanos());
     } else {
-      stateOf(key, tenure).miss(reader);
+      misses.read(key.position(), reader, miss -> stateOf(key, tenure).miss(miss));
     }
   }
 
@@ -252,11 +254,7 @@ final class Shard {
     return shared.counters();
   }
 
-  /**
-   * An owner that is cut off from all but its clients still answers their pings. Its own storage
-   * read would hang, so it must refuse for them to turn to the backup (C2).
-   */
-  boolean isBetterAskedOfTheBackup(long position) {
-    return ownership().isCutOff() && ownership().map().backupAt(position) != null;
+  StalledMisses misses() {
+    return misses;
   }
 }

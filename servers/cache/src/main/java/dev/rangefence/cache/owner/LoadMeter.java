@@ -46,8 +46,8 @@ final class LoadMeter {
   }
 
   /** For any thread. */
-  void recordComplaint(long position) {
-    complaints.add(position, 1);
+  void recordComplaint(long position, int keys) {
+    complaints.add(position, keys);
   }
 
   /** Returns the report of the period that has just ended, or null if it has not. */

@@ -231,8 +231,8 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
-  public void ownerSilent(long position) {
-    load.recordComplaint(position);
+  public void ownerSilent(long position, int keys) {
+    load.recordComplaint(position, keys);
   }
 
   @Override

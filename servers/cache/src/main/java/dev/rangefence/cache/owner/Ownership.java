@@ -74,8 +74,10 @@ public interface Ownership extends AutoCloseable {
   /** Counts work at {@code position}. Report one key in every {@code weight}, picked at random. */
   void recordLoad(long position, int weight);
 
-  /** A client came here because it could not reach the owner of {@code position} (L8). */
-  void ownerSilent(long position);
+  /**
+   * A client has asked backups for {@code keys}, as it cannot reach {@code position}'s owner (L8).
+   */
+  void ownerSilent(long position, int keys);
 
   /**
    * Hands over every range and gives up the lease. It needs the controllers, so the caller should

@@ -104,6 +104,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Read _,
           Request.ListKeys _,
           Request.Scan _,
+          Request.Complaint _,
           Request.Pause _,
           Request.RelayPause _ ->
           link.peer().may(Right.READ);
@@ -132,6 +133,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Recalled(long number) -> holder.completeRecalls(number);
       case Request.Pause(long reader, long[] positions) -> pauses.pause(reader, positions);
       case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
+      case Request.Complaint(long position, int keys) ->
+          shared.ownership().ownerSilent(position, Math.max(0, keys));
       case Request.Resume(long reader) -> {
         pauses.resume(reader);
         relayedPauses.resume(reader);

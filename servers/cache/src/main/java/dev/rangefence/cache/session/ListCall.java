@@ -35,14 +35,12 @@ final class ListCall implements PageReader {
   void start() {
     Shared shared = session.shared();
     Key prefix = request.page().prefix().asKey();
-    if (shared.ownership().tenureAt(prefix.position()) == null) {
-      if (request.backup()) {
-        shared.ownership().ownerSilent(prefix.position());
-      } else if (shared.isElsewhere(prefix, request.mapEpoch())) {
-        shared.counters().add(Count.REDIRECTS);
-        session.refuse(call, Refusal.WRONG_OWNER);
-        return;
-      }
+    if (!request.backup()
+        && shared.ownership().tenureAt(prefix.position()) == null
+        && shared.isElsewhere(prefix, request.mapEpoch())) {
+      shared.counters().add(Count.REDIRECTS);
+      session.refuse(call, Refusal.WRONG_OWNER);
+      return;
     }
     session.shards().list(request.page(), this);
   }

@@ -231,9 +231,6 @@ final class ReadCall {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
       } else {
-        if (!owned && request.backup()) {
-          shared.ownership().ownerSilent(key.position());
-        }
         missesOut++;
         session.shards().read(key, new Miss(index));
       }

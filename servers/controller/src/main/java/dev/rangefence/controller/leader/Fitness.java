@@ -15,8 +15,9 @@ import java.util.TreeMap;
  * like a drained server's, which is quicker than an expiry; one that does not release is doomed.
  *
  * <p>A server is cut off from storage if it says so while the leader's own probes of the same
- * position succeed. It is cut off from its clients if more of their reads go to its backups than to
- * it. If either seems true of most servers, the fault is elsewhere, and nothing is done.
+ * position succeed. It is cut off from its clients if those that have not heard it for a second
+ * send more reads to its backups than it gets itself. If either seems true of most servers, the
+ * fault is elsewhere, and nothing is done.
  */
 final class Fitness {
   private static final Logger LOG = System.getLogger(Fitness.class.getName());

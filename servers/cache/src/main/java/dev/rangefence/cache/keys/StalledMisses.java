@@ -1,0 +1,170 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.cache.owner.Ownership;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.Trace;
+import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Stored;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Turns away an owner's misses once storage has answered none of them for half a second, or its
+ * lease has lapsed with nobody answering. The owner may be the one that is cut off, and since it
+ * answers pings, its clients go to the backup (C2) only if it refuses. If storage itself is down,
+ * they lose nothing by waiting there instead.
+ *
+ * <p>During a stall one read goes on at each tick, to notice its end. Ticks are counted rather than
+ * time, so that this process's own pause is not blamed on storage. On the shard's loop.
+ */
+final class StalledMisses {
+  private static final Duration TICK = Duration.ofMillis(100);
+  private static final int TICKS_TO_STALL = 5;
+
+  private abstract class Miss {
+    final long position;
+    boolean waitedForStorage;
+
+    Miss(long position) {
+      this.position = position;
+    }
+
+    abstract void turnAway(Decline why);
+
+    /** Says whether the reader is still waiting. */
+    final boolean onAnswer() {
+      if (waitedForStorage) {
+        quietTicks = 0;
+      }
+      return open.remove(this);
+    }
+
+    public final void declined(Decline why) {
+      if (open.remove(this)) {
+        turnAway(why);
+      }
+    }
+  }
+
+  private final class KeyMiss extends Miss implements Reader {
+    private final Reader reader;
+
+    KeyMiss(long position, Reader reader) {
+      super(position);
+      this.reader = reader;
+    }
+
+    @Override
+    public Version held() {
+      return reader.held();
+    }
+
+    @Override
+    public void waitsFor(Trace.Wait wait) {
+      reader.waitsFor(wait);
+    }
+
+    @Override
+    public void found(Stored stored, long sinceNanos) {
+      if (onAnswer()) {
+        reader.found(stored, sinceNanos);
+      }
+    }
+
+    @Override
+    void turnAway(Decline why) {
+      reader.declined(why);
+    }
+  }
+
+  private final class PageMiss extends Miss implements PageReader {
+    private final PageReader reader;
+
+    PageMiss(long position, PageReader reader) {
+      super(position);
+      this.reader = reader;
+    }
+
+    @Override
+    public boolean wantsAge() {
+      return reader.wantsAge();
+    }
+
+    @Override
+    public void found(KeyPage page, long sinceNanos) {
+      if (onAnswer()) {
+        reader.found(page, sinceNanos);
+      }
+    }
+
+    @Override
+    void turnAway(Decline why) {
+      reader.declined(why);
+    }
+  }
+
+  private final Loop loop;
+  private final Ownership ownership;
+  private final SequencedSet<Miss> open = new LinkedHashSet<>();
+  private int quietTicks;
+  private boolean ticking;
+
+  StalledMisses(Loop loop, Ownership ownership) {
+    this.loop = loop;
+    this.ownership = ownership;
+  }
+
+  /** Has {@code fetch} answer {@code reader}, unless that is turned away first. */
+  void read(long position, Reader reader, Consumer<Reader> fetch) {
+    KeyMiss miss = new KeyMiss(position, reader);
+    watch(miss, () -> fetch.accept(miss));
+  }
+
+  void list(long position, PageReader reader, Consumer<PageReader> fetch) {
+    PageMiss miss = new PageMiss(position, reader);
+    watch(miss, () -> fetch.accept(miss));
+  }
+
+  private void watch(Miss miss, Runnable fetch) {
+    if ((ownership.isCutOff() || (isStalled() && ticking)) && hasBackup(miss)) {
+      miss.turnAway(Decline.UNAVAILABLE);
+    } else {
+      open.add(miss);
+      fetch.run();
+      miss.waitedForStorage = true;
+      tickSoon();
+    }
+  }
+
+  private boolean isStalled() {
+    return quietTicks == TICKS_TO_STALL;
+  }
+
+  private boolean hasBackup(Miss miss) {
+    return ownership.map().backupAt(miss.position) != null;
+  }
+
+  private void tickSoon() {
+    if (!ticking && !open.isEmpty()) {
+      ticking = true;
+      loop.schedule(TICK, this::tick);
+    }
+  }
+
+  private void tick() {
+    ticking = false;
+    if (!isStalled()) {
+      quietTicks = open.isEmpty() ? 0 : quietTicks + 1;
+    }
+    Miss oldest = open.isEmpty() ? null : open.getFirst();
+    if (isStalled() && oldest != null && hasBackup(oldest)) {
+      ownership.storageFailed(oldest.position);
+      List.copyOf(open).forEach(miss -> miss.declined(Decline.UNAVAILABLE));
+    }
+    tickSoon();
+  }
+}
