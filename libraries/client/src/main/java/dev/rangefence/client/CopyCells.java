@@ -23,6 +23,9 @@ final class CopyCells {
   /** Cells are placed and measured in these. */
   static final int WORD_BYTES = 8;
 
+  /** The processor fetches the rest of a longer cell by itself, once it is being read. */
+  static final int MAX_LINES = 5;
+
   /** No cell begins here. */
   static final int NONE = 0;
 
@@ -44,6 +47,7 @@ final class CopyCells {
   private static final int MAX_REUSED_WORDS = (MAX_SMALL_BYTES + 256) / WORD_BYTES;
 
   private static final int LINE_BYTES = 64;
+  private static final int LINE_WORDS = LINE_BYTES / WORD_BYTES;
 
   private final byte[] bytes;
   private final ByteBuffer numbers;
@@ -146,17 +150,23 @@ final class CopyCells {
         && Arrays.equals(bytes, at, at + name.length, name, 0, name.length);
   }
 
-  /** Loads the first lines of a cell of about this size. It need not be a cell any longer. */
-  int touch(int cell, int sizeBytes) {
-    int at = cell * WORD_BYTES;
-    int step = (sizeBytes - (sizeBytes >> 3)) >> 2 & 0x7f;
-    return at + 4 * step >= bytes.length
-        ? 0
-        : bytes[at]
-            + bytes[at + step]
-            + bytes[at + 2 * step]
-            + bytes[at + 3 * step]
-            + bytes[at + 4 * step];
+  /**
+   * Lists a word in each of the first cache lines of a copy of about this size, and returns how
+   * many. It writes {@link #MAX_LINES}, which is quicker than deciding.
+   */
+  static int listLines(int cell, int sizeBytes, int[] into, int at) {
+    int words =
+        sizeBytes > MAX_SMALL_BYTES + 4 * LINE_BYTES ? LINE_WORDS : sizeBytes / (WORD_BYTES + 1);
+    for (int line = 0; line < MAX_LINES; line++) {
+      into[at + line] = cell + Math.min(words, line * LINE_WORDS);
+    }
+    return Math.min(MAX_LINES, (words + 2 * LINE_WORDS - 1) / LINE_WORDS);
+  }
+
+  /** Loads a word, which need not be in any cell by now. */
+  int touch(int word) {
+    int at = word * WORD_BYTES;
+    return at < bytes.length ? bytes[at] : 0;
   }
 
   /** Fills in all but a large value, and says whether that was all. */

@@ -50,37 +50,18 @@ final class CopyShard {
         cells.keyLength(cell), large == null ? cells.valueLength(cell) : large.length());
   }
 
-  /** For the loop, until its next change. */
+  /** Good until the loop's next change. Another thread may only guess by them. */
   CopySlots slots() {
     return slots;
   }
 
-  /** For the loop, until its next change. What a leased hit reads is changed only from here. */
+  /** Likewise. What a leased hit reads is changed only from here. */
   CopyCells cells() {
     return cells;
   }
 
   int size() {
     return size;
-  }
-
-  /** The first step of a lookup that is staged: loads the key's first slot. */
-  int touchSlot(int hash) {
-    CopySlots now = slots;
-    return now.hash(now.home(hash));
-  }
-
-  /** The second step: the slot that is nearly always the key's, or none if it has no copy. */
-  int guess(int hash) {
-    CopySlots now = slots;
-    return now.seek(hash, now.home(hash));
-  }
-
-  /** The third step. Whether there is a slot cannot be predicted, so it does not branch on that. */
-  int touchCell(int guess) {
-    CopySlots now = slots;
-    int slot = guess & ~(guess >> 31);
-    return slot < now.capacity() ? cells.touch(now.cell(slot), now.roughBytes(slot)) : 0;
   }
 
   /** For the loop. */

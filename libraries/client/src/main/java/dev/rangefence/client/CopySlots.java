@@ -16,7 +16,7 @@ final class CopySlots {
   /** Four numbers, and a reference. */
   static final int SLOT_BYTES = 20;
 
-  private static final int CELL_BITS = 20;
+  static final int CELL_BITS = 20;
   static final int MAX_CELL = (1 << CELL_BITS) - 1;
 
   /** Only keys that were chosen to collide get this far from their homes. They get no copy. */
@@ -61,6 +61,12 @@ final class CopySlots {
 
   int home(int hash) {
     return (int) (Integer.toUnsignedLong(hash) * capacity >>> Integer.SIZE);
+  }
+
+  /** Loads the slots in which a search for this hash nearly always ends. */
+  int touch(int hash) {
+    int at = home(hash) * ROW;
+    return rows[at] + rows[Math.min(at + 3 * ROW + PLACE, rows.length - 1)];
   }
 
   int next(int slot) {
@@ -116,7 +122,7 @@ final class CopySlots {
   void fill(int slot, int hash, int cell, int sizeBytes, @Nullable Bytes largeValue) {
     int steps = Math.min(sizeBytes / SIZE_STEP_BYTES, -1 >>> CELL_BITS);
     rows[slot * ROW + HASH] = hash;
-    rows[slot * ROW + PLACE] = steps << CELL_BITS | cell;
+    rows[slot * ROW + PLACE] = (steps << CELL_BITS) | cell;
     largeValues[slot] = largeValue;
   }
 

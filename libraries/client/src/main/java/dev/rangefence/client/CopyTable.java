@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.core.internal.Touch;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ final class CopyTable {
   /** A shard's share of the limit is at most this. */
   private static final int SHARD_BYTES = 4 << 20;
 
-  private static final int MAX_SHARDS = 1 << 12;
+  private static final int MAX_SHARDS = 1 << (Integer.SIZE - CopySlots.CELL_BITS);
 
   /** Only a table of very small values gets near this share for its sketch. */
   private static final int MAX_SKETCH_SHARE = 8;
@@ -99,28 +98,40 @@ final class CopyTable {
   }
 
   /**
-   * Loads what these keys will need, on any thread. See {@link Touch}. Each step is a short loop,
-   * as the processor waits side by side only for loads that are a few hundred instructions apart.
+   * Replaces each hash by the slot in which {@link #findLeased} should look, and loads the slots
+   * and their cells, for {@link Lookups}. Any thread may call this.
    *
-   * @return for each key, the slot in which {@link #findLeased} should look
+   * @param lines room for {@link CopyCells#MAX_LINES} numbers a key
+   * @return the sum of what was loaded
    */
-  int[] prepareToFind(int[] keyHashes) {
-    int[] guesses = new int[keyHashes.length];
+  long guess(int[] keyHashes, int count, int[] lines) {
     if (!leases) {
-      return guesses;
+      return 0;
     }
+    // A load that finds the shard takes the place of one that could be waiting for memory.
+    boolean sharded = shards.length > 1;
+    CopySlots firstSlots = shards[0].slots();
+    CopyCells firstCells = shards[0].cells();
     long touched = 0;
-    for (int hash : keyHashes) {
-      touched += shardOf(hash).touchSlot(hash);
+    for (int i = 0; i < count; i++) {
+      touched += (sharded ? shardOf(keyHashes[i]).slots() : firstSlots).touch(keyHashes[i]);
     }
-    for (int i = 0; i < keyHashes.length; i++) {
-      guesses[i] = shardOf(keyHashes[i]).guess(keyHashes[i]);
+    int listed = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = keyHashes[i];
+      CopySlots slots = sharded ? shardOf(hash).slots() : firstSlots;
+      int slot = slots.seek(hash, slots.home(hash));
+      keyHashes[i] = slot;
+      if (slot != CopySlots.NONE) {
+        int address = ((hash & (shards.length - 1)) << CopySlots.CELL_BITS) | slots.cell(slot);
+        listed += CopyCells.listLines(address, slots.roughBytes(slot), lines, listed);
+      }
     }
-    for (int i = 0; i < keyHashes.length; i++) {
-      touched += shardOf(keyHashes[i]).touchCell(guesses[i]);
+    for (int i = 0; i < listed; i++) {
+      CopyCells cells = sharded ? shardOf(lines[i] >>> CopySlots.CELL_BITS).cells() : firstCells;
+      touched += cells.touch(lines[i] & CopySlots.MAX_CELL);
     }
-    Touch.keep(touched);
-    return guesses;
+    return touched;
   }
 
   /**

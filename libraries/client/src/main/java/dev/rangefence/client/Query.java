@@ -70,17 +70,14 @@ final class Query<T> extends Operation<T> {
    * Answers the set's last slots, those of {@code newKeys}, from leased copies where it can, and
    * ends if nothing more is needed. On the caller's thread, before the query is handed in.
    */
-  void tryLocally(Key[] newKeys, int[] guesses, int firstGuess, long nowNanos, long nowMillis) {
+  void tryLocally(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
-    CopyTable copies = reads.copies();
-    boolean onLoop = reads.loop().inLoop();
-    Copy copy = new Copy();
+    int firstKey = lookups.take(newKeys);
     int first = set.size() - newKeys.length;
     try {
       for (int i = 0; i < newKeys.length; i++) {
-        if (copies.findLeased(
-            newKeys[i], guesses[firstGuess + i], nowNanos, nowMillis, onLoop, copy)) {
-          set.record(first + i, copy, nowNanos);
+        if (lookups.find(firstKey + i, newKeys[i], nowNanos, nowMillis)) {
+          set.record(first + i, lookups.copy(), nowNanos);
         } else {
           openCount++;
         }
@@ -88,7 +85,7 @@ final class Query<T> extends Operation<T> {
     } catch (RuntimeException | Error thrown) {
       failWith(thrown);
     }
-    reads.counters().countQuery(newKeys.length - openCount, onLoop);
+    reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
     if (set.hasPages()) {
       openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
     }

@@ -140,8 +140,9 @@ final class ReadSet {
     return keys[slot];
   }
 
+  /** Asking for the reader's class loads the start of it. */
   long touch(int slot) {
-    return (isAnswered(slot) ? 1 : 0) + maxFrom + clockCheckMillis;
+    return versions[slot] + maxFrom + clockCheckMillis + (provisional instanceof Record ? 1 : 0);
   }
 
   boolean isAnswered(int slot) {

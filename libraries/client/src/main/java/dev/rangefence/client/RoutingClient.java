@@ -42,6 +42,10 @@ final class RoutingClient implements RangefenceClient {
   private final Router router;
   private final Reads reads;
   private final PendingWrite.Context writes;
+
+  /** The loop's own. Null while in use, as a reader may start another read. */
+  private @Nullable Lookups spareLookups;
+
   private long nextReportNanos;
 
   /** Takes what to do on the closing thread once the loop has been told to close the links. */
@@ -85,25 +89,37 @@ final class RoutingClient implements RangefenceClient {
     for (int i = 0; i < all.length; i++) {
       keys[i] = toArray(all[i].keys());
     }
-    for (int first = 0; first < all.length; first += READS_AT_ONCE) {
-      int end = Math.min(all.length, first + READS_AT_ONCE);
-      int[] guesses = prepare(keys, first, end);
-      int at = 0;
-      long nowMillis = clock.wallMillis();
-      long nowNanos = clock.nanos();
-      long deadlineNanos = after(nowNanos, timeout);
-      for (int i = first; i < end; i++) {
-        InPlaceRead one = all[i];
-        ProvisionalReader atOnce = provisional(one);
-        ReadSet set = new ReadSet(keys[i], atOnce, reads.clusterNumber(), nowNanos, nowMillis);
-        Function<ReadSet, Integer> result =
-            atOnce == null ? same -> same.lendTo(one) : ReadSet::found;
-        Query<Integer> query = new Query<>(reads, set, result, null, deadlineNanos);
-        query.tell(one);
-        begin(query, keys[i], guesses, at, nowNanos, nowMillis);
-        at += keys[i].length;
+    int count = 0;
+    for (int i = 0; i < all.length; i++) {
+      Failure tooMany = Failure.ifTooManyKeys(keys[i].length, Limits.MAX_KEYS_PER_READ);
+      if (tooMany == null) {
+        all[count] = all[i];
+        keys[count++] = keys[i];
+      } else {
+        InPlaceReads.end(all[i], tooMany.toReadException());
       }
     }
+    for (int first = 0; first < count; first += READS_AT_ONCE) {
+      readEach(all, keys, first, Math.min(count, first + READS_AT_ONCE), timeout);
+    }
+  }
+
+  private void readEach(InPlaceRead[] all, Key[][] keys, int first, int end, Duration timeout) {
+    Lookups lookups = prepare(keys, first, end);
+    long nowMillis = clock.wallMillis();
+    long nowNanos = clock.nanos();
+    long deadlineNanos = after(nowNanos, timeout);
+    for (int i = first; i < end; i++) {
+      InPlaceRead one = all[i];
+      ProvisionalReader atOnce = provisional(one);
+      ReadSet set = new ReadSet(keys[i], atOnce, reads.clusterNumber(), nowNanos, nowMillis);
+      Function<ReadSet, Integer> result =
+          atOnce == null ? same -> same.lendTo(one) : ReadSet::found;
+      Query<Integer> query = new Query<>(reads, set, result, null, deadlineNanos);
+      query.tell(one);
+      begin(query, keys[i], lookups, nowNanos, nowMillis);
+    }
+    putBack(lookups);
   }
 
   private static Key[] toArray(List<Key> keyList) {
@@ -120,53 +136,51 @@ final class RoutingClient implements RangefenceClient {
       Function<ReadSet, T> result,
       Duration timeout) {
     Key[] keys = toArray(keyList);
-    int[] guesses = prepare(new Key[][] {keys}, 0, 1);
+    Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
+    if (tooMany != null) {
+      return CompletableFuture.failedFuture(tooMany.toReadException());
+    }
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
     ReadSet set = new ReadSet(keys, atOnce, reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
-    begin(query, keys, guesses, 0, nowNanos, nowMillis);
+    return read(query, keys, nowNanos, nowMillis);
+  }
+
+  /** Begins a query that stands alone, or is a step. */
+  <T> CompletableFuture<T> read(Query<T> query, Key[] newKeys, long nowNanos, long nowMillis) {
+    Lookups lookups = prepare(new Key[][] {newKeys}, 0, 1);
+    begin(query, newKeys, lookups, nowNanos, nowMillis);
+    putBack(lookups);
     return query.future;
   }
 
-  private void begin(
-      Query<?> query, Key[] keys, int[] guesses, int at, long nowNanos, long nowMillis) {
-    Failure tooMany = Failure.ifTooManyKeys(keys.length, Limits.MAX_KEYS_PER_READ);
-    if (tooMany == null) {
-      read(query, keys, guesses, at, nowNanos, nowMillis);
-    } else {
-      query.fail(tooMany);
+  private Lookups prepare(Key[][] keys, int first, int end) {
+    boolean onLoop = loop.inLoop();
+    Lookups lookups = onLoop && spareLookups != null ? spareLookups : new Lookups(copies, onLoop);
+    if (onLoop) {
+      spareLookups = null;
+    }
+    lookups.prepare(keys, first, end, router.map());
+    return lookups;
+  }
+
+  private void putBack(Lookups lookups) {
+    if (lookups.onLoop()) {
+      spareLookups = lookups;
     }
   }
 
   /** Answers from leased copies if they are enough, and otherwise hands the query to the loop. */
-  <T> CompletableFuture<T> read(Query<T> query, Key[] newKeys, long nowNanos, long nowMillis) {
-    return read(query, newKeys, prepare(new Key[][] {newKeys}, 0, 1), 0, nowNanos, nowMillis);
-  }
-
-  private int[] prepare(Key[][] keys, int first, int end) {
-    int count = 0;
-    for (int i = first; i < end; i++) {
-      count += keys[i].length;
-    }
-    int[] hashes = new int[count];
-    count = 0;
-    for (int i = first; i < end; i++) {
-      for (Key key : keys[i]) {
-        hashes[count++] = key.hashCode();
-      }
-    }
-    return copies.prepareToFind(hashes);
-  }
-
-  <T> CompletableFuture<T> read(
-      Query<T> query, Key[] newKeys, int[] guesses, int at, long nowNanos, long nowMillis) {
+  private void begin(Query<?> query, Key[] keys, Lookups lookups, long nowNanos, long nowMillis) {
     if (operations.closed()) {
       query.fail(Failure.CLOSED);
-    } else {
-      query.tryLocally(newKeys, guesses, at, nowNanos, nowMillis);
+      return;
     }
-    return query.done() ? query.future : submit(query);
+    query.tryLocally(keys, lookups, nowNanos, nowMillis);
+    if (!query.done()) {
+      operations.submit(query);
+    }
   }
 
   @Override

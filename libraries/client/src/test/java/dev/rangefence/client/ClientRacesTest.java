@@ -4,6 +4,7 @@ import static dev.rangefence.testkit.Races.require;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.testkit.Races;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -52,10 +53,10 @@ final class ClientRacesTest {
           },
           () -> {
             long atLeast = committed.get();
-            int guess = table.prepareToFind(new int[] {KEY.hashCode()})[0];
-            Copy hit = new Copy();
-            boolean found = table.findLeased(KEY, guess, 0, 0, false, hit);
-            require(!found || hit.version >= atLeast, "the hit is fresh");
+            Lookups lookups = new Lookups(table, false);
+            lookups.prepare(new Key[][] {{KEY}}, 0, 1, RangeMap.EMPTY);
+            boolean found = lookups.find(0, KEY, 0, 0);
+            require(!found || lookups.copy().version >= atLeast, "the hit is fresh");
           });
     });
   }

@@ -54,7 +54,9 @@ class CopyTableTest {
   }
 
   private static int guess(CopyTable table, Key key) {
-    return table.prepareToFind(new int[] {key.hashCode()})[0];
+    int[] guesses = {key.hashCode()};
+    table.guess(guesses, 1, new int[CopyCells.MAX_LINES]);
+    return guesses[0];
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {

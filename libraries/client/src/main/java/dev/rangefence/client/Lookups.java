@@ -1,0 +1,75 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Touch;
+import dev.rangefence.protocol.map.RangeMap;
+
+/**
+ * Finds the leased copies of the keys of some queries, for one thread at a time. It can be used
+ * again, and then allocates nothing.
+ *
+ * <p>Nearly all of a lookup's time is spent waiting for memory, so it is staged: see {@link Touch}.
+ * The processor waits side by side only for loads that are a few hundred instructions apart. That
+ * is why addresses are worked out in one loop, and loaded in another that does nothing else.
+ */
+final class Lookups {
+  private static final int[] EMPTY = {};
+
+  private final CopyTable table;
+  private final boolean onLoop;
+  private final Copy copy = new Copy();
+
+  /** For each key its hash, and then the slot that is likely to be its own. */
+  private int[] guesses = EMPTY;
+
+  /** The cache lines of those slots' cells. */
+  private int[] lines = EMPTY;
+
+  private int next;
+
+  Lookups(CopyTable table, boolean onLoop) {
+    this.table = table;
+    this.onLoop = onLoop;
+  }
+
+  boolean onLoop() {
+    return onLoop;
+  }
+
+  /** Loads what these keys will need, whether they have copies or must be asked for. */
+  void prepare(Key[][] queries, int first, int end, RangeMap map) {
+    int count = 0;
+    for (int query = first; query < end; query++) {
+      count += queries[query].length;
+    }
+    if (guesses.length < count) {
+      guesses = new int[Math.max(count, guesses.length * 3 / 2)];
+      lines = new int[guesses.length * CopyCells.MAX_LINES];
+    }
+    long touched = 0;
+    count = 0;
+    for (int query = first; query < end; query++) {
+      for (Key key : queries[query]) {
+        guesses[count++] = key.hashCode();
+        touched += map.touch(key.position());
+      }
+    }
+    Touch.keep(touched + table.guess(guesses, count, lines));
+    next = 0;
+  }
+
+  /** Moves on past the keys of a query, and returns the number of its first. */
+  int take(Key[] query) {
+    next += query.length;
+    return next - query.length;
+  }
+
+  /** As {@link CopyTable#findLeased}, for the key of this number. A hit is in {@link #copy}. */
+  boolean find(int number, Key key, long nowNanos, long nowMillis) {
+    return table.findLeased(key, guesses[number], nowNanos, nowMillis, onLoop, copy);
+  }
+
+  Copy copy() {
+    return copy;
+  }
+}
