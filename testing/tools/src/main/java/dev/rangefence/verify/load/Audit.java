@@ -1,5 +1,6 @@
 package dev.rangefence.verify.load;
 
+import java.util.function.BiConsumer;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
@@ -27,7 +28,7 @@ public final class Audit {
       stored.put(operation.key(), Versioned.ABSENT);
     }
     long startNanos = reader.recorder().nanos();
-    everything(reader.client()).forEach(stored::replace);
+    scan(reader.client(), stored::replace);
     reader
         .recorder()
         .audited(List.copyOf(stored.keySet()), List.copyOf(stored.values()), startNanos);
@@ -37,14 +38,19 @@ public final class Audit {
   /** All that storage holds. */
   public static Map<Key, Versioned> everything(RangefenceClient client) {
     Map<Key, Versioned> stored = new LinkedHashMap<>();
+    scan(client, stored::put);
+    return stored;
+  }
+
+  /** Holds one page at a time, since a cluster may have far more data than this process memory. */
+  private static void scan(RangefenceClient client, BiConsumer<Key, Versioned> each) {
     Key after = null;
     do {
       Page page = pageAfter(after, client);
       page.items()
-          .forEach(item -> stored.put(item.key(), new Versioned(item.value(), item.version())));
+          .forEach(item -> each.accept(item.key(), new Versioned(item.value(), item.version())));
       after = page.resumeAfter();
     } while (after != null);
-    return stored;
   }
 
   private static Page pageAfter(@Nullable Key after, RangefenceClient client) {
