@@ -12,7 +12,9 @@ import java.util.stream.LongStream;
 /** How long some kind of request takes inside the server. Any thread. */
 public final class Latencies {
   private static final Duration[] BUCKETS =
-      LongStream.of(100, 1_000, 5_000, 25_000, 100_000, 1_000_000)
+      LongStream.of(
+              100, 250, 500, 1_000, 2_500, 5_000, 10_000, 25_000, 50_000, 100_000, 250_000, 500_000,
+              1_000_000, 5_000_000)
           .mapToObj(micros -> Duration.ofNanos(micros * 1000))
           .toArray(Duration[]::new);
 

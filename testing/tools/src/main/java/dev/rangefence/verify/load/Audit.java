@@ -1,6 +1,5 @@
 package dev.rangefence.verify.load;
 
-import java.util.function.BiConsumer;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
@@ -13,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads back from storage itself, past every cache, each key that a history mentions. */
