@@ -98,6 +98,7 @@ public final class BenchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     TrafficSpec traffic = validate();
     Dataset data = Dataset.of(traffic);
+    cores().keepThisProcessAside();
     int rounds = requireNonNullElse(runs, against.isEmpty() ? 1 : RUNS_WITH_PEERS);
     commonLoad = runOptions.commonLoad;
     Map<String, List<RunResult>> results = new LinkedHashMap<>();

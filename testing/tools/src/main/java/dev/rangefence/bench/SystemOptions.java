@@ -112,6 +112,8 @@ final class SystemOptions {
       description = "Keep the logs of Rangefence's nodes here.")
   @Nullable Path logFolder;
 
+  private @Nullable Cores cores;
+
   void validate() {
     require(serverCores >= 1 && clientCores >= 1, "servers and clients need a core each");
     require(linkedServers >= 2, "--linked-servers must be at least 2");
@@ -129,7 +131,10 @@ final class SystemOptions {
   }
 
   Cores cores() {
-    return unpinned ? Cores.unpinned(serverCores) : Cores.divide(serverCores, clientCores);
+    if (cores == null) {
+      cores = unpinned ? Cores.unpinned(serverCores) : Cores.divide(serverCores, clientCores);
+    }
+    return cores;
   }
 
   List<String> jvmOptions(Role role) {

@@ -2,6 +2,8 @@ package dev.rangefence.bench.deploy;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,11 +77,31 @@ public record Cores(
     return Stream.concat(clients.stream(), servers.stream()).toList();
   }
 
+  /**
+   * Keeps this process off the servers' and the clients' cores. It asks for the moves and gathers
+   * the statistics, which an operator does from another machine.
+   */
+  public void keepThisProcessAside() throws IOException {
+    if (!others.isEmpty()) {
+      String self = Long.toString(ProcessHandle.current().pid());
+      new ProcessBuilder("taskset", "-a", "-p", "-c", listOf(others), self)
+          .redirectErrorStream(true)
+          .redirectOutput(Redirect.DISCARD)
+          .start()
+          .onExit()
+          .join();
+    }
+  }
+
+  private static String listOf(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(joining(","));
+  }
+
   /** The words to put before a command so that it runs on these cores. */
   public static List<String> pinTo(List<Integer> cores) {
     return cores.isEmpty()
         ? List.of()
-        : List.of("taskset", "-c", cores.stream().map(String::valueOf).collect(joining(",")));
+        : List.of("taskset", "-c", listOf(cores));
   }
 
   @Override
