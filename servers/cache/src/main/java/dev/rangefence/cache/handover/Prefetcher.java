@@ -40,6 +40,14 @@ public final class Prefetcher {
   /** Time for a move to end after its copy, and for the shards to adopt the hints. */
   private static final Duration KEEP_AFTER_COPY = Duration.ofSeconds(2);
 
+  /**
+   * Pages back to back take a third of both servers' loops, and hits then queue for milliseconds.
+   * So a lone copy pauses between its pages, until misses would cost more than that queue does.
+   */
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(2);
+
+  private static final int PACED_PAGES = 48;
+
   /** The least count of uses that each pass over a range takes. */
   private static final int[] PASSES = {Entry.MAX_USES, 1, 0};
 
@@ -125,6 +133,7 @@ public final class Prefetcher {
     private long number;
     private int pass;
     private long bytes;
+    private int pages;
 
     Copy(Interval interval, Address from) {
       this.interval = interval;
@@ -170,7 +179,15 @@ public final class Prefetcher {
         finish();
       } else {
         long cursor = page.cursor() < 0 ? Entries.SCAN_START : page.cursor();
-        Futures.whenDone(pageBeforeStored, loop, (_, _) -> fetch(cursor));
+        Futures.whenDone(pageBeforeStored, loop, (_, _) -> fetchInTime(cursor));
+      }
+    }
+
+    private void fetchInTime(long cursor) {
+      if (running == 1 && ++pages <= PACED_PAGES) {
+        loop.schedule(PAGE_PAUSE, () -> fetch(cursor));
+      } else {
+        fetch(cursor);
       }
     }
 
