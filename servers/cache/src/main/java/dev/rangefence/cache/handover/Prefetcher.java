@@ -44,7 +44,7 @@ public final class Prefetcher {
    * Pages back to back take a third of both servers' loops, and hits then queue for milliseconds.
    * So a lone copy pauses between its pages, until misses would cost more than that queue does.
    */
-  private static final Duration PAGE_PAUSE = Duration.ofMillis(2);
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(1);
 
   private static final int PACED_PAGES = 48;
 

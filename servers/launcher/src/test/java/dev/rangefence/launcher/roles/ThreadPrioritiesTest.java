@@ -13,6 +13,7 @@ class ThreadPrioritiesTest {
   @Test
   void storagesLoopsGoBeforeItsBulkWork() {
     assertThat(termsOf(Role.STORAGE, "raft-5-1")).isEqualTo(PROMPT);
+    assertThat(termsOf(Role.CONTROLLER, "JRaft-LogManage")).isEqualTo(PROMPT);
     assertThat(termsOf(Role.STORAGE, "rocksdb:high")).isEqualTo(YIELDING);
     assertThat(termsOf(Role.STORAGE, "C2 CompilerThre")).isEqualTo(YIELDING);
   }

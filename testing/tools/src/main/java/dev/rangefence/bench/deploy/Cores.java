@@ -99,9 +99,7 @@ public record Cores(
 
   /** The words to put before a command so that it runs on these cores. */
   public static List<String> pinTo(List<Integer> cores) {
-    return cores.isEmpty()
-        ? List.of()
-        : List.of("taskset", "-c", listOf(cores));
+    return cores.isEmpty() ? List.of() : List.of("taskset", "-c", listOf(cores));
   }
 
   @Override
