@@ -13,7 +13,9 @@ public enum Refusal {
   FORBIDDEN("the client's credentials do not allow it"),
   /** Storage answered with an error. Retrying soon will not help. */
   STORAGE_ERROR("storage refuses it"),
-  UNSUPPORTED("the server is too old to know this request");
+  UNSUPPORTED("the server is too old to know this request"),
+  /** Only for a key of a read that takes small values only. Ask for it again by itself. */
+  LARGE("the value is large");
 
   private final String description;
 

@@ -17,16 +17,30 @@ public sealed interface Request extends CacheMessage {
    * @param mapEpoch the epoch of the map that the client routed by
    * @param backup whether the owner is silent, so that this server should ask storage rather than
    *     redirect (C2)
+   * @param smallOnly whether a value of {@link #LARGE_BYTES} or more is declined as {@link
+   *     Refusal#LARGE}, so that the client can choose when it takes up the link
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, AskBatch asks) implements Request {
+  record Read(long mapEpoch, boolean backup, boolean smallOnly, AskBatch asks) implements Request {
+    public static final int LARGE_BYTES = 1 << 20;
+
     /** By hand, as the derived codec boxes each component. The format is the same. */
     static final Codec<Read> CODEC =
         Codec.of(
             (read, out) ->
                 AskBatch.CODEC.write(
-                    read.asks, out.writeLong(read.mapEpoch).writeBoolean(read.backup)),
-            in -> new Read(in.readLong(), in.readBoolean(), AskBatch.CODEC.read(in)));
+                    read.asks,
+                    out.writeLong(read.mapEpoch)
+                        .writeBoolean(read.backup)
+                        .writeBoolean(read.smallOnly)),
+            in ->
+                new Read(
+                    in.readLong(), in.readBoolean(), in.readBoolean(), AskBatch.CODEC.read(in)));
+
+    /** A read that takes values of any size. */
+    public Read(long mapEpoch, boolean backup, AskBatch asks) {
+      this(mapEpoch, backup, false, asks);
+    }
   }
 
   /**

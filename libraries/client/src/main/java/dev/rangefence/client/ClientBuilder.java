@@ -11,6 +11,7 @@ import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link RangefenceClient}. Each call of {@link #build} makes a separate client. */
@@ -123,6 +124,11 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** The loop that was chosen, if any. */
+  public Optional<Loop> loop() {
+    return Optional.ofNullable(loop);
+  }
+
   /** Opens links through {@code network}, which then decides the name, cluster and security. */
   public ClientBuilder network(Network network) {
     this.network = network;
@@ -131,18 +137,40 @@ public final class ClientBuilder {
 
   /** Returns at once, and connects in the background: see {@link RangefenceClient#ready}. */
   public RangefenceClient build() {
-    ClientSettings settings =
-        new ClientSettings(
-            seeds, readTimeout, writeTimeout, copies, copyMemoryBytes, readMemoryBytes);
-    Network links = network != null ? network : new NettyNetwork(identity, security);
-    if (clusterId != null) {
-      links.affiliation().start(clusterId, System.currentTimeMillis());
-    }
+    ClientSettings settings = settings(1);
+    Network links = links();
     if (loop != null) {
       return new RoutingClient(settings, links, loop, () -> {});
     }
     Loops own = new Loops("rangefence-" + identity.name(), 1);
     return new RoutingClient(settings, links, own.next(), own::close);
+  }
+
+  /**
+   * Builds a client on each of your loops, in their order. They divide the memory for copies and
+   * for reads, and each also reads the others' leased copies, so a hot key is held once. Close them
+   * all before the loops.
+   */
+  public List<RangefenceClient> buildOnEach(List<Loop> loops) {
+    return RoutingClient.sharingCopies(settings(Math.max(1, loops.size())), links(), loops);
+  }
+
+  private ClientSettings settings(int clients) {
+    return new ClientSettings(
+        seeds,
+        readTimeout,
+        writeTimeout,
+        copies,
+        copyMemoryBytes / clients,
+        readMemoryBytes / clients);
+  }
+
+  private Network links() {
+    Network links = network != null ? network : new NettyNetwork(identity, security);
+    if (clusterId != null) {
+      links.affiliation().start(clusterId, System.currentTimeMillis());
+    }
+    return links;
   }
 
   private static Duration positive(Duration timeout) {

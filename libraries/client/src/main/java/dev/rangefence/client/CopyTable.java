@@ -4,6 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +79,7 @@ final class CopyTable {
   /** The slots of all shards, which count against the limit as the sketch does. */
   private long slotsBytes;
 
+  private final AtomicInteger timesCleared = new AtomicInteger();
   private volatile int size;
   private volatile long usedBytes;
 
@@ -171,6 +173,12 @@ final class CopyTable {
     slotsBytes = 0;
     size = 0;
     usedBytes = 0;
+    timesCleared.incrementAndGet();
+  }
+
+  /** Any thread may ask. */
+  int timesCleared() {
+    return timesCleared.get();
   }
 
   /** The key's slot, which the next two methods take until the table changes, or a negative. */

@@ -11,6 +11,7 @@ record Failure(Reason reason, String detail) {
   static Failure of(Address server, Refusal refusal) {
     Reason reason =
         switch (refusal) {
+          case LARGE -> Reason.TOO_LARGE;
           case OVERLOADED -> Reason.OVERLOADED;
           case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
           case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Touch;
 import dev.rangefence.protocol.map.RangeMap;
+import java.util.List;
 
 /**
  * Finds the leased copies of the keys of some queries, for one thread at a time. It can be used
@@ -14,10 +15,17 @@ import dev.rangefence.protocol.map.RangeMap;
  */
 final class Lookups {
   private static final int[] EMPTY = {};
+  private static final Lookups[] NO_OTHERS = {};
 
   private final CopyTable table;
   private final boolean onLoop;
-  private final Copy copy = new Copy();
+  private final Copy copy;
+
+  /**
+   * In the tables of the clients that were built with this one. A key that one of them holds is no
+   * miss for the others, so they do not copy it too.
+   */
+  private final Lookups[] others;
 
   /** For each key its hash, and then the slot that is likely to be its own. */
   private int[] guesses = EMPTY;
@@ -27,9 +35,22 @@ final class Lookups {
 
   private int next;
 
-  Lookups(CopyTable table, boolean onLoop) {
+  /** Takes the tables whose leased copies may be used as well, which may include {@code table}. */
+  Lookups(CopyTable table, List<CopyTable> sharing, boolean onLoop) {
+    this(table, sharing, onLoop, new Copy());
+  }
+
+  private Lookups(CopyTable table, List<CopyTable> sharing, boolean onLoop, Copy copy) {
     this.table = table;
     this.onLoop = onLoop;
+    this.copy = copy;
+    this.others =
+        sharing.isEmpty()
+            ? NO_OTHERS
+            : sharing.stream()
+                .filter(other -> !other.equals(table))
+                .map(other -> new Lookups(other, List.of(), false, copy))
+                .toArray(Lookups[]::new);
   }
 
   boolean onLoop() {
@@ -56,6 +77,9 @@ final class Lookups {
     }
     Touch.keep(touched + table.guess(guesses, count, lines));
     next = 0;
+    for (Lookups other : others) {
+      other.prepare(queries, first, end, map);
+    }
   }
 
   /** Moves on past the keys of a query, and returns the number of its first. */
@@ -66,7 +90,17 @@ final class Lookups {
 
   /** As {@link CopyTable#findLeased}, for the key of this number. A hit is in {@link #copy}. */
   boolean find(int number, Key key, long nowNanos, long nowMillis) {
-    return table.findLeased(key, guesses[number], nowNanos, nowMillis, onLoop, copy);
+    if (table.findLeased(key, guesses[number], nowNanos, nowMillis, onLoop, copy)) {
+      return true;
+    }
+    for (Lookups other : others) {
+      // Each client learns of a new cluster on its own loop (I3).
+      if (other.table.timesCleared() == table.timesCleared()
+          && other.find(number, key, nowNanos, nowMillis)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   Copy copy() {

@@ -65,6 +65,7 @@ final class Reads {
   private final Counters counters;
   private final SecondReads secondReads;
   private final Map<Connection, ReadCall> toHelpers = new HashMap<>();
+  private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
   private final Copy copy = new Copy();
   private List<ReadCall> unsent = new ArrayList<>();
@@ -209,7 +210,9 @@ final class Reads {
   void declined(
       Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
     Failure failure = Failure.of(server.address(), why).causedBy(cause);
-    want.query.obstacle = failure;
+    if (why != Refusal.LARGE) {
+      want.query.obstacle = failure;
+    }
     switch (why) {
       case WRONG_OWNER -> {
         counters.redirects.increment();
@@ -222,7 +225,26 @@ final class Reads {
         retries.backOff(
             want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
       }
+      case LARGE -> {
+        largeValues.add(server, want);
+        askForLarge(server);
+      }
       case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> want.query.fail(failure);
+    }
+  }
+
+  /** Asks for as many of the large values that wait for this server as may be on their way. */
+  private void askForLarge(Connection server) {
+    for (Want want = largeValues.next(server); want != null; want = largeValues.next(server)) {
+      Key key = want.needed() ? want.query.set().key(want.slot) : null;
+      if (key != null && server.equals(router.owner(key))) {
+        largeValues.started(server);
+        ReadCall call = sendSoon(new ReadCall(server, false, router.epoch()));
+        call.forLarge = true;
+        call.add(want.query, want.slot, key, want.refusals);
+      } else if (key != null) {
+        route(want.query, want.slot, want.refusals, false);
+      }
     }
   }
 
@@ -271,6 +293,7 @@ final class Reads {
     private final AskBatch asks;
     private Source source = Source.UNSENT;
     private int answered;
+    private boolean forLarge;
 
     /** False once other attempts have taken over. It may still answer, but retries nothing. */
     private boolean responsible = true;
@@ -299,7 +322,7 @@ final class Reads {
 
     @Override
     boolean full() {
-      return wants.size() >= connection.window().keysPerRequest();
+      return forLarge || wants.size() >= connection.window().keysPerRequest();
     }
 
     private void stopGrowing() {
@@ -314,7 +337,8 @@ final class Reads {
       expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
       secondReads.askedOwner(backup ? 0 : wants.size());
       source = new Source(connection.number(), router.opened());
-      return new Request.Read(mapEpoch, backup, asks);
+      // A backup would have to read a declined value from storage again.
+      return new Request.Read(mapEpoch, backup, !backup && !forLarge, asks);
     }
 
     @Override
@@ -368,7 +392,11 @@ final class Reads {
       int index = answers.index(row);
       Want want = wants.get(index);
       Payload value = answers.value(row);
-      connection.window().answered(value.length());
+      if (forLarge) {
+        largeValues.arrived(value.length());
+      } else {
+        connection.window().answered(value.length());
+      }
       counters.valueBytesReceived.add(value.length());
       if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
         onDeclined(want, answers.refusal(row), answers.cause(row));
@@ -460,7 +488,12 @@ final class Reads {
       if (responsible && backup) {
         keysAtBackups -= wants.size();
       }
+      boolean heldAPlace = responsible && forLarge;
       responsible = false;
+      if (heldAPlace) {
+        largeValues.ended(connection);
+        loop.execute(() -> askForLarge(connection)); // The connection may be going over its calls.
+      }
     }
   }
 }

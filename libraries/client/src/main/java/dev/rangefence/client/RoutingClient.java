@@ -8,11 +8,13 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -37,6 +39,7 @@ final class RoutingClient implements RangefenceClient {
   private final AtomicBoolean closing = new AtomicBoolean();
   private final Counters counters = new Counters();
   private final CopyTable copies;
+  private final List<CopyTable> sharing;
   private final OpenOperations operations;
   private final Retries retries;
   private final Router router;
@@ -50,11 +53,34 @@ final class RoutingClient implements RangefenceClient {
 
   /** Takes what to do on the closing thread once the loop has been told to close the links. */
   RoutingClient(ClientSettings settings, Network network, Loop loop, Runnable afterClose) {
+    this(settings, network, loop, afterClose, List.of());
+  }
+
+  /** One client for each loop, all of which read each other's leased copies. */
+  static List<RangefenceClient> sharingCopies(
+      ClientSettings each, Network network, List<Loop> loops) {
+    List<CopyTable> sharing = new CopyOnWriteArrayList<>();
+    List<RangefenceClient> clients = new ArrayList<>();
+    for (Loop loop : loops) {
+      RoutingClient client = new RoutingClient(each, network, loop, () -> {}, sharing);
+      sharing.add(client.copies);
+      clients.add(client);
+    }
+    return List.copyOf(clients);
+  }
+
+  private RoutingClient(
+      ClientSettings settings,
+      Network network,
+      Loop loop,
+      Runnable afterClose,
+      List<CopyTable> sharing) {
     Ticker ticker = new Ticker(loop, this::tick);
     this.settings = settings;
     this.loop = loop;
     this.clock = loop.clock();
     this.afterClose = afterClose;
+    this.sharing = sharing;
     this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
@@ -157,7 +183,8 @@ final class RoutingClient implements RangefenceClient {
 
   private Lookups prepare(Key[][] keys, int first, int end) {
     boolean onLoop = loop.inLoop();
-    Lookups lookups = onLoop && spareLookups != null ? spareLookups : new Lookups(copies, onLoop);
+    Lookups lookups =
+        onLoop && spareLookups != null ? spareLookups : new Lookups(copies, sharing, onLoop);
     if (onLoop) {
       spareLookups = null;
     }

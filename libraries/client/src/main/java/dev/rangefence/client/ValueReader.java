@@ -15,6 +15,8 @@ public interface ValueReader {
    *
    * @param value the client's own memory, lent until this returns: don't keep it or write to it. It
    *     is not marked read-only, because checksums and parsers copy such buffers before reading.
+   *     Only a buffer that covers the whole of its {@link ByteBuffer#array} may be kept, since that
+   *     array never changes.
    */
   void found(int index, Version version, ByteBuffer value);
 

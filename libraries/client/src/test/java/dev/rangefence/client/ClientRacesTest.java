@@ -6,6 +6,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.testkit.Races;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +54,7 @@ final class ClientRacesTest {
           },
           () -> {
             long atLeast = committed.get();
-            Lookups lookups = new Lookups(table, false);
+            Lookups lookups = new Lookups(table, List.of(), false);
             lookups.prepare(new Key[][] {{KEY}}, 0, 1, RangeMap.EMPTY);
             boolean found = lookups.find(0, KEY, 0, 0);
             require(!found || lookups.copy().version >= atLeast, "the hit is fresh");

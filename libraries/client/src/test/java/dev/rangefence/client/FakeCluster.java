@@ -192,6 +192,10 @@ final class FakeCluster {
         return one.declined(index, Refusal.WRONG_OWNER);
       } else if (version == 0) {
         return one.absent(index, lease, ageNanos);
+      } else if (read.smallOnly()
+          && version != read.asks().heldVersion(index)
+          && get(key).length() >= Request.Read.LARGE_BYTES) {
+        return one.declined(index, Refusal.LARGE);
       }
       return version == read.asks().heldVersion(index)
           ? one.unchanged(index, lease, ageNanos)

@@ -8,6 +8,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,24 @@ class ReadLeasesTest {
 
     assertThat(cluster.heard(Request.Farewell.class)).hasSize(1);
     assertThat(client.getAsync(KEY)).isCompletedExceptionally();
+  }
+
+  @Test
+  void clientsBuiltTogetherReadEachOthersLeasedCopiesUntilTheRecall() {
+    List<RangefenceClient> both =
+        RangefenceClient.builder(List.of(SimWorld.addressOf("a")))
+            .network(cluster.app)
+            .buildOnEach(List.of(cluster.app.loop(), cluster.app.loop()));
+    world.await(both.get(0).getAsync(KEY));
+    world.await(both.get(0).getAsync(KEY));
+    world.await(both.get(1).ready());
+
+    assertThat(both.get(1).getAsync(KEY)).isCompletedWithValue(cluster.get(KEY));
+    assertThat(both.get(1).stats().sentWhole()).isZero();
+    cluster.recall(KEY);
+    world.runFor(ofMillis(50));
+    cluster.set(KEY, "revoked");
+    assertThat(world.await(both.get(1).getAsync(KEY))).isEqualTo(cluster.get(KEY));
   }
 
   @Test

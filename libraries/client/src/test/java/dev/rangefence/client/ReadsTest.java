@@ -52,6 +52,42 @@ class ReadsTest {
     return (ReadException) world.await(read.handle((answer, failure) -> failure));
   }
 
+  private List<Key> largeValues(int count) {
+    List<Key> keys = IntStream.range(0, count).mapToObj(i -> Key.of("large" + i)).toList();
+    keys.forEach(key -> cluster.set(key, "v".repeat(Request.Read.LARGE_BYTES)));
+    world.runFor(ofMillis(10));
+    return keys;
+  }
+
+  private long largeValuesAskedFor() {
+    return cluster
+        .heard(Request.Read.class)
+        .filter(read -> !read.smallOnly() && !read.backup())
+        .count();
+  }
+
+  @Test
+  void aSmallReadPassesLargeValuesThatWereAskedForEarlier() {
+    List<Key> keys = largeValues(40);
+    CompletableFuture<List<Versioned>> large = client.getAllAsync(keys);
+    world.runUntil(() -> largeValuesAskedFor() > 0, ofMillis(100));
+
+    assertThat(read(X)).isEqualTo("ex");
+    assertThat(largeValuesAskedFor()).isLessThan(20);
+    assertThat(world.await(large)).isEqualTo(keys.stream().map(cluster::get).toList());
+    assertThat(largeValuesAskedFor()).isEqualTo(40);
+  }
+
+  @Test
+  void largeValuesThatWaitForTheirTurnOutliveTheirOwner() {
+    List<Key> keys = largeValues(10);
+    CompletableFuture<List<Versioned>> large = client.getAllAsync(keys);
+    world.runUntil(() -> largeValuesAskedFor() > 0, ofMillis(100));
+    cluster.process("a").crash();
+
+    assertThat(world.await(large)).isEqualTo(keys.stream().map(cluster::get).toList());
+  }
+
   @Test
   void answersComeInTheOrderOfTheKeys() {
     List<Versioned> answers = world.await(client.getAllAsync(List.of(Y, Key.of("none"), X, Y)));

@@ -199,6 +199,8 @@ final class ReadCall {
     } else if (version == held) {
       unchanged++;
       answers.unchanged(index, leased, ageNanos);
+    } else if (length >= Request.Read.LARGE_BYTES && request.smallOnly()) {
+      answers.declined(index, Refusal.LARGE);
     } else if (!link.hasRoomFor(length)) {
       shared.counters().add(Count.SHED);
       answers.declined(index, Refusal.OVERLOADED);
