@@ -8,6 +8,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
@@ -139,7 +140,13 @@ public final class LinkedBuilder {
                       ? store
                       : ReplicatedStore.opener(host.network(), host.controllers()));
       host.markStarted();
-      return new LinkedCache(host, node, client.build());
+      Loop chosen = client.loop().orElse(null);
+      if (chosen != null) {
+        return new LinkedCache(host, node, client.build(), chosen, () -> {});
+      }
+      Loops own = new Loops("rangefence-" + identity.name(), 1);
+      Loop loop = own.next();
+      return new LinkedCache(host, node, client.loop(loop).build(), loop, own::close);
     } catch (RuntimeException e) {
       host.close();
       throw e;

@@ -2,8 +2,8 @@ package dev.rangefence.linked;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheNode;
-import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.ClientStats;
@@ -22,6 +22,7 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.map.CacheServer;
@@ -57,14 +58,23 @@ public final class LinkedCache implements RangefenceClient {
   private final NodeHost host;
   private final CacheNode node;
   private final RangefenceClient remote;
+  private final OwnReads ownReads;
+  private final Runnable afterClose;
   private volatile LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
 
-  LinkedCache(NodeHost host, CacheNode node, RangefenceClient remote) {
+  LinkedCache(
+      NodeHost host,
+      CacheNode node,
+      RangefenceClient remote,
+      Loop clientLoop,
+      Runnable afterClose) {
+    this.ownReads = new OwnReads(clientLoop);
+    this.afterClose = afterClose;
     this.host = host;
     this.node = node;
     this.remote = remote;
-    this.reads = new LocalReads(node.cache().shared(), remote);
+    this.reads = new LocalReads(node.cache(), ownReads, remote);
     host.failure()
         .thenAccept(cause -> {
           LOG.log(Level.ERROR, "the cache server stops; this process goes on as a client", cause);
@@ -198,7 +208,7 @@ public final class LinkedCache implements RangefenceClient {
     return remote.writeTimeout();
   }
 
-  /** Counts only what was not a hit in this process; see {@link #serverStats} for those. */
+  /** Counts only what this process did not answer itself; see {@link #serverStats} for that. */
   @Override
   public ClientStats stats() {
     return remote.stats();
@@ -222,15 +232,17 @@ public final class LinkedCache implements RangefenceClient {
       node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
     }
     remote.close();
+    ownReads.close();
+    afterClose.run();
     stopServer();
   }
 
   /** The server has a new cache once it has followed a cluster that was created anew. */
   private LocalReads reads() {
     LocalReads current = reads;
-    Shared cache = node.cache().shared();
-    if (!current.isOf(cache)) {
-      current = new LocalReads(cache, remote);
+    Cache cache = node.cache();
+    if (!current.isOf(cache.shared())) {
+      current = new LocalReads(cache, ownReads, remote);
       reads = current;
     }
     return current;

@@ -2,14 +2,15 @@ package dev.rangefence.linked;
 
 import static dev.rangefence.cache.memory.Entries.NOWHERE;
 
+import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.keys.Hits;
+import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -17,27 +18,30 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers what it can from this process's memory, under the same check as any hit (C1), and asks an
- * ordinary client for the rest. That includes misses on the process's own keys: beside a read of
- * storage the detour costs little, and retries, backups and timeouts stay in one place.
+ * Answers what it can from this process's memory, under the same check as any hit (C1). It asks an
+ * ordinary client for other servers' keys, and {@link OwnReads} for the rest.
  *
- * <p>A hit counts only if it has been storage's latest since the read began (S3). The client's
- * answers are as of some later instant, so the hits are looked up again once those have come. If
- * one has changed meanwhile, the client reads all the keys.
+ * <p>A hit counts only if it has been storage's latest since the read began (S3). What is {@link
+ * Fetched} is as of some later instant, so the hits are looked up again once that has come.
  */
 final class LocalReads {
   /** Rare, because a sample is a write to memory that all threads share. */
   private static final int SAMPLE_ONE_IN = 4096;
 
-  private static final @Nullable Versioned[] NONE_FETCHED = new Versioned[0];
+  /** An attempt at the own server must leave the client most of the time. */
+  private static final Duration TIME_FOR_OWN_READ = OwnReads.PATIENCE.multipliedBy(5);
 
   private static final int[] NONE_WANTED = {};
 
   private final Shared cache;
+  private final Shards shards;
+  private final OwnReads own;
   private final RangefenceClient remote;
 
-  LocalReads(Shared cache, RangefenceClient remote) {
-    this.cache = cache;
+  LocalReads(Cache server, OwnReads own, RangefenceClient remote) {
+    this.cache = server.shared();
+    this.shards = server.shards();
+    this.own = own;
     this.remote = remote;
   }
 
@@ -48,50 +52,71 @@ final class LocalReads {
   /** The pin is never held across a wait, since it stops the cache from taking in new entries. */
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
     long startNanos = cache.clock().nanos();
-    @Nullable Versioned[] fetched = NONE_FETCHED;
+    Fetched fetched = null;
     while (true) {
       int[] wanted;
+      @Nullable Versioned[] answers = fetched == null ? Fetched.NONE : fetched.answers();
       Findings local = Findings.take(keys.size());
       try (Hits hits = cache.hits()) {
-        wanted = lookUp(keys, fetched, startNanos, local, hits);
+        wanted = lookUp(keys, answers, startNanos, local, hits);
         if (wanted.length == 0) {
-          return apply(reader, new Values(local, fetched));
+          return apply(reader, new Values(local, answers));
         }
       } finally {
         local.giveBack();
       }
-      fetched = place(remote.getAll(select(keys, wanted)), wanted, keys.size());
+      fetched = fetched == null ? new Fetched(keys, startNanos) : fetched;
+      Fetched.Ask ask = fetched.next(wanted, this::isOwn);
+      if (ask.own()) {
+        remote.requireMayBlock();
+        fetched.takeOwn(ask, own.read(shards, ask.keys()).join(), nanos());
+      } else {
+        fetched.take(ask, remote.getAll(ask.keys()));
+      }
+      startNanos = fetched.startNanos();
     }
   }
 
   /** As {@link #lend}, but if it must wait, {@code reader} runs on the client's loop. */
   <R> CompletableFuture<R> lendAsync(List<Key> keys, Function<Values, R> reader, Duration timeout) {
-    return lendAsync(keys, reader, NONE_FETCHED, cache.clock().nanos(), timeout);
+    return lendAsync(keys, reader, null, nanos(), timeout);
   }
 
   private <R> CompletableFuture<R> lendAsync(
       List<Key> keys,
       Function<Values, R> reader,
-      @Nullable Versioned[] fetched,
-      long startNanos,
+      @Nullable Fetched earlier,
+      long calledNanos,
       Duration timeout) {
     int[] wanted;
+    @Nullable Versioned[] answers = earlier == null ? Fetched.NONE : earlier.answers();
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
-      wanted = lookUp(keys, fetched, startNanos, local, hits);
+      wanted =
+          lookUp(keys, answers, earlier == null ? calledNanos : earlier.startNanos(), local, hits);
       if (wanted.length == 0) {
-        return CompletableFuture.completedFuture(apply(reader, new Values(local, fetched)));
+        return CompletableFuture.completedFuture(apply(reader, new Values(local, answers)));
       }
     } catch (RuntimeException thrown) {
       return CompletableFuture.failedFuture(thrown);
     } finally {
       local.giveBack();
     }
-    List<Key> own = List.copyOf(keys); // The caller may change its list once this returns.
-    return remote
-        .getAllAsync(select(own, wanted), timeout.minusNanos(cache.clock().nanos() - startNanos))
-        .thenCompose(
-            rest -> lendAsync(own, reader, place(rest, wanted, own.size()), startNanos, timeout));
+    // The caller may change its list once this returns.
+    Fetched fetched = earlier == null ? new Fetched(List.copyOf(keys), calledNanos) : earlier;
+    Duration left = timeout.minusNanos(nanos() - calledNanos);
+    boolean hasTime = left.compareTo(TIME_FOR_OWN_READ) > 0;
+    Fetched.Ask ask = fetched.next(wanted, key -> hasTime && isOwn(key));
+    CompletableFuture<Void> taken =
+        ask.own()
+            ? own.read(shards, ask.keys()).thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
+            : remote.getAllAsync(ask.keys(), left).thenAccept(all -> fetched.take(ask, all));
+    return taken.thenCompose(_ -> lendAsync(fetched.keys(), reader, fetched, calledNanos, timeout));
+  }
+
+  private boolean isOwn(Key key) {
+    return cache.ownership().tenureAt(key.position()) != null
+        && cache.ownership().lease().nanosLeft() > 0;
   }
 
   long nanos() {
@@ -102,8 +127,8 @@ final class LocalReads {
   @Nullable List<Versioned> copyIfHits(List<Key> keys, long startNanos) {
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
-      return lookUp(keys, NONE_FETCHED, startNanos, local, hits).length == 0
-          ? apply(Values::copyAll, new Values(local, NONE_FETCHED))
+      return lookUp(keys, Fetched.NONE, startNanos, local, hits).length == 0
+          ? apply(Values::copyAll, new Values(local, Fetched.NONE))
           : null;
     } finally {
       local.giveBack();
@@ -113,8 +138,7 @@ final class LocalReads {
   /**
    * Looks up the keys that have not been fetched.
    *
-   * @return the indexes to fetch: none if the read is complete, at first those that are no hits,
-   *     and after that all, since answers of two fetches are not of one instant
+   * @return the indexes of those that are no hits
    */
   private int[] lookUp(
       List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
@@ -139,10 +163,9 @@ final class LocalReads {
       count(keys, local, found);
       return NONE_WANTED;
     }
-    boolean wantsAll = fetched.length > 0;
-    int[] wanted = new int[wantsAll ? local.size() : sought - found];
+    int[] wanted = new int[sought - found];
     for (int i = 0, count = 0; i < local.size(); i++) {
-      if (wantsAll || !local.isHit(i)) {
+      if (!local.isHit(i) && (i >= fetched.length || fetched[i] == null)) {
         wanted[count++] = i;
       }
     }
@@ -164,19 +187,5 @@ final class LocalReads {
     } finally {
       values.endLoan();
     }
-  }
-
-  private static List<Key> select(List<Key> keys, int[] indexes) {
-    Key[] selected = new Key[indexes.length];
-    Arrays.setAll(selected, i -> keys.get(indexes[i]));
-    return Arrays.asList(selected);
-  }
-
-  private static @Nullable Versioned[] place(List<Versioned> answers, int[] indexes, int size) {
-    @Nullable Versioned[] placed = new Versioned[size];
-    for (int i = 0; i < indexes.length; i++) {
-      placed[indexes[i]] = answers.get(i);
-    }
-    return placed;
   }
 }

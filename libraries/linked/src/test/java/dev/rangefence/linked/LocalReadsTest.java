@@ -46,7 +46,7 @@ final class LocalReadsTest extends OwningServer {
               fetches.add(new Fetch(arguments[0], new CompletableFuture<>()));
               return fetches.getLast().answer();
             });
-    reads = new LocalReads(shared(), (RangefenceClient) remote);
+    reads = new LocalReads(server(), new OwnReads(newLoop()), (RangefenceClient) remote);
   }
 
   @Test
@@ -85,6 +85,7 @@ final class LocalReadsTest extends OwningServer {
 
   @Test
   void onlyWhatIsNoHitIsFetched() {
+    disown(SECRET);
     write("group", "ada");
 
     CompletableFuture<List<String>> read = read(GROUP, SECRET);
@@ -96,15 +97,77 @@ final class LocalReadsTest extends OwningServer {
 
   @Test
   void aHitThatChangesWhileTheRestIsFetchedIsNotPairedWithIt() {
+    disown(SECRET);
     write("group", "ada");
 
     CompletableFuture<List<String>> read = read(GROUP, SECRET);
     write("group", "nobody");
     fetches.getFirst().answerWith("shared");
-    fetches.getLast().answerWith("nobody", "shared");
+    pass(Duration.ofMillis(5));
+    fetches.getLast().answerWith("private");
 
-    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(SECRET), List.of(GROUP, SECRET));
-    assertThat(read).isCompletedWithValue(List.of("nobody", "shared"));
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(SECRET), List.of(SECRET));
+    assertThat(read).isCompletedWithValue(List.of("nobody", "private"));
+  }
+
+  @Test
+  void aReadWhoseHitsKeepChangingIsLeftToTheClient() {
+    disown(SECRET);
+    write("group", "ada");
+
+    CompletableFuture<List<String>> read = read(GROUP, SECRET);
+    for (int i = 0; i < 3; i++) {
+      write("group", "member " + i);
+      fetches.getLast().answerWith("shared");
+      pass(Duration.ofMillis(5));
+    }
+    fetches.getLast().answerWith("nobody", "private");
+
+    assertThat(fetches.getLast().keys()).isEqualTo(List.of(GROUP, SECRET));
+    assertThat(read).isCompletedWithValue(List.of("nobody", "private"));
+  }
+
+  @Test
+  void aKeyThatIsBeingWrittenIsAskedOfTheOwnServerOnceTheOthersHaveCome() {
+    disown(SECRET);
+    write("group", "ada");
+    beginWrite("group", "nobody");
+
+    CompletableFuture<List<String>> read = read(GROUP, SECRET);
+    fetches.getFirst().answerWith("shared");
+    pass(Duration.ofMillis(5));
+
+    assertThat(fetches).map(Fetch::keys).containsExactly(List.of(SECRET));
+    assertThat(read).isCompletedWithValue(List.of("ada", "shared"));
+  }
+
+  @Test
+  void theOldValueOfAKeyIsNotPairedWithWhatWasFetchedAfterItsCommit() {
+    disown(SECRET);
+    write("group", "ada");
+    beginWrite("group", "nobody");
+
+    CompletableFuture<List<String>> read = read(GROUP, SECRET);
+    pass(Duration.ofMillis(5));
+    commitWrites();
+    fetches.getFirst().answerWith("private");
+    pass(Duration.ofMillis(5));
+    fetches.getLast().answerWith("private");
+
+    assertThat(read).isCompletedWithValue(List.of("nobody", "private"));
+  }
+
+  @Test
+  void theClientTakesOverFromAnOwnServerThatDoesNotAnswer() {
+    write("group", "ada");
+    beginWrite("group", "nobody");
+    pauseServer();
+
+    CompletableFuture<List<String>> read = read(GROUP);
+    pass(OwnReads.PATIENCE.multipliedBy(3));
+    fetches.getFirst().answerWith("ada");
+
+    assertThat(read).isCompletedWithValue(List.of("ada"));
   }
 
   @Test

@@ -122,7 +122,8 @@ public final class Cache {
     return shared;
   }
 
-  Shards shards() {
+  /** The way in for what is no hit. */
+  public Shards shards() {
     return shards;
   }
 

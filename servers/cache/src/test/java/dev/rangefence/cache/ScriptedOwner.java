@@ -14,6 +14,7 @@ import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -23,6 +24,7 @@ final class ScriptedOwner implements Ownership {
   private final Clock clock;
   private final AtomicInteger sequence = new AtomicInteger();
   private volatile long leaseNanosLeft = Duration.ofSeconds(5).toNanos();
+  private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
   private volatile Held tenure;
   private volatile Token token;
@@ -71,6 +73,10 @@ final class ScriptedOwner implements Ownership {
     }
   }
 
+  void disown(long position) {
+    elsewhere = Set.of(position);
+  }
+
   void setLeaseLeft(Duration left) {
     leaseNanosLeft = left.toNanos();
     dataPath.leaseChanged(left.isPositive());
@@ -94,7 +100,7 @@ final class ScriptedOwner implements Ownership {
 
   @Override
   public Tenure tenureAt(long position) {
-    return tenure;
+    return elsewhere.contains(position) ? null : tenure;
   }
 
   @Override

@@ -1,0 +1,146 @@
+package dev.rangefence.linked;
+
+import dev.rangefence.cache.keys.Decline;
+import dev.rangefence.cache.keys.Reader;
+import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Stored;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks this process's own server, with no socket between, for keys that are no hits: most are being
+ * written (C5), and the rest are misses. It makes one short attempt. Whatever is declined or slow
+ * is left to the client, which has the retries, the backups and the timeouts.
+ */
+final class OwnReads {
+  /** A read gets between one and two of these. The client would then ask a backup. */
+  static final Duration PATIENCE = Duration.ofMillis(20);
+
+  private static final int MAX_OPEN = 1 << 14;
+
+  /**
+   * Each answer was storage's latest from {@code sinceNanos} until some moment after it was asked
+   * for (S1).
+   */
+  record Answers(List<Versioned> values, long sinceNanos) {}
+
+  private final Loop loop;
+  private final Set<Read> open = ConcurrentHashMap.newKeySet();
+  private final AtomicBoolean sweeping = new AtomicBoolean();
+  private volatile boolean closed;
+
+  /**
+   * Takes the client's loop, since what an application does with answers must not stall a server.
+   */
+  OwnReads(Loop loop) {
+    this.loop = loop;
+  }
+
+  /** The future never fails. It gives null if the client must read these keys instead. */
+  CompletableFuture<@Nullable Answers> read(Shards shards, List<Key> keys) {
+    Read read = new Read(shards, keys.size());
+    open.add(read);
+    if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {
+      read.end(null);
+    } else {
+      for (int index = 0; index < keys.size(); index++) {
+        shards.read(keys.get(index), read.readerOf(index));
+      }
+      sweepSoon();
+    }
+    return read.future;
+  }
+
+  private void sweepSoon() {
+    if (!sweeping.get() && sweeping.compareAndSet(false, true)) {
+      loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
+    }
+  }
+
+  private void sweep() {
+    sweeping.set(false);
+    long nowNanos = loop.clock().nanos();
+    for (Read read : open) {
+      if (nowNanos - read.askedNanos >= PATIENCE.toNanos()) {
+        read.end(null);
+      }
+    }
+    if (!open.isEmpty()) {
+      sweepSoon();
+    }
+  }
+
+  /** Call it before the loop ends, which would leave the open reads waiting. */
+  void close() {
+    closed = true;
+    open.forEach(read -> read.end(null));
+  }
+
+  /** Its keys may be answered on several of the server's threads. */
+  private final class Read {
+    private final CompletableFuture<@Nullable Answers> future = new CompletableFuture<>();
+    private final long askedNanos = loop.clock().nanos();
+    private final Shards shards;
+    private final Versioned[] values;
+    private int answered;
+    private long latestSinceNanos;
+    private long heldBytes;
+    private boolean ended;
+
+    Read(Shards shards, int size) {
+      this.shards = shards;
+      this.values = new Versioned[size];
+    }
+
+    Reader readerOf(int index) {
+      return new Reader() {
+        @Override
+        public void found(Stored stored, long sinceNanos) {
+          take(index, stored, sinceNanos);
+        }
+
+        @Override
+        public void declined(Decline why) {
+          loop.execute(() -> end(null));
+        }
+      };
+    }
+
+    private synchronized void take(int index, Stored stored, long sinceNanos) {
+      if (ended || !shards.lateValues().tryTake(stored.valueBytes())) {
+        loop.execute(() -> end(null));
+        return;
+      }
+      heldBytes += stored.valueBytes();
+      values[index] =
+          stored.value() == null
+              ? Versioned.ABSENT
+              : new Versioned(stored.value(), stored.version());
+      if (answered++ == 0 || sinceNanos - latestSinceNanos > 0) {
+        latestSinceNanos = sinceNanos;
+      }
+      if (answered == values.length) {
+        Answers all = new Answers(List.of(values), latestSinceNanos);
+        loop.execute(() -> end(all));
+      }
+    }
+
+    void end(@Nullable Answers answers) {
+      synchronized (this) {
+        ended = true;
+        shards.lateValues().release(heldBytes);
+        heldBytes = 0;
+      }
+      open.remove(this);
+      future.complete(answers);
+    }
+  }
+}
