@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A running gateway. Each thread has its own client and its own Redis connections, so a command
- * never changes threads between the two sockets.
+ * never changes threads between the two sockets. The clients read each other's leased copies.
  */
 public final class GatewayNode implements RunningNode {
   private static final int MAX_CONNECTIONS = 10_000;
@@ -49,7 +49,13 @@ public final class GatewayNode implements RunningNode {
   private GatewayNode(Host host, GatewaySettings settings) {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
     security = Tls.of(host.security());
-    clients = loops.stream().map(loop -> newClient(host, settings, loop)).toList();
+    clients =
+        RangefenceClient.builder(settings.cacheServers())
+            .network(host.network())
+            .copies(settings.copies())
+            .copyMemoryBytes(settings.copyMemoryBytes())
+            .readMemoryBytes(Runtime.getRuntime().maxMemory() / 8)
+            .buildOnEach(loops);
     MemoryPool memory = new MemoryPool(Runtime.getRuntime().maxMemory() / 4);
     GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections, memory);
     // With no cache for each thread, which would hand out the buffer that has been idle longest.
@@ -75,22 +81,13 @@ public final class GatewayNode implements RunningNode {
       clients.forEach(RangefenceClient::close);
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }
+    Pacing.turnOffOnLoopback(listener);
     host.addHealthCheck("cluster", this::problem);
   }
 
   /** Listens at once. Commands wait for the cluster, within their time limit. */
   public static RunningNode start(Host host, GatewaySettings settings) {
     return new GatewayNode(host, settings);
-  }
-
-  private static RangefenceClient newClient(Host host, GatewaySettings settings, Loop loop) {
-    return RangefenceClient.builder(settings.cacheServers())
-        .network(host.network())
-        .loop(loop)
-        .copies(settings.copies())
-        .copyMemoryBytes(settings.copyMemoryBytes() / settings.threads())
-        .readMemoryBytes(Runtime.getRuntime().maxMemory() / 8 / settings.threads())
-        .build();
   }
 
   private CompletableFuture<Void> join() {

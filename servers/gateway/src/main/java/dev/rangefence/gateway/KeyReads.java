@@ -17,13 +17,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one connection's reads of keys. Each value is copied once, from where the Java client has it
- * into the buffer that the socket takes, and is charged to the connection as it arrives.
+ * Runs one connection's reads of keys. Each value is charged to the connection as it arrives, and
+ * copied once on its way to the socket: out of a server's reply at once, but out of the client's
+ * copies only when the reply leaves.
  *
  * <p>A read whose values do not fit drops them and only adds up their sizes. It then waits for that
  * much memory, within its time limit, and reads again. No later read may take memory meanwhile,
  * since its reply could not leave before this one's. A read that is likely to be large gets its
- * memory, and its turn among the {@link LargeReads}, before it fetches anything.
+ * memory before it fetches anything.
  */
 final class KeyReads {
   /** Smaller values cost less to copy twice than to give a buffer of their own. */
@@ -37,7 +38,6 @@ final class KeyReads {
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final Queue<Reading> waiting = new PriorityQueue<>(comparingLong(read -> read.number));
-  private final Runnable startWaiting = this::startWaiting;
   private boolean willPoll;
   private long lastNumber;
   private int running;
@@ -56,12 +56,9 @@ final class KeyReads {
     if (running++ > 0 && read.showsValues()) {
       likelyBytes = Math.max(likelyBytes, lastReplyBytes); // It is part of a pipeline.
     }
-    if (likelyBytes < LargeReads.LARGE_BYTES) {
+    if (likelyBytes < LargeReads.LARGE_BYTES || !read.showsValues()) {
       reading.ask(timeout);
-    } else if (!read.showsValues() && context.largeReads().admits(startWaiting)) {
-      reading.awaitedBytes = likelyBytes;
-      reading.ask(timeout);
-    } else if (!read.showsValues() || memory.couldEverTake(likelyBytes)) {
+    } else if (memory.couldEverTake(likelyBytes)) {
       reading.awaitRoom(likelyBytes);
     } else {
       reading.finish(Failures.unavailable(NO_ROOM));
@@ -75,7 +72,7 @@ final class KeyReads {
       long leftNanos = first.deadlineNanos - context.clock().nanos();
       if (leftNanos <= 0 || !channel.isActive()) {
         waiting.remove().finish(Failures.unavailable(NO_ROOM));
-      } else if (context.largeReads().admits(startWaiting) && first.hold(first.awaitedBytes)) {
+      } else if (first.hold(first.awaitedBytes)) {
         waiting.remove().ask(Duration.ofNanos(leftNanos));
       } else {
         pollSoon();
@@ -121,7 +118,6 @@ final class KeyReads {
     }
 
     void ask(Duration timeout) {
-      context.largeReads().started(awaitedBytes);
       Future<?> _ =
           context
               .client()
@@ -150,7 +146,11 @@ final class KeyReads {
     }
 
     private Resp keep(ByteBuffer value) {
-      if (value.remaining() >= OWN_BUFFER_BYTES) {
+      int length = value.remaining();
+      if (value.hasArray() && value.array().length == length && length < Replies.BATCH_BYTES) {
+        return new Resp.Bulk(
+            Bytes.wrap(value.array())); // A copy of the client's, which stays as it is.
+      } else if (length >= OWN_BUFFER_BYTES) {
         return Resp.Encoded.bulk(value, channel.alloc());
       }
       byte[] bytes = new byte[value.remaining()];
@@ -197,7 +197,6 @@ final class KeyReads {
     }
 
     private boolean onEnd(@Nullable Throwable failure) {
-      context.largeReads().ended(awaitedBytes);
       if (failure != null) {
         dropValues();
         return finish(Failures.ofRead(failure));

@@ -1,6 +1,8 @@
 package dev.rangefence.gateway;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * way starts small, grows by one with each, and shrinks at once to fit a large one.
  */
 final class Replies {
-  private static final int BATCH_BYTES = 256 << 10;
+  static final int BATCH_BYTES = 256 << 10;
 
   /** A reply this small is never replaced. */
   private static final int SMALL_BYTES = 1024;
@@ -28,6 +30,14 @@ final class Replies {
   private static final int FIRST_WINDOW = 8;
   private static final int MAX_WINDOW = 256;
   private static final long WINDOW_BYTES = 16 << 20;
+
+  /**
+   * For batches alone, and with no cache for each thread. It thus hands out the same memory again
+   * and again, which is still in the processor's cache when the kernel copies it.
+   */
+  private static final ByteBufAllocator BATCHES =
+      new PooledByteBufAllocator(
+          true, 1, Runtime.getRuntime().availableProcessors(), 8192, 9, 0, 0, false);
 
   /** The place of one reply in the order. */
   final class Slot {
@@ -154,7 +164,7 @@ final class Replies {
       bytes += slot.heldBytes;
       looseBytes += slot.reply.maxBytes(false);
     }
-    ByteBuf loose = channel.alloc().ioBuffer((int) looseBytes);
+    ByteBuf loose = BATCHES.ioBuffer((int) looseBytes);
     Consumer<ByteBuf> insert =
         value -> {
           if (loose.isReadable()) {

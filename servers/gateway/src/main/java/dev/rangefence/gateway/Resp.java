@@ -41,7 +41,7 @@ sealed interface Resp {
   record Encoded(ByteBuf bytes) implements Resp {
     static Encoded bulk(ByteBuffer value, ByteBufAllocator buffers) {
       ByteBuf out = buffers.ioBuffer(value.remaining() + FRAMING_BYTES);
-      line(out, '$', Integer.toString(value.remaining()));
+      line(out, '$', value.remaining());
       return new Encoded(out.writeBytes(value).writeShort(CRLF));
     }
   }
@@ -96,12 +96,12 @@ sealed interface Resp {
     switch (this) {
       case Encoded(ByteBuf bytes) -> insert.accept(bytes);
       case Bulk(Bytes bytes) -> {
-        line(out, '$', Integer.toString(bytes.length()));
+        line(out, '$', bytes.length());
         Raw.write(bytes, out);
         out.writeShort(CRLF);
       }
       case Array(List<Resp> items) -> {
-        line(out, '*', Integer.toString(items.size()));
+        line(out, '*', items.size());
         items.forEach(item -> item.writeTo(out, insert, resp3));
       }
       case Charged(Resp reply, long _) -> reply.writeTo(out, insert, resp3);
@@ -111,10 +111,22 @@ sealed interface Resp {
       case Count(long value) -> line(out, ':', Long.toString(value));
       case NullArray _ -> line(out, resp3 ? '_' : '*', resp3 ? "" : "-1");
       case Pairs(List<Resp> items) -> {
-        line(out, resp3 ? '%' : '*', Integer.toString(resp3 ? items.size() / 2 : items.size()));
+        line(out, resp3 ? '%' : '*', resp3 ? items.size() / 2 : items.size());
         items.forEach(item -> item.writeTo(out, insert, resp3));
       }
     }
+  }
+
+  private static void line(ByteBuf out, char type, int length) {
+    int digits = 1;
+    for (int rest = length / 10; rest > 0; rest /= 10) {
+      digits++;
+    }
+    int start = out.ensureWritable(digits + 3).writeByte(type).writerIndex();
+    for (int at = start + digits - 1, rest = length; at >= start; at--, rest /= 10) {
+      out.setByte(at, '0' + rest % 10);
+    }
+    out.writerIndex(start + digits).writeShort(CRLF);
   }
 
   private static void line(ByteBuf out, char type, String text) {

@@ -104,19 +104,6 @@ class MemoryTest {
   }
 
   @Test
-  void valuesKnownToBeLargeAreFetchedAFewAtATime() {
-    Rig rig = new Rig(null, 1L << 30);
-    rig.client.table.put(Key.of("huge"), valueOf(16 << 20));
-    rig.ask("EXISTS huge");
-    rig.client.holding = true;
-    rig.ask("EXISTS huge", "EXISTS huge", "EXISTS huge", "EXISTS small");
-
-    assertThat(rig.client.held).as("two large reads, and the small one").hasSize(3);
-    assertThat(rig.finish(0, ZERO)).isEqualTo(":1|");
-    assertThat(rig.client.held).hasSize(3);
-  }
-
-  @Test
   void aReadKnownNotToFitFetchesNothingUntilItsSizesAreForgotten() {
     Rig rig = connect();
     rig.ask("GET large");

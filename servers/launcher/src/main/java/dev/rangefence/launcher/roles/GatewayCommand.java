@@ -23,9 +23,8 @@ public final class GatewayCommand extends NodeCommand {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      defaultValue = "1",
-      description = "Threads that serve Redis clients (default: ${DEFAULT-VALUE}).")
-  private int threads;
+      description = "Threads that serve Redis clients (default: one for every two cores, up to 4).")
+  private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
   @Option(
       names = "--copies",

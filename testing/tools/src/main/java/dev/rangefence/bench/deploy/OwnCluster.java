@@ -50,7 +50,7 @@ public final class OwnCluster implements Deployment {
     this.logFolder = logFolder;
     cluster =
         LocalCluster.temporary(
-            spec.withCommandPrefix(Role.GATEWAY, Cores.pinTo(cores.clients()))
+            spec.withCommandPrefix(Role.GATEWAY, Cores.pinTo(cores.clientsAndServers()))
                 .withCommandPrefix(Role.CACHE, Cores.pinTo(cores.servers()))
                 .withCommandPrefix(Role.STORAGE, Cores.pinTo(cores.others()))
                 .withCommandPrefix(Role.CONTROLLER, Cores.pinTo(cores.others())));
