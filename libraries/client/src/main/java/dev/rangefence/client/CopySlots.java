@@ -60,13 +60,19 @@ final class CopySlots {
   }
 
   int home(int hash) {
-    return (int) (Integer.toUnsignedLong(hash) * capacity >>> Integer.SIZE);
+    return (int) ((Integer.toUnsignedLong(hash) * capacity) >>> Integer.SIZE);
   }
 
   /** Loads the slots in which a search for this hash nearly always ends. */
   int touch(int hash) {
     int at = home(hash) * ROW;
     return rows[at] + rows[Math.min(at + 3 * ROW + PLACE, rows.length - 1)];
+  }
+
+  /** Loads the start of a slot's large value, if there is such a slot and it has one. */
+  int touchLargeValue(int slot) {
+    var value = slot == NONE || slot >= capacity ? null : largeValues[slot];
+    return value == null ? 0 : value.length();
   }
 
   int next(int slot) {

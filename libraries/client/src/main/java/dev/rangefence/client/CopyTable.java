@@ -100,13 +100,13 @@ final class CopyTable {
   }
 
   /**
-   * Replaces each hash by the slot in which {@link #findLeased} should look, and loads the slots
-   * and their cells, for {@link Lookups}. Any thread may call this.
+   * Gives for each hash the slot in which {@link #findLeased} should look, and loads the slots and
+   * their cells, for {@link Lookups}. Any thread may call this.
    *
    * @param lines room for {@link CopyCells#MAX_LINES} numbers a key
    * @return the sum of what was loaded
    */
-  long guess(int[] keyHashes, int count, int[] lines) {
+  long guess(int[] keyHashes, int count, int[] guesses, int[] lines) {
     if (!leases) {
       return 0;
     }
@@ -119,19 +119,24 @@ final class CopyTable {
       touched += (sharded ? shardOf(keyHashes[i]).slots() : firstSlots).touch(keyHashes[i]);
     }
     int listed = 0;
+    int largest = 0;
     for (int i = 0; i < count; i++) {
       int hash = keyHashes[i];
       CopySlots slots = sharded ? shardOf(hash).slots() : firstSlots;
       int slot = slots.seek(hash, slots.home(hash));
-      keyHashes[i] = slot;
+      guesses[i] = slot;
       if (slot != CopySlots.NONE) {
         int address = ((hash & (shards.length - 1)) << CopySlots.CELL_BITS) | slots.cell(slot);
         listed += CopyCells.listLines(address, slots.roughBytes(slot), lines, listed);
+        largest = Math.max(largest, slots.roughBytes(slot));
       }
     }
     for (int i = 0; i < listed; i++) {
       CopyCells cells = sharded ? shardOf(lines[i] >>> CopySlots.CELL_BITS).cells() : firstCells;
       touched += cells.touch(lines[i] & CopySlots.MAX_CELL);
+    }
+    for (int i = 0; largest > CopyCells.MAX_SMALL_BYTES && i < count; i++) {
+      touched += shardOf(keyHashes[i]).slots().touchLargeValue(guesses[i]);
     }
     return touched;
   }

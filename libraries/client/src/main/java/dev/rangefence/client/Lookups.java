@@ -27,7 +27,9 @@ final class Lookups {
    */
   private final Lookups[] others;
 
-  /** For each key its hash, and then the slot that is likely to be its own. */
+  private int[] hashes = EMPTY;
+
+  /** For each key, the slot that is likely to be its own. */
   private int[] guesses = EMPTY;
 
   /** The cache lines of those slots' cells. */
@@ -65,17 +67,18 @@ final class Lookups {
     }
     if (guesses.length < count) {
       guesses = new int[Math.max(count, guesses.length * 3 / 2)];
+      hashes = new int[guesses.length];
       lines = new int[guesses.length * CopyCells.MAX_LINES];
     }
     long touched = 0;
     count = 0;
     for (int query = first; query < end; query++) {
       for (Key key : queries[query]) {
-        guesses[count++] = key.hashCode();
+        hashes[count++] = key.hashCode();
         touched += map.touch(key.position());
       }
     }
-    Touch.keep(touched + table.guess(guesses, count, lines));
+    Touch.keep(touched + table.guess(hashes, count, guesses, lines));
     next = 0;
     for (Lookups other : others) {
       other.prepare(queries, first, end, map);

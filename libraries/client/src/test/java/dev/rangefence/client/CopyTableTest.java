@@ -54,8 +54,8 @@ class CopyTableTest {
   }
 
   private static int guess(CopyTable table, Key key) {
-    int[] guesses = {key.hashCode()};
-    table.guess(guesses, 1, new int[CopyCells.MAX_LINES]);
+    int[] guesses = new int[1];
+    table.guess(new int[] {key.hashCode()}, 1, guesses, new int[CopyCells.MAX_LINES]);
     return guesses[0];
   }
 
