@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * What {@link CopyTable} holds for one key: a version and its value, or its absence. The caller
  * brings one along and has it filled, so that a hit allocates nothing.
  *
- * <p>A small value is only lent: it lies in the table's own memory, which the loop reuses.
+ * <p>A small or {@linkplain ReusableValue reusable} value is only lent: it lies in the table's own
+ * memory, which the loop reuses.
  */
 final class Copy {
   /** 0 if the key has no value. */
@@ -29,12 +31,20 @@ final class Copy {
   private int offset;
   private int length;
 
-  void hold(Bytes value) {
-    own = value;
+  private @Nullable ReusableValue reusable;
+
+  void hold(Payload large) {
+    if (large instanceof ReusableValue value) {
+      borrow(value.array, 0, value.length());
+      reusable = value;
+    } else {
+      own = (Bytes) large;
+    }
   }
 
   void borrow(byte[] from, int at, int bytes) {
     own = null;
+    reusable = null;
     lender = from;
     offset = at;
     length = bytes;
@@ -43,6 +53,22 @@ final class Copy {
   /** Null if the value is lent. */
   @Nullable Bytes shared() {
     return own;
+  }
+
+  /** The value, for a request that offers its version. The reply must {@link #endOffer} it. */
+  Payload offer() {
+    if (own != null || reusable == null) {
+      return keep();
+    }
+    reusable.offers++;
+    return reusable;
+  }
+
+  /** The value is now only lent, until the table next learns something. */
+  static void endOffer(@Nullable Payload offered) {
+    if (offered instanceof ReusableValue value) {
+      value.offers--;
+    }
   }
 
   /** The value, for keeping. */

@@ -44,10 +44,14 @@ final class CopyShard {
   }
 
   int sizeBytes(int slot) {
-    Bytes large = slots.largeValue(slot);
+    Payload large = slots.largeValue(slot);
     int cell = slots.cell(slot);
     return sizeBytes(
-        cells.keyLength(cell), large == null ? cells.valueLength(cell) : large.length());
+        cells.keyLength(cell), large == null ? cells.valueLength(cell) : arrayBytes(large));
+  }
+
+  private static int arrayBytes(Payload value) {
+    return value instanceof ReusableValue reusable ? reusable.array.length : value.length();
   }
 
   /** Good until the loop's next change. Another thread may only guess by them. */
@@ -84,7 +88,7 @@ final class CopyShard {
   }
 
   private static void read(CopySlots slots, CopyCells cells, int slot, Copy into) {
-    Bytes large = cells.read(slots.cell(slot), into) ? null : slots.largeValue(slot);
+    Payload large = cells.read(slots.cell(slot), into) ? null : slots.largeValue(slot);
     if (large != null) {
       into.hold(large);
     }
@@ -168,10 +172,13 @@ final class CopyShard {
         && cells.usedWords() < CopySlots.MAX_CELL / 4 * 3;
   }
 
-  /** Takes a key that has no copy, if it {@link #hasPlaceFor} it, and returns its slot. */
+  /**
+   * Takes a key that has no copy, if it {@link #hasPlaceFor} it, and returns its slot. A large
+   * value must be on the heap.
+   */
   int add(Key key, long version, Payload value, long sinceNanos) {
     int words = CopyCells.wordsFor(key.length(), value.length());
-    Bytes large = value.length() > CopyCells.MAX_SMALL_BYTES ? ReadSet.onHeap(value) : null;
+    Payload large = value.length() > CopyCells.MAX_SMALL_BYTES ? value : null;
     long stamp = lock.writeLock();
     try {
       if (size + 1 > MAX_LOAD * slots.capacity()) {

@@ -1,6 +1,6 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Payload;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,12 +47,12 @@ final class CopySlots {
 
   private final int capacity;
   private final int[] rows;
-  private final @Nullable Bytes[] largeValues;
+  private final @Nullable Payload[] largeValues;
 
   CopySlots(int capacity) {
     this.capacity = capacity;
     this.rows = new int[capacity * ROW];
-    this.largeValues = new Bytes[capacity];
+    this.largeValues = new Payload[capacity];
   }
 
   int capacity() {
@@ -121,11 +121,11 @@ final class CopySlots {
     return (rows[slot * ROW + PLACE] >>> CELL_BITS) * SIZE_STEP_BYTES;
   }
 
-  @Nullable Bytes largeValue(int slot) {
+  @Nullable Payload largeValue(int slot) {
     return largeValues[slot];
   }
 
-  void fill(int slot, int hash, int cell, int sizeBytes, @Nullable Bytes largeValue) {
+  void fill(int slot, int hash, int cell, int sizeBytes, @Nullable Payload largeValue) {
     int steps = Math.min(sizeBytes / SIZE_STEP_BYTES, -1 >>> CELL_BITS);
     rows[slot * ROW + HASH] = hash;
     rows[slot * ROW + PLACE] = (steps << CELL_BITS) | cell;

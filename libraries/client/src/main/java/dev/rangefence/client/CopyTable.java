@@ -38,6 +38,9 @@ final class CopyTable {
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
+  /** In its place while the {@link LeaseAccount} is in debt. */
+  private static final float READS_TO_REPAY_A_RECALL_ALONE = 16;
+
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
   private static final int REQUEST_COST_BYTES = 2048;
 
@@ -59,6 +62,8 @@ final class CopyTable {
   private final long limitBytes;
   private final Popularity popularity;
   private final CopyShard[] shards;
+  private final SpareArrays spares;
+  private final LeaseAccount leaseAccount = new LeaseAccount();
 
   /** Picks copies to compare. It needs no secrecy, and a fixed seed makes runs repeatable. */
   private final SplittableRandom sampler = new SplittableRandom(0);
@@ -88,6 +93,7 @@ final class CopyTable {
     this.revalidates = kinds == Copies.REVALIDATE || kinds == Copies.BOTH;
     this.leases = kinds == Copies.LEASE || kinds == Copies.BOTH;
     this.popularity = new Popularity(limitBytes / MAX_SKETCH_SHARE);
+    this.spares = new SpareArrays(limitBytes);
     long needed = Math.min(MAX_SHARDS, 1 + (limitBytes - 1) / SHARD_BYTES);
     this.shards = new CopyShard[Integer.highestOneBit(2 * (int) needed - 1)];
     LeaseTerms terms = new LeaseTerms();
@@ -162,11 +168,16 @@ final class CopyTable {
 
   /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
   int recall(int... keyHashes) {
+    leaseAccount.countRecall();
     int recalled = 0;
     for (int hash : keyHashes) {
       recalled += shardOf(hash).endLeases(hash);
     }
     return recalled;
+  }
+
+  LeaseAccount leaseAccount() {
+    return leaseAccount;
   }
 
   /** Drops every copy, when they turn out to be another cluster's (I3). */
@@ -220,7 +231,8 @@ final class CopyTable {
     }
     CopyShard shard = shardOf(key.hashCode());
     float earlier = shard.cells().readsPerVersion(shard.slots().cell(slot));
-    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f) >= READS_TO_REPAY_A_RECALL;
+    return Math.max(earlier, (shard.slots().reads(slot) - 1) / 2f)
+        >= (leaseAccount.isInDebt() ? READS_TO_REPAY_A_RECALL_ALONE : READS_TO_REPAY_A_RECALL);
   }
 
   /** Makes it quicker to {@link #countMiss}. */
@@ -258,12 +270,14 @@ final class CopyTable {
    * Takes in a server's answer, with the term of its lease if it came with one.
    *
    * @param earlierReads from {@link #countMiss}, or 0
+   * @param lent whether the reader only borrows the value
    * @return whether the table keeps the answer, in which case it has filled in the copy
    */
   boolean learn(
       Key key,
       long version,
       Payload value,
+      boolean lent,
       float earlierReads,
       long arrivedNanos,
       Source source,
@@ -275,14 +289,15 @@ final class CopyTable {
     CopyShard shard = shardOf(key.hashCode());
     int slot = shard.find(key);
     if (slot == CopySlots.NONE) {
-      slot = admit(key, version, value, earlierReads * popularity.unit(), arrivedNanos);
+      slot = admit(key, version, value, lent, earlierReads * popularity.unit(), arrivedNanos);
     } else if (shard.cells().version(shard.slots().cell(slot)) == version
         && isComparable(shard, slot, source.connection())) {
       shard.slots().countRead(slot, popularity.unit());
     } else {
       age();
-      slot = replace(slot, key, version, value, arrivedNanos);
+      slot = replace(slot, key, version, value, lent, arrivedNanos);
     }
+    spares.trim(limitBytes - popularity.sizeBytes() - slotsBytes - usedBytes);
     if (slot == CopySlots.NONE) {
       return false;
     }
@@ -296,17 +311,24 @@ final class CopyTable {
   }
 
   /** A key is judged by its earlier reads, since every candidate has just been read once. */
-  private int admit(Key key, long version, Payload value, float earlier, long arrivedNanos) {
+  private int admit(
+      Key key, long version, Payload value, boolean lent, float earlier, long arrivedNanos) {
     int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
     if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes) / MARGIN)) {
       return CopySlots.NONE;
     }
     // The mean starts just high enough for a new copy to be leased.
     return add(
-        key, version, value, arrivedNanos, earlier + popularity.unit(), READS_TO_REPAY_A_RECALL);
+        key,
+        version,
+        store(value, false, lent),
+        arrivedNanos,
+        earlier + popularity.unit(),
+        READS_TO_REPAY_A_RECALL);
   }
 
-  private int replace(int slot, Key key, long version, Payload value, long arrivedNanos) {
+  private int replace(
+      int slot, Key key, long version, Payload value, boolean lent, long arrivedNanos) {
     CopyShard shard = shardOf(key.hashCode());
     float readsPerVersion = shard.cells().readsPerVersion(shard.slots().cell(slot));
     readsPerVersion += (shard.slots().reads(slot) - readsPerVersion) / 4;
@@ -317,7 +339,11 @@ final class CopyTable {
       popularity.remember(key.hashCode(), earlier);
       return CopySlots.NONE;
     }
-    return add(key, version, value, arrivedNanos, earlier, readsPerVersion);
+    return add(key, version, store(value, true, lent), arrivedNanos, earlier, readsPerVersion);
+  }
+
+  private Payload store(Payload value, boolean changed, boolean lent) {
+    return value.length() > CopyCells.MAX_SMALL_BYTES ? spares.store(value, changed, lent) : value;
   }
 
   private void age() {
@@ -328,13 +354,14 @@ final class CopyTable {
   }
 
   private long roomBytes() {
-    return limitBytes - popularity.sizeBytes() - slotsBytes;
+    return limitBytes - popularity.sizeBytes() - slotsBytes - spares.reservedBytes();
   }
 
   private boolean makeRoom(Key key, int sizeBytes, float worth) {
     float unit = popularity.unit();
     while (usedBytes + sizeBytes > roomBytes()) {
-      // The table is over its limit by itself only just after the sketch or the slots have grown.
+      // The table is over its limit by itself only just after the sketch, the slots or an array
+      // grew.
       boolean over = usedBytes > roomBytes();
       if (size == 0 || (!over && sizeBytes > roomBytes())) {
         return false;
@@ -414,7 +441,9 @@ final class CopyTable {
   private void remove(CopyShard shard, int slot) {
     int slotsBefore = shard.slots().capacity();
     int sizeBytes = shard.sizeBytes(slot);
+    Payload large = shard.slots().largeValue(slot);
     shard.remove(slot);
+    spares.give(large);
     account(shard, slotsBefore, -1, -sizeBytes);
   }
 

@@ -85,6 +85,7 @@ final class Query<T> extends Operation<T> {
     } catch (RuntimeException | Error thrown) {
       failWith(thrown);
     }
+    reads.copies().leaseAccount().countLocalReads(newKeys.length - openCount, openCount == 0);
     reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
     if (set.hasPages()) {
       openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();

@@ -213,7 +213,7 @@ final class ReadSet {
   private void put(int slot, long version, Payload value, long from, long until, long group) {
     versions[slot] = ~version;
     if (holdsValues()) {
-      values[slot] = value;
+      values[slot] = value instanceof ReusableValue reusable ? reusable.copy() : value;
     }
     if (times.length < keys.length) {
       times = Arrays.copyOf(times, keys.length);
@@ -254,6 +254,9 @@ final class ReadSet {
   }
 
   static Bytes onHeap(Payload value) {
+    if (value instanceof ReusableValue reusable) {
+      return reusable.copy();
+    }
     return value instanceof LentBytes lent ? lent.copy() : (Bytes) value;
   }
 
@@ -292,7 +295,10 @@ final class ReadSet {
     }
   }
 
-  private static ByteBuffer view(Payload value) {
+  static ByteBuffer view(Payload value) {
+    if (value instanceof ReusableValue reusable) {
+      return reusable.view();
+    }
     return value instanceof LentBytes lent
         ? lent.view()
         : ByteBuffer.wrap(Raw.array((Bytes) value));

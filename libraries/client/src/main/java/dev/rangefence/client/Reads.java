@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,11 @@ final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
 
+  private static final int LAST_INDEXES = 256;
+
+  /** Bounds the queries that one reply ends. */
+  private static final int MAX_SHARERS = 1024;
+
   private static final Failure BACKUPS_FULL =
       new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
 
@@ -43,17 +48,23 @@ final class Reads {
    * @param held the value of the copy whose version it offers. With none, it may offer the query's
    *     own.
    * @param copied whether the key had a copy at all when it was asked for
+   * @param sharer an earlier want of the same key in the same request, which asks for it only once
    */
   record Want(
       Query<?> query,
       int slot,
       int round,
       int refusals,
-      @Nullable Bytes held,
+      @Nullable Payload held,
       int keyHash,
-      boolean copied) {
+      boolean copied,
+      @Nullable Want sharer) {
     boolean needed() {
       return query.needs(slot) && query.round() == round;
+    }
+
+    Want sharedWith(Query<?> other, int itsSlot, int itsRefusals) {
+      return new Want(other, itsSlot, other.round(), itsRefusals, held, keyHash, copied, this);
     }
   }
 
@@ -68,6 +79,10 @@ final class Reads {
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
   private final Copy copy = new Copy();
+
+  /** By hash, a copy's index in the request that last offered it. Only a guess. */
+  private final byte[] lastIndexes = new byte[LAST_INDEXES];
+
   private List<ReadCall> unsent = new ArrayList<>();
 
   /** The size of the largest recent request, so that a new one seldom has to grow. */
@@ -181,7 +196,7 @@ final class Reads {
       keysAtBackups += backup ? 1 : 0;
       call(server, backup).add(query, slot, query.set().key(slot), refusals);
     } else {
-      Want want = new Want(query, slot, query.round(), refusals, null, 0, false);
+      Want want = new Want(query, slot, query.round(), refusals, null, 0, false, null);
       server.start(new PageCall(this, want, page, server, backup));
     }
   }
@@ -294,6 +309,7 @@ final class Reads {
     private Source source = Source.UNSENT;
     private int answered;
     private boolean forLarge;
+    private int sharers;
 
     /** False once other attempts have taken over. It may still answer, but retries nothing. */
     private boolean responsible = true;
@@ -307,16 +323,48 @@ final class Reads {
     }
 
     void add(Query<?> query, int slot, Key key, int refusals) {
+      int bucket = key.hashCode() & (LAST_INDEXES - 1);
+      int same = lastIndexes[bucket];
+      if (mayShare(same, key) && !query.hasPlace()) {
+        wants.set(same, wants.get(same).sharedWith(query, slot, refusals));
+        sharers++;
+        return;
+      }
       int place = copies.find(key);
       long toConfirm = query.set().version(slot);
       boolean offers =
           copies.toRevalidate(key, place, connection.number(), copy)
               && (toConfirm == 0 || toConfirm == copy.version);
-      Bytes held = offers ? copy.keep() : null;
-      wants.add(new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0));
+      Payload held = offers ? copy.offer() : null;
+      if (held != null) {
+        lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
+      }
+      wants.add(
+          new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null));
       asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
       if (query.hasPlace()) {
         asks.markRetried();
+      }
+    }
+
+    /**
+     * Whether the key is at {@code index} with a copy, so that any answer yields its value. The
+     * longer requests wait, the more they share, so a hot key costs less as the load rises.
+     */
+    private boolean mayShare(int index, Key key) {
+      return !backup
+          && index < wants.size()
+          && wants.get(index).keyHash == key.hashCode()
+          && sharers < MAX_SHARERS
+          && wants.get(index).held != null
+          && asks.key(index).equals(key);
+    }
+
+    private void forEachWant(Consumer<Want> action) {
+      for (Want last : wants) {
+        for (Want want = last; want != null; want = want.sharer) {
+          action.accept(want);
+        }
       }
     }
 
@@ -348,7 +396,7 @@ final class Reads {
         answered += part.answers().size();
       } else {
         Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
-        wants.forEach(want -> onDeclined(want, why, ""));
+        forEachWant(want -> onDeclined(want, why, ""));
         answered = wants.size();
       }
       boolean last = answered >= wants.size();
@@ -368,8 +416,9 @@ final class Reads {
       } finally {
         // Queries that this frame completed have used their values in place. Others copy them.
         for (int taken = 0; taken < row; taken++) {
-          Want want = wants.get(answers.index(taken));
-          want.query.outliveFrame(want.slot);
+          for (Want want = wants.get(answers.index(taken)); want != null; want = want.sharer) {
+            want.query.outliveFrame(want.slot);
+          }
         }
       }
     }
@@ -398,8 +447,11 @@ final class Reads {
         connection.window().answered(value.length());
       }
       counters.valueBytesReceived.add(value.length());
+      Copy.endOffer(want.held);
       if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
-        onDeclined(want, answers.refusal(row), answers.cause(row));
+        for (Want each = want; each != null; each = each.sharer) {
+          onDeclined(each, answers.refusal(row), answers.cause(row));
+        }
         return;
       }
       boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
@@ -409,21 +461,23 @@ final class Reads {
       Payload whole = !unchanged ? value : want.held;
       boolean kept =
           whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
-      if (want.needed()) {
-        count(want, unchanged);
-        if (backup && !responsible) {
-          secondReads.onWin();
+      long fromNanos = repliedNanos - answers.ageNanos(row);
+      if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
+        fromNanos = copy.sinceNanos;
+      }
+      Payload shared = kept ? copy.shared() : null;
+      Payload best = shared != null ? shared : whole != null ? whole : value;
+      for (Want each = want; each != null; each = each.sharer) {
+        if (each.needed()) {
+          count(each, unchanged);
+          if (backup && !responsible) {
+            secondReads.onWin();
+          }
+          if (group == Spans.ALONE) {
+            retryWindow.missed(each.query); // Hits come in frames that are of one instant.
+          }
+          each.query.answer(each.slot, version, best, fromNanos, this, group);
         }
-        long fromNanos = repliedNanos - answers.ageNanos(row);
-        if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
-          fromNanos = copy.sinceNanos;
-        }
-        Payload shared = kept ? copy.shared() : null;
-        Payload best = shared != null ? shared : whole != null ? whole : value;
-        if (group == Spans.ALONE) {
-          retryWindow.missed(want.query); // Hits come in frames that are of one instant.
-        }
-        want.query.answer(want.slot, version, best, fromNanos, this, group);
       }
     }
 
@@ -434,7 +488,9 @@ final class Reads {
       }
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.
       LeaseTerm granted = leased ? connection.leaseTerm() : null;
-      return copies.learn(key, version, value, earlierReads, repliedNanos, source, granted, copy);
+      boolean lent = want.needed() && !want.query.set().holdsValues();
+      return copies.learn(
+          key, version, value, lent, earlierReads, repliedNanos, source, granted, copy);
     }
 
     private void count(Want want, boolean revalidated) {
@@ -452,11 +508,11 @@ final class Reads {
 
     @Override
     void onSlow() {
-      for (Want want : wants) {
+      forEachWant(want -> {
         if (!backup && want.needed()) {
           askSecond(connection, want.query, want.slot);
         }
-      }
+      });
     }
 
     @Override
@@ -468,15 +524,17 @@ final class Reads {
     void onLost(Failure why) {
       if (responsible) {
         resign();
-        wants.forEach(want -> lost(want, why));
+        forEachWant(want -> lost(want, why));
       }
     }
 
     @Override
     boolean abandoned() {
-      for (Want want : wants) {
-        if (want.needed()) {
-          return false;
+      for (Want last : wants) {
+        for (Want want = last; want != null; want = want.sharer) {
+          if (want.needed()) {
+            return false;
+          }
         }
       }
       resign();

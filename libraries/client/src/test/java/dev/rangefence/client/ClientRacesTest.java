@@ -45,12 +45,12 @@ final class ClientRacesTest {
       LeaseTerm term = new LeaseTerm(10, 10);
       Source source = new Source(1, 1);
       AtomicLong committed = Races.shared(new AtomicLong(1));
-      table.learn(KEY, 1, Bytes.EMPTY, 0, 0, source, term, new Copy());
+      table.learn(KEY, 1, Bytes.EMPTY, false, 0, 0, source, term, new Copy());
       Races.run(
           () -> {
             table.recall(KEY.hashCode());
             committed.set(2);
-            table.learn(KEY, 2, Bytes.EMPTY, 0, 0, source, term, new Copy());
+            table.learn(KEY, 2, Bytes.EMPTY, false, 0, 0, source, term, new Copy());
           },
           () -> {
             long atLeast = committed.get();

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -60,6 +63,11 @@ class CopyTableTest {
   }
 
   private static void learn(CopyTable table, Key key, Versioned answer, LeaseTerm granted) {
+    learn(table, key, answer, false, granted);
+  }
+
+  private static void learn(
+      CopyTable table, Key key, Versioned answer, boolean lent, LeaseTerm granted) {
     boolean held = table.find(key) >= 0;
     float earlierReads = held ? 0 : table.countMiss(key.hashCode());
     if (held || table.mayAdmit(answer.length(), earlierReads)) {
@@ -67,6 +75,7 @@ class CopyTableTest {
           key,
           answer.version().value(),
           answer.value(),
+          lent,
           earlierReads,
           0,
           new Source(1, 1),
@@ -178,6 +187,52 @@ class CopyTableTest {
       }
     }
     assertThat(hits).isPositive();
+  }
+
+  private static Versioned large(long version, int bytes) {
+    byte[] value = new byte[bytes];
+    Arrays.fill(value, (byte) version);
+    return new Versioned(Bytes.wrap(value), new Version(version));
+  }
+
+  @Example
+  void aCopyThatKeepsChangingKeepsItsArray() {
+    Set<byte[]> arrays = new HashSet<>();
+    Copy copy = new Copy();
+    for (int version = 1; version < 300; version++) {
+      Versioned latest = large(version, 20_000 + version % 100);
+      learn(table, keys[0], latest, true, null);
+      assertThat(table.toRevalidate(keys[0], table.find(keys[0]), 1, copy)).isTrue();
+      assertThat(copy.view()).isEqualTo(latest.value().asBuffer());
+      if (version > 200) {
+        arrays.add(copy.view().array());
+      }
+    }
+    assertThat(arrays).hasSize(1);
+  }
+
+  @Property(tries = 10)
+  void aValueThatWasOfferedOrKeptOutlastsItsCopy(@ForAll Random random) {
+    CopyTable churned = new CopyTable(Copies.BOTH, 200_000);
+    Map<Long, Payload> offered = new HashMap<>();
+    Map<Long, Bytes> kept = new HashMap<>();
+    Copy copy = new Copy();
+    for (long version = 1; version < 3000; version++) {
+      Key key = keys[random.nextInt(1 + random.nextInt(60))];
+      learn(churned, key, large(version, 4000 + random.nextInt(2000)), version % 9 != 0, null);
+      assertThat(churned.usedBytes()).isLessThanOrEqualTo(200_000);
+      if (version % 10 < 2 && churned.toRevalidate(key, churned.find(key), 1, copy)) {
+        if (version % 10 == 0) {
+          offered.put(version, copy.offer());
+        } else {
+          kept.put(version, copy.keep());
+        }
+      }
+    }
+    assertThat(offered.values()).anyMatch(ReusableValue.class::isInstance);
+    offered.forEach((version, value) -> kept.put(version, ReadSet.onHeap(value)));
+    kept.forEach(
+        (version, value) -> assertThat(value).isEqualTo(large(version, value.length()).value()));
   }
 
   /**

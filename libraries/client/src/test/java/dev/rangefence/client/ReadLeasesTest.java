@@ -211,11 +211,36 @@ class ReadLeasesTest {
   }
 
   private void changeAndRead(int times) {
+    cluster.recall(KEY);
     for (int i = 0; i < times; i++) {
-      cluster.recall(KEY);
       world.runFor(ofMillis(10));
       assertSeesRevocation();
     }
+  }
+
+  @Test
+  void newCopiesGetNoLeaseOnTrustWhileRecallsCostMoreThanLeasesSave() {
+    for (int i = 0; i < 40; i++) {
+      Key key = Key.of("fleeting-" + i);
+      cluster.set(key, "v");
+      read(key);
+      read(key);
+      cluster.recall(key);
+      world.runFor(ofMillis(10));
+    }
+    Key fresh = Key.of("fresh");
+    cluster.heard.clear();
+    for (int i = 0; i < 10; i++) {
+      read(fresh);
+    }
+    assertThat(cluster.heard(Request.Read.class))
+        .hasSize(10)
+        .noneMatch(read -> read.asks().wantsLease(0));
+
+    for (int i = 0; i < 30; i++) {
+      read(fresh);
+    }
+    assertThat(client.getAsync(fresh)).isCompletedWithValue(Versioned.ABSENT);
   }
 
   @Test

@@ -98,6 +98,22 @@ class ReadsTest {
   }
 
   @Test
+  void aCopyThatSeveralReadsWantIsAskedForOnce() {
+    RangefenceClient copying = cluster.client(builder -> builder.copies(Copies.REVALIDATE));
+    world.await(copying.getAsync(X));
+    cluster.set(X, "changed");
+    world.runFor(ofMillis(10));
+    cluster.heard.clear();
+    CompletableFuture<Versioned> first = copying.getAsync(X);
+    CompletableFuture<List<Versioned>> second = copying.getAllAsync(List.of(X, Y, X));
+
+    assertThat(world.await(first)).isEqualTo(cluster.get(X));
+    assertThat(world.await(second)).containsExactly(cluster.get(X), cluster.get(Y), cluster.get(X));
+    assertThat(cluster.heard(Request.Read.class).mapToInt(read -> read.asks().size()).sum())
+        .isEqualTo(2);
+  }
+
+  @Test
   void aReadOfNoKeysCompletes() {
     assertThat(world.await(client.getAllAsync(List.of()))).isEmpty();
   }

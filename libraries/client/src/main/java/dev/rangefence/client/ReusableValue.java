@@ -1,0 +1,39 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.internal.Payload;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A copy's large value, in an array that another value may get once this copy has left the table.
+ * So it is only ever lent. The array is longer than the value, and a reader that is shown it cannot
+ * take it for one that never changes.
+ */
+final class ReusableValue implements Payload {
+  final byte[] array;
+  private final int length;
+
+  /** Requests that offer this version, and will need the value if it is confirmed. On the loop. */
+  int offers;
+
+  ReusableValue(byte[] array, int length) {
+    Invariant.check(array.length > length, "an array that a value fills is never reused");
+    this.array = array;
+    this.length = length;
+  }
+
+  @Override
+  public int length() {
+    return length;
+  }
+
+  ByteBuffer view() {
+    return ByteBuffer.wrap(array).slice(0, length);
+  }
+
+  Bytes copy() {
+    return Bytes.wrap(Arrays.copyOf(array, length));
+  }
+}
