@@ -1,5 +1,6 @@
 package dev.rangefence.cache.memory;
 
+import dev.rangefence.core.internal.Borrower;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -159,7 +160,8 @@ public final class Entry implements Payload.OffHeap {
 
   /** Appends an entry's version, length and value, as an {@link AnswerBatch} has them. */
   public static void writeAnswer(long answerAddress, ByteBuf out) {
-    write(answerAddress, VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH), out);
+    int length = VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH);
+    Borrower.lendOrCopy(answerAddress, length, out, Entry::copy);
   }
 
   /** The value where it lies, read-only. */
@@ -174,10 +176,10 @@ public final class Entry implements Payload.OffHeap {
 
   @Override
   public void writeTo(ByteBuf out) {
-    write(valueAddress(), length(), out);
+    Borrower.lendOrCopy(valueAddress(), length(), out, Entry::copy);
   }
 
-  private static void write(long from, int length, ByteBuf out) {
+  private static void copy(long from, int length, ByteBuf out) {
     if (out.ensureWritable(length).hasMemoryAddress()) {
       int at = out.writerIndex();
       MemorySegment.copy(MEMORY, from, MEMORY, out.memoryAddress() + at, length);
