@@ -1,6 +1,5 @@
 package dev.rangefence.net.internal;
 
-import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.codec.Codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -21,51 +20,23 @@ final class FrameWriter {
     this.channel = channel;
   }
 
-  /**
-   * Appends a frame, or throws and appends nothing.
-   *
-   * @param mayGather whether the batch may leave at once, with large values sent from where they lie
-   */
-  <M> void append(long call, Codec<M> codec, M message, int maxFrameBytes, boolean mayGather) {
-    ByteBuf out = batch == null ? HotBuffer.forWriting(channel.alloc(), expectedBytes) : batch;
-    batch = out;
-    if (!mayGather) {
-      encode(call, codec, message, maxFrameBytes, null);
-      return;
+  /** Appends a frame, or throws and appends nothing. */
+  <M> void append(long call, Codec<M> codec, M message, int maxFrameBytes) {
+    if (batch == null) {
+      batch = HotBuffer.forWriting(channel.alloc(), expectedBytes);
     }
-    GatheringWrite gathering = GatheringWrite.ofLoop();
-    ByteBuf rest;
-    try {
-      gathering.begin(channel, out);
-      encode(call, codec, message, maxFrameBytes, gathering);
-      if (gathering.borrowedBytes() == 0) {
-        return;
-      }
-      rest = gathering.write();
-    } finally {
-      gathering.end();
-    }
-    discard();
-    if (rest != null) {
-      channel.writeAndFlush(rest, channel.voidPromise());
-    }
-  }
-
-  private <M> void encode(long call, Codec<M> codec, M message, int maxFrameBytes, @Nullable GatheringWrite gathering) {
-    ByteBuf out = requireNonNull(batch);
-    int start = out.writerIndex();
+    int start = batch.writerIndex();
     int end = start;
     try {
-      codec.write(message, out.writeInt(0).writeLong(call));
-      int borrowedBytes = gathering == null ? 0 : gathering.borrowedBytes();
-      int length = out.writerIndex() + borrowedBytes - start - FrameReader.HEADER_BYTES;
+      codec.write(message, batch.writeInt(0).writeLong(call));
+      int length = batch.writerIndex() - start - FrameReader.HEADER_BYTES;
       if (length > maxFrameBytes) {
         throw new IllegalArgumentException(
             "a message of " + length + " bytes is past the limit of " + maxFrameBytes);
       }
-      end = out.setInt(start, length).writerIndex();
+      end = batch.setInt(start, length).writerIndex();
     } finally {
-      out.writerIndex(end);
+      batch.writerIndex(end);
     }
   }
 
@@ -93,7 +64,7 @@ final class FrameWriter {
   /** Sends one of the transport's own messages at once. */
   static void sendControl(Channel channel, Control message) {
     FrameWriter writer = new FrameWriter(channel);
-    writer.append(Control.CALL, Control.CODEC, message, Control.MAX_FRAME_BYTES, false);
+    writer.append(Control.CALL, Control.CODEC, message, Control.MAX_FRAME_BYTES);
     writer.flush();
   }
 }

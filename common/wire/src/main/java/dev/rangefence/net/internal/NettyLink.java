@@ -122,10 +122,10 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     if (isOver()) {
       return;
     }
-    writer.append(call, protocol.codec(), message, protocol.maxFrameBytes(), accepted && peer != null);
+    writer.append(call, protocol.codec(), message, protocol.maxFrameBytes());
     if (peer != null && writer.batchedBytes() >= EAGER_FLUSH_BYTES) {
       writer.flush();
-    } else if (peer != null && !flushQueued && writer.batchedBytes() > 0) {
+    } else if (peer != null && !flushQueued) {
       flushQueued = true;
       loop.execute(queuedFlush);
     }

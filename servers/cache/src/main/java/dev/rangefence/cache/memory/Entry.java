@@ -1,6 +1,5 @@
 package dev.rangefence.cache.memory;
 
-import dev.rangefence.core.internal.Borrower;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -160,8 +159,7 @@ public final class Entry implements Payload.OffHeap {
 
   /** Appends an entry's version, length and value, as an {@link AnswerBatch} has them. */
   public static void writeAnswer(long answerAddress, ByteBuf out) {
-    int length = VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH);
-    Borrower.lendOrCopy(answerAddress, length, out, Entry::copy);
+    write(answerAddress, VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH), out);
   }
 
   /** The value where it lies, read-only. */
@@ -176,10 +174,10 @@ public final class Entry implements Payload.OffHeap {
 
   @Override
   public void writeTo(ByteBuf out) {
-    Borrower.lendOrCopy(valueAddress(), length(), out, Entry::copy);
+    write(valueAddress(), length(), out);
   }
 
-  private static void copy(long from, int length, ByteBuf out) {
+  private static void write(long from, int length, ByteBuf out) {
     if (out.ensureWritable(length).hasMemoryAddress()) {
       int at = out.writerIndex();
       MemorySegment.copy(MEMORY, from, MEMORY, out.memoryAddress() + at, length);
