@@ -81,14 +81,12 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
-    shard.writes().batcher().commitSent();
     Futures.whenDone(
         shard.store().write(write),
         shard.loop(),
         (result, _) -> {
           shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
           decide(result);
-          shard.writes().batcher().commitAnswered();
         });
   }
 

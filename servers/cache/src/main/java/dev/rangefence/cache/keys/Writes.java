@@ -27,7 +27,6 @@ final class Writes {
 
   private final Shard shard;
   private final Timeouts timeouts;
-  private final WriteBatcher batcher;
   private final Set<PendingWrite> held = new LinkedHashSet<>();
   private final Set<ClaimedWrite> unsent = new LinkedHashSet<>();
   private final AtomicBoolean retryDue = new AtomicBoolean();
@@ -35,18 +34,9 @@ final class Writes {
   Writes(Shard shard, Loop loop) {
     this.shard = shard;
     this.timeouts = new Timeouts(loop);
-    this.batcher = new WriteBatcher(loop);
-  }
-
-  WriteBatcher batcher() {
-    return batcher;
   }
 
   void accept(Request.Write request, Consumer<Reply> onReply) {
-    batcher.add(() -> start(request, onReply));
-  }
-
-  private void start(Request.Write request, Consumer<Reply> onReply) {
     route(
         new PendingWrite(
             request,
