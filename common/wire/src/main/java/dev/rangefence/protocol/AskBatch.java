@@ -7,6 +7,8 @@ import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A received batch leaves its keys in the frame, from where they go into an {@link AskTable}. It
  * is valid only until the receiver's {@code onMessage} returns, unless it is {@linkplain #keep
- * kept}. Asking it about any one key keeps it.
+ * kept}. Asking it about any one key makes objects of them all.
  *
  * <p>On the wire it is a count, and for each key 16 bits (three flags and the key's length), the
  * version that the client holds if it holds one, and the key.
@@ -67,18 +69,30 @@ public final class AskBatch {
     } else {
       for (int i = 0; i < size; i++) {
         table.add(keys[i], held[i], wantsLease[i]);
+        if (isRetried(i)) {
+          table.markRetried();
+        }
       }
     }
   }
 
-  /** Takes the keys out of the frame, if they are still in it. */
+  /** Copies the keys out of the frame, if they are in one. */
   public void keep() {
     if (frame != null) {
-      unpack();
+      frame = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(frame, frameOffset, frameBytes));
+      frameOffset = 0;
     }
   }
 
+  /** About the size of all the keys. */
+  public int bytes() {
+    return frame == null ? keys().stream().mapToInt(Key::length).sum() : frameBytes;
+  }
+
   private void unpack() {
+    if (frame == null) {
+      return;
+    }
     AskTable table = new AskTable();
     copyTo(table);
     frame = null;
@@ -117,7 +131,7 @@ public final class AskBatch {
   }
 
   public boolean isRetried(int index) {
-    keep();
+    unpack();
     return retried != null && retried.get(index);
   }
 
@@ -126,28 +140,28 @@ public final class AskBatch {
   }
 
   public Key key(int index) {
-    keep();
+    unpack();
     return keys[index];
   }
 
   /** A view of all the keys. */
   public List<Key> keys() {
-    keep();
+    unpack();
     return Arrays.asList(keys).subList(0, size);
   }
 
   public long heldVersion(int index) {
-    keep();
+    unpack();
     return held[index];
   }
 
   public boolean wantsLease(int index) {
-    keep();
+    unpack();
     return wantsLease[index];
   }
 
   private void writeTo(ByteBuf out) {
-    keep();
+    unpack();
     Lengths.write(size, out);
     for (int i = 0; i < size; i++) {
       out.writeShort(

@@ -132,7 +132,11 @@ public final class AskTable {
     return (heads[index] & AskBatch.WANTS_LEASE) != 0;
   }
 
-  boolean isRetried(int index) {
+  void markRetried() {
+    heads[size - 1] |= AskBatch.RETRIED;
+  }
+
+  public boolean isRetried(int index) {
     return (heads[index] & AskBatch.RETRIED) != 0;
   }
 

@@ -102,7 +102,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     }
     LeaderPath leader = search.leader();
     boolean leaderless = leader == null;
-    PendingRequest waiting = queues.stream().flatMap(Deque::stream).findFirst().orElse(null);
+    PendingRequest waiting = firstWaiting();
     searching = leaderless && waiting != null;
     boolean relayed = leader != null && leader.relayed();
     if (searching
@@ -119,6 +119,15 @@ final class GroupChannel implements LeaderSearch.Listener {
     return null;
   }
 
+  private @Nullable PendingRequest firstWaiting() {
+    for (Deque<PendingRequest> queue : queues) {
+      if (!queue.isEmpty()) {
+        return queue.element();
+      }
+    }
+    return null;
+  }
+
   /** Hands back every request that has not been sent, to be routed anew. */
   void handBack() {
     for (Deque<PendingRequest> queue : queues) {
@@ -129,6 +138,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   private static void shedOverdue(Deque<PendingRequest> queue, long now) {
+    if (queue.isEmpty()) {
+      return;
+    }
     Predicate<PendingRequest> tooOld = pending -> pending.isOverdue(now);
     List<PendingRequest> shed = queue.stream().filter(tooOld).toList();
     queue.removeIf(tooOld);

@@ -19,6 +19,7 @@ final class PendingRequest {
   /** Completes with a final answer, or with {@code Shed} or {@code InDoubt} for want of one. */
   final CompletableFuture<Reply> reply = new CompletableFuture<>();
 
+  private final int writeBytes;
   private final long deadlineNanos;
   private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(50));
   private boolean retried;
@@ -26,6 +27,7 @@ final class PendingRequest {
   PendingRequest(long position, Request request, long nowNanos) {
     this.position = position;
     this.request = request;
+    this.writeBytes = request instanceof Apply(Write write) ? write.cost() : 0;
     this.deadlineNanos = nowNanos + PATIENCE_NANOS;
   }
 
@@ -35,7 +37,7 @@ final class PendingRequest {
 
   /** Nothing unless it is a write. */
   int writeBytes() {
-    return request instanceof Apply(Write write) ? write.cost() : 0;
+    return writeBytes;
   }
 
   boolean isRead() {

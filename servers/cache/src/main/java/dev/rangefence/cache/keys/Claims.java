@@ -4,6 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -154,10 +155,19 @@ final class Claims {
     }
 
     private void standInLines() {
-      changed = toChange.stream().map(this::at).toList();
-      keptKeys =
-          toKeep.stream().filter(key -> !toChange.contains(key)).distinct().map(this::at).toList();
-      keptPrefixes = prefixesToKeep.stream().distinct().toList();
+      changed = new ArrayList<>(toChange.size());
+      toChange.forEach(key -> changed.add(at(key)));
+      if (!toKeep.isEmpty()) {
+        keptKeys =
+            toKeep.stream()
+                .filter(key -> !toChange.contains(key))
+                .distinct()
+                .map(this::at)
+                .toList();
+      }
+      if (!prefixesToKeep.isEmpty()) {
+        keptPrefixes = prefixesToKeep.stream().distinct().toList();
+      }
       watchers = new LinkedHashSet<>();
       changed.forEach(key -> changers.add(key, this));
       keptKeys.forEach(key -> keyKeepers.add(key, this));

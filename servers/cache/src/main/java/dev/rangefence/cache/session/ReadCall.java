@@ -107,7 +107,7 @@ final class ReadCall {
         awaitingRoom = true;
         session.awaitRoom(this);
       } else {
-        dispatch((BitSet) toLookUp.clone(), false);
+        dispatch(table(), (BitSet) toLookUp.clone(), false);
         toLookUp.clear();
       }
     }
@@ -124,21 +124,23 @@ final class ReadCall {
   private boolean mayWait() {
     if (heldBytes == 0) {
       asks.keep();
-      long bytes = 0;
-      for (int i = 0; i < asks.size(); i++) {
-        bytes += asks.key(i).length() + OVERHEAD_BYTES_PER_KEY;
-      }
+      long bytes = asks.bytes() + (long) OVERHEAD_BYTES_PER_KEY * asks.size();
       heldBytes = session.shards().waitingRequests().tryTake(bytes) ? bytes : 0;
     }
     return heldBytes > 0;
   }
 
+  /** The keys, until this thread turns to another read. */
+  private AskTable table() {
+    AskTable keys = SCRATCH.get().keys();
+    asks.copyTo(keys);
+    return keys;
+  }
+
   private void sendFrame() {
     int frameBytes = link.hasRoomFor(FRAME_BYTES) ? FRAME_BYTES : SCARCE_FRAME_BYTES;
-    Scratch scratch = SCRATCH.get();
-    AskTable keys = scratch.keys();
-    AnswerBatch answers = scratch.answers().clear();
-    asks.copyTo(keys);
+    AskTable keys = table();
+    AnswerBatch answers = SCRATCH.get().answers().clear();
     for (; nextSample < keys.size(); nextSample += SAMPLE_ONE_IN) {
       shared.samples().record(keys.copyKey(nextSample), SAMPLE_ONE_IN);
     }
@@ -181,7 +183,7 @@ final class ReadCall {
       }
     }
     if (!misses.isEmpty()) {
-      dispatch(misses, mayWait());
+      dispatch(keys, misses, mayWait());
     }
   }
 
@@ -220,21 +222,23 @@ final class ReadCall {
     return granted;
   }
 
-  private void dispatch(BitSet misses, boolean mayWait) {
+  private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
     boolean gateClosed = session.shards().gate().isClosed();
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
-      Key key = asks.key(index);
+      Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
-      } else if (!mayWait || (gateClosed && !asks.isRetried(index))) {
+      } else if (!mayWait || (gateClosed && !keys.isRetried(index))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
       } else {
         missesOut++;
-        session.shards().read(key, new Miss(index));
+        session
+            .shards()
+            .read(key, new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
       }
     }
     if (refusals.size() > 0) {
@@ -262,15 +266,21 @@ final class ReadCall {
   /** A key of this read that was not a hit. */
   final class Miss implements Reader {
     private final int index;
+    private final Key key;
+    private final long heldVersion;
+    private final boolean wantsLease;
     private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
-    Miss(int index) {
+    Miss(int index, Key key, long heldVersion, boolean wantsLease) {
       this.index = index;
+      this.key = key;
+      this.heldVersion = heldVersion;
+      this.wantsLease = wantsLease;
     }
 
     @Override
     public Version held() {
-      return new Version(asks.heldVersion(index));
+      return new Version(heldVersion);
     }
 
     @Override
@@ -293,7 +303,7 @@ final class ReadCall {
     }
 
     Key key() {
-      return asks.key(index);
+      return key;
     }
 
     Reply.Asker asker() {
@@ -315,9 +325,9 @@ final class ReadCall {
       AnswerBatch one = new AnswerBatch(1);
       try (Hits hits = shared.hits()) {
         long version = stored.version().value();
-        boolean leased = asks.wantsLease(index) && grantLease(alone(), 0, version, hits);
+        boolean leased = wantsLease && grantLease(alone(), 0, version, hits);
         if (!answerWithNoValue(
-            one, index, asks.heldVersion(index), version, value.length(), leased, ageNanos)) {
+            one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }
         send(one, false, hits.leaseNanosLeft(), trace());
