@@ -145,7 +145,7 @@ class SecurityIT {
     return new Caller<>(network, StorageMessage.PROTOCOL, CLUSTER.access().loop())
         .call(
             CLUSTER.node("storage-1").address(),
-            new StorageMessage.ToGroup(1, new StorageMessage.Read(KEY)),
+            new StorageMessage.ToGroup(1, new StorageMessage.Read(KEY, false)),
             PATIENCE);
   }
 

@@ -32,6 +32,11 @@ public interface Store extends AutoCloseable {
   /** Reads a state that was current at some moment after this call (G8). */
   CompletableFuture<Stored> read(Key key);
 
+  /** Like {@link #read}, on the terms of {@link #stampsByLease}. */
+  default CompletableFuture<Stored> readByLease(Key key) {
+    return read(key);
+  }
+
   /**
    * Like {@link #read} for 1 to 1,024 keys at one position, in the order given and all as of one
    * instant.

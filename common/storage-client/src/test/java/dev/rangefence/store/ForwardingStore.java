@@ -31,6 +31,11 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public CompletableFuture<Stored> readByLease(Key key) {
+    return real.readByLease(key);
+  }
+
+  @Override
   public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
     return real.stampsByLease(keys);
   }

@@ -64,6 +64,11 @@ final class GatedStores implements Store.Opener {
       }
 
       @Override
+      public CompletableFuture<Stored> readByLease(Key key) {
+        return read(key);
+      }
+
+      @Override
       public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
         return stamps(keys);
       }

@@ -89,8 +89,17 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<Stored> read(Key key) {
+    return read(new Read(key, false));
+  }
+
+  @Override
+  public CompletableFuture<Stored> readByLease(Key key) {
+    return read(new Read(key, true));
+  }
+
+  private CompletableFuture<Stored> read(Read request) {
     return router
-        .send(key.position(), new Read(key))
+        .send(request.key().position(), request)
         .thenApply(reply -> expect(Found.class, reply).stored());
   }
 

@@ -72,8 +72,11 @@ public sealed interface StorageMessage {
   @Tag(0)
   record WhoLeads(long promisedTerm) implements Request {}
 
+  /**
+   * @param byLease as for {@link ReadVersions}
+   */
   @Tag(1)
-  record Read(Key key) implements Request {}
+  record Read(Key key, boolean byLease) implements Request {}
 
   /**
    * @param byLease whether the leader may answer on its lease, with no quorum (G14)

@@ -44,7 +44,7 @@ final class GroupChannelTest implements GroupChannel.Listener {
             new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
             new Witness(),
             this);
-    PendingRequest read = pending(new Read(KEY));
+    PendingRequest read = pending(new Read(KEY, false));
     PendingRequest write = pending(new Apply(Write.of(KEY, Version.of(new Token(1), 1), null)));
     cache.run(() -> {
       channel.suggest(List.of(node.address()));

@@ -5,11 +5,12 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +44,7 @@ final class ReadBudget {
   private record Queued(Key key, Read read, long sinceNanos) {}
 
   private final Loop loop;
-  private final Store store;
+  private final Function<Key, CompletableFuture<Stored>> storage;
   private final MissGate gate;
   private final Counters counters;
   private final LongConsumer onStorageFailure;
@@ -52,13 +53,13 @@ final class ReadBudget {
 
   ReadBudget(
       Loop loop,
-      Store store,
+      Function<Key, CompletableFuture<Stored>> storage,
       int places,
       MissGate gate,
       Counters counters,
       LongConsumer onStorageFailure) {
     this.loop = loop;
-    this.store = store;
+    this.storage = storage;
     this.freePlaces = places;
     this.gate = gate;
     this.counters = counters;
@@ -110,7 +111,7 @@ final class ReadBudget {
       counters.add(Count.STORAGE_READS);
       stall = loop.schedule(STALLED_NANOS, this::leavePlace);
       read.sending();
-      Futures.whenDone(store.read(key), loop, this::finish);
+      Futures.whenDone(storage.apply(key), loop, this::finish);
     }
 
     private void finish(@Nullable Stored stored, @Nullable Throwable failure) {

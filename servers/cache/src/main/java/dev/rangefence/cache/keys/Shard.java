@@ -15,6 +15,8 @@ import dev.rangefence.store.Stored;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,16 +66,18 @@ final class Shard {
     this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
     this.sightings = new Sightings(loop.clock());
-    this.fills = budget(CONCURRENT_FILLS, missGate);
-    this.backupReads = new BackupReads(this, budget(CONCURRENT_BACKUP_READS, missGate));
+    this.fills = budget(store::readByLease, CONCURRENT_FILLS, missGate);
+    this.backupReads =
+        new BackupReads(this, budget(store::read, CONCURRENT_BACKUP_READS, missGate));
     this.overlaps = new Overlaps(this);
     this.misses = new StalledMisses(loop, shared.ownership());
     this.listings = new Listings(this, listingMemory);
   }
 
-  private ReadBudget budget(int places, MissGate gate) {
+  private ReadBudget budget(
+      Function<Key, CompletableFuture<Stored>> storage, int places, MissGate gate) {
     return new ReadBudget(
-        loop, store, places, gate, shared.counters(), shared.ownership()::storageFailed);
+        loop, storage, places, gate, shared.counters(), shared.ownership()::storageFailed);
   }
 
   void read(Key key, Reader reader) {

@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A leader's reads (G8). Each waits for a barrier that began after it arrived, and only then looks
  * for its tablet. A replica that is deposed or still recovering fails the barrier, so it can never
- * report a key absent that it merely has not heard of. A question about versions may let the
- * leader's lease stand in for the barrier (G14).
+ * report a key absent that it merely has not heard of. An owner's question may let the leader's
+ * lease stand in for the barrier (G14).
  */
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
@@ -78,7 +78,10 @@ final class QuorumReads {
 
   CompletableFuture<Reply> read(Read read) {
     return admit(
-        List.of(read.key().position()), () -> records -> new Found(records.read(read.key())));
+        List.of(read.key().position()),
+        false,
+        read.byLease(),
+        () -> records -> new Found(records.read(read.key())));
   }
 
   CompletableFuture<Reply> versions(ReadVersions read) {
@@ -185,7 +188,9 @@ final class QuorumReads {
     openKeys += positions.size();
     if (byLease && term.replica.leadsByLease()) {
       answerOrQueue(open);
-      startChunks();
+      if (!confirmed.isEmpty()) {
+        term.loop.execute(this::startChunks); // Reads that arrive together then share a thread.
+      }
     } else {
       if (arrived.isEmpty()) {
         term.loop.execute(this::confirm);
