@@ -13,6 +13,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.time.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -25,14 +26,16 @@ final class BlockingLoadClient implements LoadClient {
   private static final int POOL_THREADS = 256;
 
   private final RangefenceClient client;
+  private final Loop loop;
   private final Traffic traffic;
   private final Caller caller;
   private final int threads;
   private List<Query> due = new ArrayList<>();
   private int dueKeys;
 
-  BlockingLoadClient(RangefenceClient client, Traffic traffic, Caller caller, int clients) {
+  BlockingLoadClient(RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
     this.client = client;
+    this.loop = loop;
     this.traffic = traffic;
     this.caller = caller;
     this.threads = Math.max(1, POOL_THREADS / clients);
@@ -42,6 +45,8 @@ final class BlockingLoadClient implements LoadClient {
   public void drive(Pacer pacer) {
     if (caller == Caller.BLOCKING) {
       PreciseSleep.drive(pacer, threads);
+    } else if (caller == Caller.VIRTUAL) {
+      RangefenceLoadClient.drive(pacer, loop); // As a server's I/O thread starts each request's.
     } else {
       LoadClient.super.drive(pacer);
     }

@@ -54,7 +54,7 @@ final class RangefenceDriver implements Driver {
     clients.add(client);
     return setup.caller() == Caller.ON_LOOP
         ? new RangefenceLoadClient(client, loop, traffic)
-        : new BlockingLoadClient(client, traffic, setup.caller(), setup.traffic().clients());
+        : new BlockingLoadClient(client, loop, traffic, setup.caller(), setup.traffic().clients());
   }
 
   /** Many generators that start on one machine are slower than one read's timeout. */

@@ -95,17 +95,21 @@ final class RangefenceLoadClient implements LoadClient {
 
   @Override
   public void drive(Pacer pacer) {
+    drive(pacer, loop);
+  }
+
+  static void drive(Pacer pacer, Loop loop) {
     loop.execute(() -> {
       PreciseSleep.enable();
-      takeTurn(pacer);
+      takeTurn(pacer, loop);
     });
   }
 
   /** Always by a timer, even when more is due at once, so that the loop reads replies between. */
-  private void takeTurn(Pacer pacer) {
+  private static void takeTurn(Pacer pacer, Loop loop) {
     long nanos = pacer.turn();
     if (nanos != Pacer.DONE) {
-      loop.schedule(nanos, () -> takeTurn(pacer));
+      loop.schedule(nanos, () -> takeTurn(pacer, loop));
     }
   }
 
