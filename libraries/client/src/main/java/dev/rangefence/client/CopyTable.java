@@ -35,6 +35,9 @@ final class CopyTable {
   /** A key must be clearly better than a copy to replace it, since the change has its own cost. */
   private static final float MARGIN = 1.25f;
 
+  /** So many of a key's earlier reads may be luck, or another key's in the sketch. */
+  private static final float CHANCE_READS = 1;
+
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
@@ -263,7 +266,8 @@ final class CopyTable {
     if (look) {
       minReads *= MIN_READS_DECAY;
     }
-    return earlierReads >= minReads && (look || worth(earlierReads, sizeBytes) > MARGIN * bar);
+    return earlierReads >= minReads
+        && (look || worth(earlierReads - CHANCE_READS, sizeBytes) > MARGIN * bar);
   }
 
   /**
@@ -314,7 +318,8 @@ final class CopyTable {
   private int admit(
       Key key, long version, Payload value, boolean lent, float earlier, long arrivedNanos) {
     int sizeBytes = CopyShard.sizeBytes(key.length(), value.length());
-    if (!makeRoom(key, sizeBytes, worth(earlier, sizeBytes) / MARGIN)) {
+    if (!makeRoom(
+        key, sizeBytes, worth(earlier - CHANCE_READS * popularity.unit(), sizeBytes) / MARGIN)) {
       return CopySlots.NONE;
     }
     // The mean starts just high enough for a new copy to be leased.

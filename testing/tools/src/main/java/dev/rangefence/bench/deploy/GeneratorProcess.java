@@ -42,6 +42,10 @@ public final class GeneratorProcess implements AutoCloseable {
       String collector = library == Library.RANGEFENCE ? "-XX:+UseG1GC" : "-XX:+UseParallelGC";
       words.addAll(List.of("-XX:-UseZGC", collector, "-XX:+UseTransparentHugePages"));
     }
+    if (library == Library.RANGEFENCE) {
+      // By default G1 would move each new large copy fifteen times, with all threads stopped.
+      words.add("-XX:MaxTenuringThreshold=1");
+    }
     words.addAll(jvmOptions);
     words.add(GeneratorMain.class.getName());
     ProcessBuilder builder = JavaCommand.of("tool", words).redirectError(Redirect.INHERIT);

@@ -33,7 +33,8 @@ final class BlockingLoadClient implements LoadClient {
   private List<Query> due = new ArrayList<>();
   private int dueKeys;
 
-  BlockingLoadClient(RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
+  BlockingLoadClient(
+      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
     this.client = client;
     this.loop = loop;
     this.traffic = traffic;
