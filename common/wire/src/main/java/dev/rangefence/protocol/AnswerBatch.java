@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  * lapse.
  *
  * <p>On the wire it is a count, and for each answer 16 bits (kind, lease and index) and then either
- * a refusal with its cause, or the age in microseconds. A value follows as version, length and
- * bytes. Those three have fixed widths and don't depend on who asks, so that a server can store
- * them ready to send.
+ * a refusal with its cause (and for {@link Refusal#LARGE} the length), or the age in microseconds.
+ * A value follows as version, length and bytes. Those three have fixed widths and don't depend on
+ * who asks, so that a server can store them ready to send.
  */
 public final class AnswerBatch {
   public static final Codec<AnswerBatch> CODEC =
@@ -127,6 +127,16 @@ public final class AnswerBatch {
     return add(head(Kind.DECLINED, false, index), why.ordinal(), 0, 0).attach(Bytes.utf8(cause));
   }
 
+  /** Declines a value as {@link Refusal#LARGE}. */
+  public AnswerBatch large(int index, int length) {
+    return declined(index, Refusal.LARGE).withLength(length);
+  }
+
+  private AnswerBatch withLength(int length) {
+    rows[(size - 1) * ROW + PLACE] = length;
+    return this;
+  }
+
   @SuppressWarnings("EnumOrdinal") // The ordinal is the form on the wire.
   private static int head(Kind kind, boolean leased, int index) {
     return (kind.ordinal() << KIND_SHIFT) | (leased ? LEASED : 0) | (index & INDEX);
@@ -187,6 +197,11 @@ public final class AnswerBatch {
     return REFUSALS[low(row, HEAD)];
   }
 
+  /** The length of a value that was declined as {@link Refusal#LARGE}, and otherwise 0. */
+  public int largeLength(int row) {
+    return kind(row) == Kind.DECLINED ? low(row, PLACE) : 0;
+  }
+
   /** For {@link Kind#DECLINED}. */
   public String cause(int row) {
     return ((Bytes) attached[row]).toUtf8();
@@ -213,6 +228,9 @@ public final class AnswerBatch {
       if (kind == Kind.DECLINED) {
         REFUSAL.write(refusal(row), out);
         CAUSE.write(cause(row), out);
+        if (refusal(row) == Refusal.LARGE) {
+          out.writeInt(largeLength(row));
+        }
       } else {
         out.writeInt(low(row, HEAD));
       }
@@ -233,10 +251,20 @@ public final class AnswerBatch {
       switch (KINDS[head >>> KIND_SHIFT]) {
         case FOUND -> answers.readFound(head, in);
         case UNCHANGED, ABSENT -> answers.add(head, in.readInt(), 0, 0);
-        case DECLINED -> answers.declined(head & INDEX, REFUSAL.read(in), CAUSE.read(in));
+        case DECLINED -> answers.readDeclined(head & INDEX, in);
       }
     }
     return answers;
+  }
+
+  private void readDeclined(int index, ByteBuf in) {
+    Refusal why = REFUSAL.read(in);
+    declined(index, why, CAUSE.read(in));
+    int length = why == Refusal.LARGE ? in.readInt() : 0;
+    if (length < 0 || length > Limits.MAX_VALUE_BYTES) {
+      throw new MalformedException("a large value of " + length + " bytes");
+    }
+    withLength(length);
   }
 
   private void readFound(int head, ByteBuf in) {

@@ -84,7 +84,8 @@ final class ReadCodecsTest {
             .unchanged(index, leased, ageNanos)
             .found(index, leased, ageNanos, version, Bytes.wrap(value))
             .absent(index, leased, ageNanos)
-            .declined(index, why, "a cause");
+            .declined(index, why, "a cause")
+            .large(index, Limits.MAX_VALUE_BYTES);
 
     AnswerBatch got =
         ((Reply.Answers)
@@ -92,7 +93,7 @@ final class ReadCodecsTest {
             .answers();
 
     assertThat(IntStream.range(0, got.size()).mapToObj(got::kind))
-        .containsExactly(Kind.UNCHANGED, Kind.FOUND, Kind.ABSENT, Kind.DECLINED);
+        .containsExactly(Kind.UNCHANGED, Kind.FOUND, Kind.ABSENT, Kind.DECLINED, Kind.DECLINED);
     for (int row = 0; row < 3; row++) {
       assertThat(got.index(row)).isEqualTo(index);
       assertThat(got.leased(row)).isEqualTo(leased);
@@ -104,6 +105,8 @@ final class ReadCodecsTest {
     assertThat(got.index(3)).isEqualTo(index);
     assertThat(got.refusal(3)).isEqualTo(why);
     assertThat(got.cause(3)).isEqualTo("a cause");
+    assertThat(IntStream.range(0, got.size()).map(got::largeLength))
+        .containsExactly(0, 0, 0, 0, Limits.MAX_VALUE_BYTES);
   }
 
   @Example

@@ -12,4 +12,10 @@ package dev.rangefence.client;
 public interface ProvisionalReader extends ValueReader {
   /** The key at {@code index} has changed. Forget its answer; the next call gives another. */
   void withdrawn(int index);
+
+  /**
+   * A value of 1 MiB or more is about to be fetched for the key at {@code index}. Throw to end the
+   * read instead. This is only advice: the value may change meanwhile, or come unannounced.
+   */
+  default void coming(int index, int length) {}
 }

@@ -186,6 +186,15 @@ final class Query<T> extends Operation<T> {
     }
   }
 
+  /** Takes the length of a large value that it {@link #needs}, which has not been asked for yet. */
+  void announce(int slot, int length) {
+    try {
+      set.announce(slot, length);
+    } catch (RuntimeException | Error thrown) {
+      failWith(thrown);
+    }
+  }
+
   /** Takes a page that it {@link #needs}. */
   void answer(int slot, Reply.Listed page, long fromNanos, Call call) {
     answered(slot, set.record(slot, page, fromNanos, call.sentNanos), call);

@@ -118,6 +118,12 @@ final class ReadSet {
     return keys.length - 1;
   }
 
+  void announce(int slot, int length) {
+    if (provisional != null) {
+      provisional.coming(slot, length);
+    }
+  }
+
   boolean hasPages() {
     return !pages.isEmpty();
   }

@@ -225,9 +225,7 @@ final class Reads {
   void declined(
       Want want, Connection server, boolean backup, long mapEpoch, Refusal why, String cause) {
     Failure failure = Failure.of(server.address(), why).causedBy(cause);
-    if (why != Refusal.LARGE) {
-      want.query.obstacle = failure;
-    }
+    want.query.obstacle = failure;
     switch (why) {
       case WRONG_OWNER -> {
         counters.redirects.increment();
@@ -240,22 +238,19 @@ final class Reads {
         retries.backOff(
             want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
       }
-      case LARGE -> {
-        largeValues.add(server, want);
-        askForLarge(server);
-      }
-      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED -> want.query.fail(failure);
+      case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE -> want.query.fail(failure);
     }
   }
 
   /** Asks for as many of the large values that wait for this server as may be on their way. */
   private void askForLarge(Connection server) {
-    for (Want want = largeValues.next(server); want != null; want = largeValues.next(server)) {
+    for (var next = largeValues.next(server); next != null; next = largeValues.next(server)) {
+      Want want = next.want();
       Key key = want.needed() ? want.query.set().key(want.slot) : null;
       if (key != null && server.equals(router.owner(key))) {
-        largeValues.started(server);
+        largeValues.started(server, next.length());
         ReadCall call = sendSoon(new ReadCall(server, false, router.epoch()));
-        call.forLarge = true;
+        call.largeLength = next.length();
         call.add(want.query, want.slot, key, want.refusals);
       } else if (key != null) {
         route(want.query, want.slot, want.refusals, false);
@@ -308,8 +303,10 @@ final class Reads {
     private final AskBatch asks;
     private Source source = Source.UNSENT;
     private int answered;
-    private boolean forLarge;
     private int sharers;
+
+    /** If it asks for one large value in its turn, how long that was said to be. */
+    private int largeLength;
 
     /** False once other attempts have taken over. It may still answer, but retries nothing. */
     private boolean responsible = true;
@@ -370,7 +367,7 @@ final class Reads {
 
     @Override
     boolean full() {
-      return forLarge || wants.size() >= connection.window().keysPerRequest();
+      return largeLength > 0 || wants.size() >= connection.window().keysPerRequest();
     }
 
     private void stopGrowing() {
@@ -385,8 +382,9 @@ final class Reads {
       expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
       secondReads.askedOwner(backup ? 0 : wants.size());
       source = new Source(connection.number(), router.opened());
-      // A backup would have to read a declined value from storage again.
-      return new Request.Read(mapEpoch, backup, !backup && !forLarge, asks);
+      // A backup that stands in would have to read a declined value from storage again.
+      boolean smallOnly = backup ? !responsible : largeLength == 0;
+      return new Request.Read(mapEpoch, backup, smallOnly, asks);
     }
 
     @Override
@@ -441,16 +439,18 @@ final class Reads {
       int index = answers.index(row);
       Want want = wants.get(index);
       Payload value = answers.value(row);
-      if (forLarge) {
-        largeValues.arrived(value.length());
-      } else {
+      if (largeLength == 0) {
         connection.window().answered(value.length());
       }
       counters.valueBytesReceived.add(value.length());
       Copy.endOffer(want.held);
       if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
         for (Want each = want; each != null; each = each.sharer) {
-          onDeclined(each, answers.refusal(row), answers.cause(row));
+          if (answers.largeLength(row) > 0) {
+            awaitTurn(each, answers.largeLength(row));
+          } else {
+            onDeclined(each, answers.refusal(row), answers.cause(row));
+          }
         }
         return;
       }
@@ -500,6 +500,14 @@ final class Reads {
       }
     }
 
+    private void awaitTurn(Want want, int length) {
+      if (responsible && want.needed()) {
+        want.query.announce(want.slot, length);
+        largeValues.add(connection, want, length);
+        askForLarge(connection);
+      }
+    }
+
     private void onDeclined(Want want, Refusal why, String cause) {
       if (responsible && want.needed()) {
         declined(want, connection, backup, mapEpoch, why, cause);
@@ -509,7 +517,7 @@ final class Reads {
     @Override
     void onSlow() {
       forEachWant(want -> {
-        if (!backup && want.needed()) {
+        if (!backup && largeLength == 0 && want.needed()) {
           askSecond(connection, want.query, want.slot);
         }
       });
@@ -546,10 +554,10 @@ final class Reads {
       if (responsible && backup) {
         keysAtBackups -= wants.size();
       }
-      boolean heldAPlace = responsible && forLarge;
+      boolean heldAPlace = responsible && largeLength > 0;
       responsible = false;
       if (heldAPlace) {
-        largeValues.ended(connection);
+        largeValues.ended(connection, largeLength);
         loop.execute(() -> askForLarge(connection)); // The connection may be going over its calls.
       }
     }

@@ -195,7 +195,7 @@ final class FakeCluster {
       } else if (read.smallOnly()
           && version != read.asks().heldVersion(index)
           && get(key).length() >= Request.Read.LARGE_BYTES) {
-        return one.declined(index, Refusal.LARGE);
+        return one.large(index, get(key).length());
       }
       return version == read.asks().heldVersion(index)
           ? one.unchanged(index, lease, ageNanos)

@@ -79,6 +79,33 @@ class ReadsTest {
   }
 
   @Test
+  void aReaderThatHearsOfALargeValueCanEndTheReadBeforeItIsFetched() {
+    ProvisionalReader reader =
+        new ProvisionalReader() {
+          @Override
+          public void coming(int index, int length) {
+            throw new IllegalStateException("no room for " + length);
+          }
+
+          @Override
+          public void withdrawn(int index) {}
+
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {}
+
+          @Override
+          public void missing(int index) {}
+        };
+
+    Throwable failure =
+        world.await(client.readInPlace(largeValues(3), reader).handle((found, thrown) -> thrown));
+    world.runFor(ofMillis(100));
+
+    assertThat(failure).hasMessage("no room for " + Request.Read.LARGE_BYTES);
+    assertThat(largeValuesAskedFor()).isZero();
+  }
+
+  @Test
   void largeValuesThatWaitForTheirTurnOutliveTheirOwner() {
     List<Key> keys = largeValues(10);
     CompletableFuture<List<Versioned>> large = client.getAllAsync(keys);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Causes;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -133,8 +134,7 @@ final class KeyReads {
       if (!read.showsValues()) {
         return;
       }
-      sizes[index] = value.remaining() + Resp.FRAMING_BYTES;
-      neededBytes += sizes[index];
+      need(index, value.remaining());
       if (!lacksRoom && hold(neededBytes)) {
         values[index] = keep(value);
       } else if (!memory.couldEverTake(neededBytes)) {
@@ -145,6 +145,24 @@ final class KeyReads {
       }
     }
 
+    private void need(int index, int length) {
+      neededBytes += length + Resp.FRAMING_BYTES - sizes[index];
+      sizes[index] = length + Resp.FRAMING_BYTES;
+    }
+
+    @Override
+    public void coming(int index, int length) {
+      context.largeReads().note(read.keys().get(index), length);
+      if (read.showsValues()) {
+        need(index, length);
+        if (lacksRoom || !hold(neededBytes)) {
+          lacksRoom = true;
+          throw new BadCommand(NO_ROOM); // Ends the read before it fetches what it would drop.
+        }
+      }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // It is used only if the value is all of it.
     private Resp keep(ByteBuffer value) {
       int length = value.remaining();
       if (value.hasArray() && value.array().length == length && length < Replies.BATCH_BYTES) {
@@ -199,7 +217,11 @@ final class KeyReads {
     private boolean onEnd(@Nullable Throwable failure) {
       if (failure != null) {
         dropValues();
-        return finish(Failures.ofRead(failure));
+        boolean mayWait =
+            Causes.unwrap(failure) instanceof BadCommand && memory.couldEverTake(neededBytes);
+        if (!mayWait) {
+          return finish(Failures.ofRead(failure));
+        }
       }
       lastReplyBytes = neededBytes;
       if (!lacksRoom) {

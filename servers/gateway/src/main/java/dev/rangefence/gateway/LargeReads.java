@@ -2,6 +2,7 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.protocol.Request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * memory first, and fetches nothing only to drop it.
  */
 final class LargeReads {
-  static final int LARGE_BYTES = 1 << 20;
+  static final int LARGE_BYTES = Request.Read.LARGE_BYTES;
 
   private static final int MAX_KEYS = 1024;
 

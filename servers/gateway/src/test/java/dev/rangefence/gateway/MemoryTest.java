@@ -104,6 +104,22 @@ class MemoryTest {
   }
 
   @Test
+  void aReadThatHearsOfALargeValueWaitsForItsMemoryBeforeItFetches() {
+    MemoryPool.Account hoard = pool.newAccount();
+    hoard.take(LIMIT_BYTES - (1 << 19));
+    Rig rig = connect();
+
+    assertThat(rig.ask("MGET usual large")).isEmpty();
+    pass(200);
+    assertThat(rig.client.largeValuesFetched).isZero();
+    hoard.release(LIMIT_BYTES - (1 << 19));
+    pass(40);
+    assertThat(rig.replies()).startsWith("*2|$50000|").contains(LARGE);
+    assertThat(rig.client.largeValuesFetched).isOne();
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
   void aReadKnownNotToFitFetchesNothingUntilItsSizesAreForgotten() {
     Rig rig = connect();
     rig.ask("GET large");

@@ -8,8 +8,10 @@ import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
+import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Snapshot;
+import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
@@ -34,11 +36,30 @@ final class ScriptedClient implements RangefenceClient {
   final Map<Key, WriteOutcome> failing = new HashMap<>();
   final List<Held> held = new ArrayList<>();
   boolean holding;
+  int largeValuesFetched;
   private long lastVersion = 1L << 60;
 
   @Override
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
     return run(timeout, () -> keys.stream().map(this::find).toList());
+  }
+
+  /** Announces large values first, as the real client does. */
+  @Override
+  public CompletableFuture<Integer> readInPlace(
+      List<Key> keys, ValueReader reader, Duration timeout) {
+    for (int index = 0; index < keys.size(); index++) {
+      int length = find(keys.get(index)).length();
+      if (length >= LargeReads.LARGE_BYTES) {
+        try {
+          ((ProvisionalReader) reader).coming(index, length);
+        } catch (RuntimeException thrown) {
+          return CompletableFuture.failedFuture(thrown);
+        }
+        largeValuesFetched++;
+      }
+    }
+    return RangefenceClient.super.readInPlace(keys, reader, timeout);
   }
 
   @Override

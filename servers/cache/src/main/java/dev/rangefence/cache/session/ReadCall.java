@@ -202,7 +202,7 @@ final class ReadCall {
       unchanged++;
       answers.unchanged(index, leased, ageNanos);
     } else if (length >= Request.Read.LARGE_BYTES && request.smallOnly()) {
-      answers.declined(index, Refusal.LARGE);
+      answers.large(index, length);
     } else if (!link.hasRoomFor(length)) {
       shared.counters().add(Count.SHED);
       answers.declined(index, Refusal.OVERLOADED);
