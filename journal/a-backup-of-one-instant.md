@@ -41,6 +41,33 @@ With 150,000 objects, 3.0 GB, and no limit on speed, a first backup took 2.9 to 
 With the cluster, the load and the backup on the same 8 cores, a backup at full speed took query p99 from 1.4 to 5.8 ms. Hence the limit of 64 MiB a second
 for each group, with which it took 16 s, and p99 went from 1.35 to 2.8 ms. Each is one run.
 
+## At 40 GB
+
+Two million objects, on the 21 machines of [the zone runs](zones.md#losing-one), with 30 GB of cache. Three generators offered 4,500 queries a second,
+with 500 moves a minute, and `backup` ran with its defaults on a machine of eight cores, which it kept a quarter busy. No machine had a disk of 40 GB,
+so links spread the folder over two disks and memory, which flatters the backup's writing and the restore's reading.
+
+| The load reads | Backup | Writes waited | Query p99 without, ms | During, ms |
+|---|---|---|---|---|
+| All objects, and 15% miss | 110 s | 46 ms | 26 to 36 | 20 to 37 |
+| 30,000 objects, all hits | 87 s | 33 ms | 8 to 12 | 9 to 27, and once 59 to 88 |
+| The same, on a new cluster, twice | 111 and 119 s | 118 and 41 ms | 11 to 38 | 7 to 39 |
+
+Each p99 is of 30 s at one generator. The second row misses the aim of at most double. Its worst step had one stall of 0.65 s, at the backup's very end,
+in which cache servers and storage nodes alike answered scrapes late. Cache servers take no part in a backup, so we suspect the machines, but did not prove it.
+The third row was run to find out, and shows as much spread with no backup. These machines are too noisy to tell a factor of two in one step; the medians do not rise.
+
+Four writers counted through rings of 50 keys meanwhile, each write after the last one's acknowledgement. The first backup and the incremental one held
+50 consecutive numbers of every ring, and the longest such write during the first took 248 ms.
+
+The incremental backup took 2.8 s for 575 MB. Its restore into a new cluster took 198 s, of which 6 s were the check. A fresh backup of that cluster
+had the same digest over all keys and values.
+
+## Who remembers the last backup
+
+At first each storage node did, in memory, for a metric. `status` could then not show an old backup, and a rolling restart forgot it.
+Now the command tells placement, whose log keeps it.
+
 ## Restoring
 
 It writes through the cache like any client, so it works on both stores, and needs no rule of its own. Loading files into storage would be faster,

@@ -17,3 +17,26 @@ Placement spread replicas by count alone, so two copies of a group could share a
 Rendezvous hashing still picks the backup. Servers in the owner's zone draw only negative scores, so they win only if there is no other.
 
 `ZonesTest` grows a cluster from three nodes in one zone to seven in three, kills the first zone, and brings it back.
+
+## Losing one
+
+Three zones, each with four storage nodes and two cache servers of two cores, and a controller of one, all on virtual machines of their own, with TLS
+and default settings. Their network is a tunnel that uses the same cores, so times are slower than on real machines. Three more machines ran
+`bench catalog --objects 200000 --no-load --generator I/3 --rate R` with 500 moves a minute, and a fourth `verify record`.
+In steps of 10 s, all three generators sustained 9,000 queries a second, and two of them 12,000.
+
+| Queries a second | The zone is | Failed queries, as seconds of the load | Longest outage of a key | Failed when it returned |
+|---|---|---|---|---|
+| 9,000 | cut off for 60 s, with the leading controller | 4.8 | 8.2 s | 0.5 |
+| 9,000 | cut off with the leading controller, then without power for 6 minutes | 5.2 | not recorded | 0.7 |
+| 12,000 | cut off for 40 s, with the leading controller | 7.4 | 9.1 s | 0.02 |
+| 12,000 | cut off, then without power for 30 s | 5.4 | 9.1 s at most | 5.7 |
+
+- No generator saw a stale or wrong answer. A history of 1.8 million operations, from the middle of the second row to the end of the fourth, keeps all five promises.
+- In the third row a second recorder ran inside the zone that was cut off. The two histories together keep promises 1, 2, 3 and 5. The one inside was refused
+  for the whole cut, so it alone misses promise 4, which asks for a majority within reach. The first row's inside recorder ran out of memory, which showed
+  that `verify record` kept every value of the cluster.
+- The failures are refusals for overload. A new leading controller waits 6 s before it ends a lease, and meanwhile a third of all reads go to eight storage nodes.
+- With the zone away, p99 was 50 to 320 ms at 9,000, against about 80 before.
+- In the second row, replicas were being made again in the other two zones when the third came back. 55 s later all twelve groups spanned three zones.
+- `NodeDown` fired after two minutes, and `SheddingLoad` too. `status` named every group without a spare, and each that for a while could not lose a zone.
