@@ -26,7 +26,10 @@ public final class SimWires {
 
   private record Trap(Direction direction, Predicate<Object> trigger) {}
 
+  private record Cue(Predicate<Object> trigger, Runnable action) {}
+
   private final SimWorld world;
+  private final List<Cue> cues = new ArrayList<>();
   private final List<Direction> holds = new ArrayList<>();
   private final List<Delay> delays = new ArrayList<>();
   private final List<Trap> traps = new ArrayList<>();
@@ -47,6 +50,11 @@ public final class SimWires {
    */
   public void holdAt(String from, String to, Predicate<Object> message) {
     traps.add(new Trap(new Direction(from, to), message));
+  }
+
+  /** Runs {@code action} within a round trip after the next matching message, wherever it goes. */
+  public void onNext(Predicate<Object> message, Runnable action) {
+    cues.add(new Cue(message, action));
   }
 
   /** Undoes one {@link #hold}. */
@@ -123,6 +131,12 @@ public final class SimWires {
 
   /** Says whether {@code message} springs a trap, which is then gone. */
   boolean springs(String from, String to, Object message) {
+    for (Cue cue : List.copyOf(cues)) {
+      if (cue.trigger().test(message)) {
+        cues.remove(cue);
+        world.after(world.random().nextInt(2 * MAX_LATENCY_NANOS), cue.action());
+      }
+    }
     for (Trap trap : traps) {
       if (trap.direction().covers(from, to) && trap.trigger().test(message)) {
         return traps.remove(trap);

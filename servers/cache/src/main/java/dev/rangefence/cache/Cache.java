@@ -223,6 +223,12 @@ public final class Cache {
     }
 
     @Override
+    public void returning(Claim claim, Runnable done) {
+      donor.leaving(claim, List.of());
+      shards.awaitWrites(claim.interval()).thenRun(done);
+    }
+
+    @Override
     public void installed(Interval interval, Token replaced) {
       prefetcher.installed(interval, replaced);
     }

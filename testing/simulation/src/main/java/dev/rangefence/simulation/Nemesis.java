@@ -17,9 +17,11 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import dev.rangefence.control.lease.LeaseMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,14 @@ final class Nemesis {
   private static final Duration MAX_FAULT = Duration.ofSeconds(12);
   private static final Duration EXPIRY_POLL = Duration.ofMillis(50);
   private static final Bytes INTRUDER = Bytes.utf8("from another holder");
+
+  private static final List<Class<?>> MOVE_STEPS =
+      List.of(
+          LeaseMessage.Release.class,
+          LeaseMessage.Released.class,
+          LeaseMessage.FencedEarly.class,
+          LeaseMessage.Assigned.class,
+          LeaseMessage.Installed.class);
 
   private enum Fault {
     MOVE_RANGE,
@@ -62,7 +72,8 @@ final class Nemesis {
     REISSUE_TOKEN,
     REPEAT_VERSION,
     KILL_ALL_CONTROLLERS,
-    CUT_OWNER_UNTIL_EXPIRY
+    CUT_OWNER_UNTIL_EXPIRY,
+    SILENCE_CONTROLLERS_IN_MID_MOVE
   }
 
   private final SimCluster cluster;
@@ -84,7 +95,7 @@ final class Nemesis {
 
   private boolean stopped;
 
-  Nemesis(SimCluster cluster, Workload workload, Tally tally) {
+  Nemesis(SimCluster cluster, Workload workload, Tally tally, boolean aboutMoves) {
     this.cluster = cluster;
     this.world = cluster.world;
     this.random = world.random();
@@ -101,7 +112,13 @@ final class Nemesis {
             .toList();
     double share = random.nextDouble(0.15, 0.7);
     Arrays.stream(Fault.values()).filter(_ -> random.nextDouble() < share).forEach(faults::add);
-    maxGapNanos = Duration.ofMillis(200L << random.nextInt(4)).toNanos();
+    if (aboutMoves) {
+      Collections.shuffle(faults, random);
+      faults.subList(Math.min(faults.size(), 2), faults.size()).clear();
+      faults.addAll(Collections.nCopies(3, Fault.SILENCE_CONTROLLERS_IN_MID_MOVE));
+      faults.add(Fault.STALL_WRITE);
+    }
+    maxGapNanos = Duration.ofMillis((aboutMoves ? 1000L : 200L) << random.nextInt(aboutMoves ? 3 : 4)).toNanos();
     suspends = random.nextBoolean();
   }
 
@@ -149,6 +166,7 @@ final class Nemesis {
       case CUT_STORAGE_NODE_FROM_ITS_PEERS -> cutFromPeers(pick(cluster.storage));
       case CUT_OWNER_FROM_CONTROLLERS -> holdOneWay(owner(), "controller-*");
       case CUT_OWNER_UNTIL_EXPIRY -> cutUntilExpiry(owner());
+      case SILENCE_CONTROLLERS_IN_MID_MOVE -> silenceInMidMove(position);
       case HOLD_ONE_WAY -> holdOneWay(pick(everybody), pick(everybody));
       case STALL_WRITE -> stall(Nemesis::isWrite);
       case STALL_READ_REPLY ->
@@ -282,6 +300,41 @@ final class Nemesis {
             world.after(EXPIRY_POLL, () -> endOnceExpired(subject, owner));
           }
         });
+  }
+
+  /**
+   * Starts a move, and at one of its steps cuts the controllers off from the old owner, the target
+   * or all servers (M6, M7). A move is over too soon for other faults to hit it often.
+   */
+  private void silenceInMidMove(long position) {
+    String owner = owner();
+    String target = pick(cluster.caches);
+    List<String> silenced =
+        pick(List.of(List.of(owner), List.of(target), List.of(owner, target), cluster.caches));
+    world.wires().onNext(pick(MOVE_STEPS)::isInstance, () -> silence(silenced));
+    if (random.nextInt(3) > 0) {
+      admin.move(position, target);
+    } else {
+      drain(owner); // Its moves overlap, so most go without the reserved token.
+    }
+  }
+
+  /** Each direction comes back in its own time, so that what was held arrives in any order. */
+  private void silence(List<String> servers) {
+    for (String server : servers) {
+      holdAWhile("controller-*", server);
+      if (random.nextInt(4) > 0) {
+        holdAWhile(server, "controller-*");
+      }
+    }
+  }
+
+  private void holdAWhile(String from, String to) {
+    String subject = from + " to " + to;
+    if (!stopped && undo.putIfAbsent(subject, () -> world.wires().release(from, to)) == null) {
+      world.wires().hold(from, to);
+      world.after(Duration.ofMillis(random.nextInt(1800, 4000)), () -> end(subject));
+    }
   }
 
   private void stall(Predicate<Object> message) {

@@ -30,7 +30,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One seed: a cluster starts, suffers faults under load, is healed, and must recover. */
+/**
+ * One seed: a cluster starts, suffers faults under load, is healed, and must recover. Under a
+ * negative seed, most faults interrupt a move.
+ */
 public final class Simulation {
   private static final Duration FAULTS = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(30);
@@ -46,12 +49,12 @@ public final class Simulation {
   private final Workload workload;
   private final Nemesis nemesis;
 
-  private Simulation(SimWorld world, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
+  private Simulation(SimWorld world, boolean aboutMoves, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
     cluster = new SimCluster(world, disk, tally);
     recorder = new Recorder(cluster.observer.clock(), 1);
     workload = new Workload(cluster, recorder, tally, wrongAnswers);
-    nemesis = new Nemesis(cluster, workload, tally);
+    nemesis = new Nemesis(cluster, workload, tally, aboutMoves);
   }
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
@@ -74,7 +77,7 @@ public final class Simulation {
         Thread.ofPlatform()
             .name("seed-" + seed)
             .uncaughtExceptionHandler((_, failure) -> failures.add(failure))
-            .start(() -> playOnAnEmptyDisk(world, tally, failures::add)));
+            .start(() -> playOnAnEmptyDisk(world, seed < 0, tally, failures::add)));
     Throwable first = failures.isEmpty() ? null : failures.getFirst();
     if (first != null && !first.equals(failures.getLast())) {
       first.addSuppressed(failures.getLast());
@@ -83,9 +86,9 @@ public final class Simulation {
   }
 
   private static void playOnAnEmptyDisk(
-      SimWorld world, Tally tally, Consumer<Throwable> wrongAnswers) {
+      SimWorld world, boolean aboutMoves, Tally tally, Consumer<Throwable> wrongAnswers) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
-      new Simulation(world, disk.getPath("/raft"), tally, wrongAnswers).play();
+      new Simulation(world, aboutMoves, disk.getPath("/raft"), tally, wrongAnswers).play();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

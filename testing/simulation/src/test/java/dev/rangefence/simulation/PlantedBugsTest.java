@@ -64,6 +64,16 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
+    assertCaughtInMoves("SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAReleaseTrustedForEverTwoServersOwnAKey() {
+    assertCaughtInMoves("SINGLE_OWNER", new Mutant("controller.leader.ReleaseWindow", "lambda$open$0", Mutant::returnTrue));
+  }
+
+  @Test
   void withFillsAllowedToOverlapWritesAHitIsStale() {
     assertCaught("HITS_ARE_FRESH", new Mutant("cache.keys.Fill", "overlap", CodeBuilder::return_));
   }
@@ -182,9 +192,17 @@ class PlantedBugsTest {
         .areturn();
   }
 
+  private static void assertCaughtInMoves(String check, Mutant mutant) {
+    assertCaught(check, mutant, LongStream.range(-MAX_SEEDS, 0));
+  }
+
   private static void assertCaught(String check, Mutant mutant) {
+    assertCaught(check, mutant, LongStream.rangeClosed(1, MAX_SEEDS));
+  }
+
+  private static void assertCaught(String check, Mutant mutant, LongStream seeds) {
     assertThat(
-            LongStream.rangeClosed(1, MAX_SEEDS)
+            seeds
                 .parallel()
                 .mapToObj(seed -> mutant.failureOf(Simulation.class, seed))
                 .filter(Objects::nonNull)

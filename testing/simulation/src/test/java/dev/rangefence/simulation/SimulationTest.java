@@ -32,6 +32,12 @@ class SimulationTest {
   }
 
   @Test
+  void soDoesEverySeedThatInterruptsMoves() {
+    assertThat(Simulate.run(-40, 40))
+        .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
+  }
+
+  @Test
   void theSeedsReachTheHardCases() {
     Tally total = new Tally();
     results.forEach(result -> total.addAll(result.tally()));

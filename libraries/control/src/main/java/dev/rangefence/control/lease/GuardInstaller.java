@@ -54,6 +54,26 @@ public final class GuardInstaller {
         .thenApply(result -> !(result instanceof InstallResult.Retry));
   }
 
+  /**
+   * Whether the guard, which must have gone in before, still stands throughout {@code claim}. Fails
+   * if storage does not say.
+   */
+  public static CompletableFuture<Boolean> stands(Store store, Claim claim, HolderId holder) {
+    return store
+        .install(claim.interval(), claim.token(), holder)
+        .thenCompose(result -> {
+          if (result instanceof InstallResult.Retry) {
+            throw new IllegalStateException("storage did not answer");
+          } else if (result instanceof InstallResult.Covered(Interval covered, _)) {
+            List<Interval> rest = claim.interval().minus(covered);
+            return rest.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : stands(store, new Claim(rest.getFirst(), claim.token()), holder);
+          }
+          return CompletableFuture.completedFuture(false);
+        });
+  }
+
   /** {@code holder} names the lease that the claim was granted to (G10). */
   public Install install(Claim claim, HolderId holder) {
     Install install = new Install(claim, holder);

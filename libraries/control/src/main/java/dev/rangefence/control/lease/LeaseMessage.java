@@ -31,6 +31,9 @@ public sealed interface LeaseMessage {
    */
   Duration FENCE_GRACE = Duration.ofMillis(600);
 
+  /** For how long a server stays out of a range after it has released it (M6). */
+  Duration RELEASE_PROMISE = Duration.ofMillis(1500);
+
   /** An entry of the controllers' log. */
   record LogEntry(long raftTerm, long index) {
     public static final LogEntry NONE = new LogEntry(0, 0);
@@ -63,9 +66,15 @@ public sealed interface LeaseMessage {
       @Nullable LoadReport load)
       implements LeaseMessage {}
 
-  /** The server has stopped serving these, and will not start again under the same tokens. */
+  /**
+   * The server has stopped serving these, and within a term will not start again under the same
+   * tokens.
+   *
+   * @param prompted whether this is the first answer to a {@link Release} of this session. Only
+   *     that says that nobody serves them for {@link #RELEASE_PROMISE} from the request (M6).
+   */
   @Tag(3)
-  record Released(List<Claim> claims) implements LeaseMessage {}
+  record Released(List<Claim> claims, boolean prompted) implements LeaseMessage {}
 
   /** The guards of these are in. */
   @Tag(4)

@@ -166,6 +166,7 @@ final class Commit {
   }
 
   private void giveUp(String reason) {
+    shard.ownership().writeAbandoned(write.position(), write.version().token());
     shard.counters().add(Count.UNKNOWN_WRITES, members.size());
     members.forEach(member -> member.write().pending().reply(new Reply.Unknown(reason)));
     end(Outcome.UNKNOWN);

@@ -216,6 +216,12 @@ public final class Shards {
         _ -> true, (number, done) -> drain(shards.get(number), interval, MAX_DRAIN_PAUSES, done));
   }
 
+  /** Completes once no write in {@code interval} is at storage. Its tenure must have ended. */
+  public CompletableFuture<Void> awaitWrites(Interval interval) {
+    return onEach(
+        _ -> true, (number, done) -> drain(shards.get(number), interval, Integer.MAX_VALUE, done));
+  }
+
   private static void drain(Shard shard, Interval interval, int pausesLeft, Runnable done) {
     if (pausesLeft > 0 && !shard.markedKeysIn(interval).isEmpty()) {
       shard.loop().schedule(DRAIN_PAUSE, () -> drain(shard, interval, pausesLeft - 1, done));

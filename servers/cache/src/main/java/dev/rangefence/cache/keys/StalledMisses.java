@@ -43,7 +43,7 @@ final class StalledMisses {
       return open.remove(this);
     }
 
-    public final void declined(Decline why) {
+    final void refuse(Decline why) {
       if (open.remove(this)) {
         turnAway(why);
       }
@@ -76,6 +76,11 @@ final class StalledMisses {
     }
 
     @Override
+    public void declined(Decline why) {
+      refuse(why);
+    }
+
+    @Override
     void turnAway(Decline why) {
       reader.declined(why);
     }
@@ -99,6 +104,11 @@ final class StalledMisses {
       if (onAnswer()) {
         reader.found(page, sinceNanos);
       }
+    }
+
+    @Override
+    public void declined(Decline why) {
+      refuse(why);
     }
 
     @Override
@@ -163,7 +173,7 @@ final class StalledMisses {
     Miss oldest = open.isEmpty() ? null : open.getFirst();
     if (isStalled() && oldest != null && hasBackup(oldest)) {
       ownership.storageFailed(oldest.position);
-      List.copyOf(open).forEach(miss -> miss.declined(Decline.UNAVAILABLE));
+      List.copyOf(open).forEach(miss -> miss.refuse(Decline.UNAVAILABLE));
     }
     tickSoon();
   }

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 final class Confirmations {
   private final Consumer<LeaseMessage> controller;
   private final Batch<Claim> released;
+  private final Batch<Claim> releasedUnprompted;
   private final Batch<Claim> installed;
   private final Batch<Claim> serving;
   private final Batch<Claim> wantTokens;
@@ -22,20 +23,22 @@ final class Confirmations {
 
   Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
     this.controller = controller;
-    released = new Batch<>(loop, claims -> controller.accept(new Released(claims)));
+    released = new Batch<>(loop, claims -> controller.accept(new Released(claims, true)));
+    releasedUnprompted = new Batch<>(loop, claims -> controller.accept(new Released(claims, false)));
     installed = new Batch<>(loop, claims -> controller.accept(new Installed(claims)));
     serving = new Batch<>(loop, claims -> controller.accept(new Serving(claims)));
     wantTokens =
         new Batch<>(loop, claims -> controller.accept(new WantTokens(claims, highestInStorage)));
   }
 
-  void released(Claim claim) {
-    released.add(claim);
+  void released(Claim claim, boolean prompted) {
+    (prompted ? released : releasedUnprompted).add(claim);
   }
 
   /** Sends the releases now, ahead of whatever else this turn of the loop says. */
   void flushReleased() {
     released.flush();
+    releasedUnprompted.flush();
   }
 
   void fencedEarly(Claim claim) {

@@ -36,6 +36,14 @@ public interface DataPath {
    */
   void drain(Interval interval, Runnable done);
 
+  /**
+   * A range that was released may be served again (M6). What was said of it in {@link #leaving} no
+   * longer holds. Run {@code done} once each write there has had its outcome, or was abandoned.
+   */
+  default void returning(Claim claim, Runnable done) {
+    done.run();
+  }
+
   /** The tenure at {@code interval} has ended, for whatever reason. Comes before any drain. */
   void ended(Interval interval);
 

@@ -2,6 +2,7 @@ package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.HolderId;
@@ -24,6 +25,7 @@ final class EarlyFence implements GuardInstaller.Listener {
   private final Consumer<Claim> report;
   private GuardInstaller.@Nullable Install install;
   private @Nullable Claim standing;
+  private @Nullable Interval ungranted;
   private Token replaced = Token.NONE;
 
   EarlyFence(Loop loop, Store store, Consumer<Claim> report) {
@@ -34,6 +36,7 @@ final class EarlyFence implements GuardInstaller.Listener {
 
   void install(Claim claim, HolderId holder) {
     forget();
+    ungranted = claim.interval();
     install = installer.install(claim, holder);
     loop.schedule(PATIENCE, install::cancel);
   }
@@ -45,6 +48,20 @@ final class EarlyFence implements GuardInstaller.Listener {
     }
     standing = null;
     return replaced;
+  }
+
+  void onGranted(Interval interval) {
+    if (ungranted != null && ungranted.intersection(interval) != null) {
+      ungranted = null;
+    }
+  }
+
+  /**
+   * The claim whose guard went in here, if no grant has followed. After one, even under another
+   * token, this server or the next may serve there with no grace (M7).
+   */
+  @Nullable Claim unused() {
+    return ungranted == null ? null : standing;
   }
 
   /** For when the guard, in or on its way, may be another lease's or another history's. */

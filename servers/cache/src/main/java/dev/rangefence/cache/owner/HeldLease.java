@@ -37,6 +37,7 @@ final class HeldLease implements Lease {
   private final Clock clock;
   private volatile @Nullable Moment deadline;
   private @Nullable Moment termEnd;
+  private volatile RevocableLease view = new RevocableLease(this);
 
   HeldLease(Clock clock) {
     this.clock = clock;
@@ -47,9 +48,26 @@ final class HeldLease implements Lease {
     return nanosUntil(deadline);
   }
 
+  /** For a reader that will ask it after lookups in any tenures. For any thread. */
+  Lease view() {
+    return view;
+  }
+
+  /** Voids the lookups that are under way. Call it once a fallback's tenure has ended. */
+  void replaceView() {
+    RevocableLease old = view;
+    view = new RevocableLease(this);
+    old.revoke();
+  }
+
   /** What is left of the term that the controllers last granted. On the agent's loop. */
   long termNanosLeft() {
     return nanosUntil(termEnd);
+  }
+
+  /** Whether a term was granted and has ended, which no step of the wall clock can undo. */
+  boolean isTermOver() {
+    return termEnd != null && termEnd.nanos() - clock.nanos() <= 0;
   }
 
   private long nanosUntil(@Nullable Moment end) {
@@ -64,9 +82,12 @@ final class HeldLease implements Lease {
    * A leader that storage has not vouched for may have forgotten that this lease was ended. No
    * leader can have ended one whose term has never run out, so only such a lease is extended on its
    * word (I4).
+   *
+   * @param first runs just before an extension
    */
-  void extend(Moment sent, Duration term, boolean vouched) {
+  void extend(Moment sent, Duration term, boolean vouched, Runnable first) {
     if (vouched || termNanosLeft() > 0) {
+      first.run();
       termEnd = sent.plusMostOf(term);
       unfencedAt(termEnd);
     }

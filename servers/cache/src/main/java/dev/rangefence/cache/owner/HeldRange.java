@@ -1,6 +1,8 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.core.Token;
 import dev.rangefence.control.lease.GuardInstaller.Install;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,9 @@ final class HeldRange {
     HELD,
     RECALLING,
     DRAINING,
-    RELEASED
+    RELEASED,
+    /** Released, and served again while the controllers are silent (M6). */
+    RESUMED
   }
 
   final Claim claim;
@@ -21,6 +25,25 @@ final class HeldRange {
   final AtomicLong sequence;
 
   final long issuedNanos;
+  final long firstEpoch;
+
+  /** The claim's token, or one that was offered for a fallback (M7). */
+  volatile Token writeToken;
+
+  /** The highest token under which a write was given up that may still land. */
+  Token abandonedUnder = Token.NONE;
+
+  /** It comes from a live owner, which could take it back (M7). */
+  boolean moved;
+
+  /** The guard that this one replaced, if it went in here. */
+  Token replaced = Token.NONE;
+
+  /** The controllers have asked for the release in this session, and have had no answer yet. */
+  boolean prompted;
+
+  /** When it was last reported released, or its fallback ended. */
+  long leftNanos;
 
   /** The guard went in, and storage has not refused it since. */
   volatile boolean guardIn;
@@ -34,10 +57,17 @@ final class HeldRange {
   boolean controllerKnowsFenced;
   @Nullable Install install;
 
-  HeldRange(Claim claim, AtomicLong sequence, long issuedNanos) {
+  HeldRange(Grant grant, AtomicLong sequence, long issuedNanos) {
     this.issuedNanos = issuedNanos;
-    this.claim = claim;
+    this.claim = grant.claim();
+    this.firstEpoch = grant.firstEpoch();
+    this.writeToken = claim.token();
     this.sequence = sequence;
+  }
+
+  /** Whether its guard went in, and the controllers have recorded that. */
+  boolean hasServed() {
+    return wasGuarded && controllerKnowsFenced;
   }
 
   void cancelInstall() {

@@ -16,7 +16,11 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import dev.rangefence.store.Guard;
+import dev.rangefence.cache.owner.GuardOffers.Offer;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -53,7 +57,12 @@ final class Holdings implements GuardInstaller.Listener {
   private final GuardInstaller installer;
   private final EarlyFence earlyFence;
   private Token highestGranted = Token.NONE;
-  private final Tenures tenures = new Tenures();
+  private final Tenures tenures;
+  private final Fallbacks fallbacks;
+
+  /** What this server was asked to copy from a live owner, and has yet to be granted. */
+  private final IntervalMap<Boolean> expected = new IntervalMap<>();
+
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
   private volatile PositionTable<HeldRange> ranges = PositionTable.empty();
 
@@ -64,7 +73,11 @@ final class Holdings implements GuardInstaller.Listener {
       BooleanSupplier inTerm,
       Supplier<DataPath> dataPath,
       Confirmations confirmations,
-      StorageWatch storageWatch) {
+      StorageWatch storageWatch,
+      Tenures tenures,
+      Fallbacks fallbacks) {
+    this.tenures = tenures;
+    this.fallbacks = fallbacks;
     this.loop = loop;
     this.holder = holder;
     this.inTerm = inTerm;
@@ -94,7 +107,8 @@ final class Holdings implements GuardInstaller.Listener {
   @Nullable Version nextVersion(Tenure tenure, long position) {
     // The range is read first. Otherwise a pause here could hand a later tenure's token to a write
     // that only the earlier tenure knows of.
-    HeldRange range = ranges.get(position);
+    HeldRange range = heldOrReleasedAt(position);
+    Token token = range == null ? Token.NONE : range.writeToken;
     if (range == null
         || !range.guardIn
         || tenure.phaseAt(position) != Phase.SERVING
@@ -105,13 +119,13 @@ final class Holdings implements GuardInstaller.Listener {
     if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken) {
       loop.execute(() -> wantToken(range, Token.NONE));
     }
-    return sequence > Version.MAX_SEQUENCE ? null : Version.of(range.claim.token(), (int) sequence);
+    return sequence > Version.MAX_SEQUENCE ? null : Version.of(token, (int) sequence);
   }
 
   /** For any thread. Storage refuses every token up to {@code highest} in {@code interval}. */
   void guardsRefused(Interval interval, Token highest) {
     for (HeldRange range : ranges.values(interval)) {
-      if (range.guardIn && !range.claim.token().isAbove(highest)) {
+      if (range.guardIn && range.stage != Stage.RESUMED && !range.claim.token().isAbove(highest)) {
         range.guardIn = false;
         loop.execute(() -> wantToken(range, highest));
       }
@@ -142,6 +156,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   void endLease() {
     earlyFence.forget();
+    fallbacks.onLeaseEnded();
     revoke(Interval.ALL);
     highestGranted = Token.NONE;
   }
@@ -158,16 +173,16 @@ final class Holdings implements GuardInstaller.Listener {
               "a range that is given up installs nothing");
         });
     tenures.forEach((run, tenure) -> {
-      Invariant.check(tenure.lease().equals(lease), "a tenure ends with its lease");
       for (long position : List.of(run.first(), run.last())) {
-        HeldRange range = ranges.get(position);
+        HeldRange range = heldOrReleasedAt(position);
         Stage stage = range == null ? Stage.RELEASED : range.stage;
+        Invariant.check(stage == Stage.RESUMED || tenure.lease().equals(lease), "a tenure ends with its lease");
         Invariant.check(
-            stage == Stage.HELD || stage == Stage.RECALLING,
+            stage == Stage.HELD || stage == Stage.RECALLING || stage == Stage.RESUMED,
             "a tenure ends before its range is released (L6)");
         Invariant.check(tenure.phaseAt(position) != Phase.ENDED, "an ended tenure is not listed");
         Invariant.check(
-            stage == Stage.HELD || tenure.phaseAt(position) != Phase.SERVING,
+            stage != Stage.RECALLING || tenure.phaseAt(position) != Phase.SERVING,
             "a range that is being recalled takes no writes (L6)");
       }
     });
@@ -178,15 +193,25 @@ final class Holdings implements GuardInstaller.Listener {
     IntervalMap<Boolean> granted = new IntervalMap<>();
     grants.forEach(grant -> granted.put(grant.claim().interval(), true));
     change(granted.gaps(Interval.ALL), grants, lease);
-    ranges.values(Interval.ALL).forEach(this::confirm);
+    for (HeldRange range : ranges.values(Interval.ALL)) {
+      range.prompted = false;
+      confirm(range);
+    }
     confirmations.flushReleased(); // M5 takes the first renewal for the end of them.
   }
 
+  void expect(Interval interval) {
+    expected.put(interval, true);
+  }
+
   void fenceEarly(Claim claim) {
-    earlyFence.install(claim, holder.get());
+    if (fallbacks.admitFence(claim)) {
+      earlyFence.install(claim, holder.get());
+    }
   }
 
   void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
+    fallbacks.withdraw();
     PositionTable<HeldRange> before = ranges;
     revoked.forEach(this::revoke);
     for (Grant grant : grants) {
@@ -195,7 +220,7 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   /** Drops {@code interval} with no recall: it was released before, or the lease is over. */
-  void revoke(Interval interval) {
+  private void revoke(Interval interval) {
     endTenures(interval);
     ranges.values(interval).forEach(HeldRange::cancelInstall);
     ranges = ranges.with(interval, null);
@@ -218,16 +243,21 @@ final class Holdings implements GuardInstaller.Listener {
       return;
     }
     replaced.forEach(HeldRange::cancelInstall);
+    fallbacks.forget(claim.interval());
+    earlyFence.onGranted(claim.interval());
     HeldRange range =
         same == null
-            ? new HeldRange(claim, new AtomicLong(), loop.clock().nanos())
-            : new HeldRange(claim, same.sequence, same.issuedNanos);
+            ? new HeldRange(grant, new AtomicLong(), loop.clock().nanos())
+            : new HeldRange(grant, same.sequence, same.issuedNanos);
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
+    range.abandonedUnder = same == null ? Token.NONE : same.abandonedUnder;
+    range.moved = expected.gaps(claim.interval()).isEmpty();
+    expected.remove(claim.interval());
     ranges = ranges.with(claim.interval(), range);
 
-    if (same != null && same.stage != Stage.HELD) {
+    if ((same != null && same.stage != Stage.HELD) || !fallbacks.admit(grant)) {
       recall(range);
       return;
     }
@@ -253,6 +283,9 @@ final class Holdings implements GuardInstaller.Listener {
       range.install = null;
       range.guardIn = true;
       range.wasGuarded = true;
+      // An early fence that came to nothing may lie between the old owner's guard and this one.
+      Token beforeEarly = earlyFence.take(new Claim(claim.interval(), replaced));
+      range.replaced = beforeEarly == null ? replaced : beforeEarly;
       confirm(range);
       dataPath.get().installed(claim.interval(), replaced);
       serveIfFenced(range);
@@ -285,9 +318,46 @@ final class Holdings implements GuardInstaller.Listener {
     ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
   }
 
-  /** The positions of every unbroken tenure. */
-  List<Interval> served() {
-    return tenures.unbroken();
+  /** Gives up, for good, the guards that went in for moves which were never recorded (M7). */
+  List<Offer> giveUpUnfinished() {
+    List<Offer> offers = new ArrayList<>();
+    Claim early = earlyFence.unused();
+    if (early != null) {
+      offers.add(offer(early, Objects.requireNonNull(earlyFence.take(early))));
+    }
+    for (HeldRange range : ranges.values(Interval.ALL)) {
+      if (range.stage == Stage.HELD && range.moved && range.guardIn && !range.controllerKnowsFenced) {
+        range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
+        offers.add(offer(range.claim, range.replaced));
+        recall(range);
+      }
+    }
+    return offers;
+  }
+
+  private Offer offer(Claim claim, Token replaced) {
+    fallbacks.onOffering(claim);
+    return new Offer(new Claim(claim.interval(), replaced), new Guard(claim.token(), holder.get()));
+  }
+
+  /** Takes a guard that replaced this server's own, so that nobody can have served in between. */
+  boolean take(Offer offer) {
+    HeldRange range = heldOrReleasedAt(offer.replaced().interval().first());
+    if (range == null || !range.claim.equals(offer.replaced()) || !range.hasServed()) {
+      return false;
+    }
+    fallbacks.onOffer(range, offer.guard());
+    if (range.stage == Stage.HELD) {
+      recall(range); // The request to release never came.
+    }
+    return true;
+  }
+
+  void writeAbandoned(long position, Token token) {
+    HeldRange range = heldOrReleasedAt(position);
+    if (range != null) {
+      range.abandonedUnder = range.abandonedUnder.max(token);
+    }
   }
 
   @Override
@@ -314,7 +384,11 @@ final class Holdings implements GuardInstaller.Listener {
   /** Tells the controller what it has yet to act on. Saying it twice does no harm. */
   private void confirm(HeldRange range) {
     if (range.stage == Stage.RELEASED) {
-      confirmations.released(range.claim);
+      confirmations.released(range.claim, range.prompted);
+      range.prompted = false;
+      if (range.hasServed()) {
+        fallbacks.onReleased(range, new Guard(range.claim.token(), holder.get()));
+      }
     } else if (range.stage == Stage.HELD && range.wantsToken) {
       confirmations.wantToken(range.claim, Token.NONE);
     } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {
@@ -326,6 +400,7 @@ final class Holdings implements GuardInstaller.Listener {
   void release(Claim claim) {
     HeldRange range = find(claim);
     if (range != null && range.stage == Stage.HELD) {
+      range.prompted = true;
       recall(range);
     }
   }
@@ -333,8 +408,9 @@ final class Holdings implements GuardInstaller.Listener {
   /** Ends every tenure at once, and then gives up the ranges as if it had been asked to (H4). */
   void releaseAll() {
     earlyFence.forget();
+    fallbacks.withdraw();
     endTenures(Interval.ALL);
-    ranges.values(Interval.ALL).forEach(range -> release(range.claim));
+    ranges.values(Interval.ALL).stream().filter(range -> range.stage == Stage.HELD).forEach(this::recall);
   }
 
   private void recall(HeldRange range) {
@@ -376,6 +452,11 @@ final class Holdings implements GuardInstaller.Listener {
     if (tenures.end(interval)) {
       dataPath.get().ended(interval);
     }
+  }
+
+  private @Nullable HeldRange heldOrReleasedAt(long position) {
+    HeldRange range = ranges.get(position);
+    return range == null ? fallbacks.rangeAt(position) : range;
   }
 
   private @Nullable HeldRange find(Claim claim) {

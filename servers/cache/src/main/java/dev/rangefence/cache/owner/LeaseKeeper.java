@@ -70,6 +70,12 @@ final class LeaseKeeper {
 
     void onValidityChanged(boolean valid);
 
+    /** Called ten times a second from the end of the controllers' term until the next. */
+    void whileTermIsOver();
+
+    /** The controllers' word is about to extend the lease. */
+    void beforeRenewal();
+
     /** The controllers have granted another term. */
     void onRenewed();
 
@@ -121,7 +127,7 @@ final class LeaseKeeper {
   }
 
   /** For any thread. */
-  Lease lease() {
+  HeldLease lease() {
     return lease;
   }
 
@@ -134,6 +140,10 @@ final class LeaseKeeper {
   /** Whether the controllers' own term is running, and not just storage's word (L10). */
   boolean isInTerm() {
     return lease.termNanosLeft() > 0;
+  }
+
+  boolean isTermOver() {
+    return lease.isTermOver();
   }
 
   /** The name under which storage knows the current lease (G10). */
@@ -206,6 +216,9 @@ final class LeaseKeeper {
 
   private void tick() {
     noteValidity();
+    if (lease.isTermOver()) {
+      listener.whileTermIsOver();
+    }
     storageRenewals.tick(lease, holder());
     if (scout != null && ++scout.ticks >= MAX_SCOUT_TICKS) {
       scout.miss(null);
@@ -334,7 +347,7 @@ final class LeaseKeeper {
         long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        lease.extend(asked, granted, vouched);
+        lease.extend(asked, granted, vouched, listener::beforeRenewal);
         term = granted;
         lastWarning = vouched ? "" : "the controllers are waiting for storage";
         asked = null;

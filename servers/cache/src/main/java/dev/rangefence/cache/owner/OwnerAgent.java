@@ -26,6 +26,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -45,6 +46,8 @@ public final class OwnerAgent implements Ownership {
   private final Loop loop;
   private final MapHistory maps = new MapHistory();
   private final MapRelay relay;
+  private final GuardOffers offers;
+  private final Fallbacks fallbacks;
   private final LoadMeter load;
   private final StorageWatch storageWatch;
   private final StorageRenewals renewals;
@@ -80,7 +83,9 @@ public final class OwnerAgent implements Ownership {
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address, zone);
-    this.renewals = new StorageRenewals(loop.clock(), store, this::served);
+    Tenures tenures = new Tenures();
+    this.fallbacks = new Fallbacks(loop, store, tenures, this::dataPath);
+    this.renewals = new StorageRenewals(loop.clock(), store, tenures::unbroken, fallbacks);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
@@ -91,7 +96,11 @@ public final class OwnerAgent implements Ownership {
             keeper::isInTerm,
             this::dataPath,
             confirmations,
-            storageWatch);
+            storageWatch,
+            tenures,
+            fallbacks);
+    this.offers =
+        new GuardOffers(network, server, loop, offer -> keeper.isTermOver() && holdings.take(offer));
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
@@ -150,10 +159,6 @@ public final class OwnerAgent implements Ownership {
     maps.map().checkInvariants();
   }
 
-  private List<Interval> served() {
-    return holdings.served();
-  }
-
   private void sweep() {
     holdings.retireOldTokens(TOKEN_SWEEP.get(nextSlice), TOKEN_AGE);
     nextSlice = (nextSlice + 1) % TOKEN_SWEEP.size();
@@ -161,7 +166,7 @@ public final class OwnerAgent implements Ownership {
 
   @Override
   public Lease lease() {
-    return keeper.lease();
+    return keeper.lease().view();
   }
 
   @Override
@@ -216,6 +221,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public void writeAbandoned(long position, Token token) {
+    loop.execute(() -> holdings.writeAbandoned(position, token));
+  }
+
+  @Override
   public boolean isCutOff() {
     return renewals.isCutOff();
   }
@@ -257,12 +267,13 @@ public final class OwnerAgent implements Ownership {
     keeper.close();
     endWarmUp();
     sweeper.cancel();
-    holdings.revoke(Interval.ALL);
+    holdings.endLease();
     storageWatch.close();
     if (history != null) {
       history.close();
     }
     relay.close();
+    offers.close();
     left.complete(null);
   }
 
@@ -324,6 +335,7 @@ public final class OwnerAgent implements Ownership {
     }
 
     private void prefetch(Prefetch request) {
+      holdings.expect(request.interval());
       CompletableFuture<Boolean> ready = new CompletableFuture<>();
       Timer patience = loop.schedule(request.patience(), () -> ready.complete(false));
       ready.thenRun(() -> {
@@ -336,6 +348,7 @@ public final class OwnerAgent implements Ownership {
 
     private void applyMap(MapUpdate update) {
       if (maps.apply(update)) {
+        fallbacks.retain(position -> Objects.equals(maps.map().ownerAt(position), keeper.self()));
         dataPath().mapChanged();
         if (warmth != null) {
           warmth.onMap(maps.map());
@@ -351,6 +364,18 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onValidityChanged(boolean valid) {
       dataPath().leaseChanged(valid);
+    }
+
+    @Override
+    public void whileTermIsOver() {
+      offers.make(holdings.giveUpUnfinished(), maps.map());
+      fallbacks.tick();
+    }
+
+    @Override
+    public void beforeRenewal() {
+      offers.stopRepeating();
+      fallbacks.withdraw();
     }
 
     @Override

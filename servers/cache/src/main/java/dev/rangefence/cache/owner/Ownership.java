@@ -68,6 +68,9 @@ public interface Ownership extends AutoCloseable {
   /** Storage lost the guards of {@code interval} (G6). As above, for every range there at once. */
   void guardsLost(Interval interval, Token floor);
 
+  /** A write under {@code token} is no longer resent, though an attempt may still land (C6). */
+  default void writeAbandoned(long position, Token token) {}
+
   /** Storage did not answer for {@code position}. The agent then keeps checking it (L8). */
   void storageFailed(long position);
 

@@ -6,7 +6,10 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import dev.rangefence.core.internal.IntervalMap;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
 
 /**
@@ -15,7 +18,8 @@ import java.util.function.Supplier;
  *
  * <p>An answer speaks for the tenures that served when its question was sent. That is all of them,
  * since none begins to serve outside the controllers' term, and one that begins within it is safe
- * for longer than any earlier question could promise.
+ * for longer than any earlier question could promise. {@link Fallbacks} are the exception, and have
+ * their own questions in each round.
  */
 final class StorageRenewals {
   /** Questions begin this long before the term ends, so that the way to storage is open by then. */
@@ -27,14 +31,16 @@ final class StorageRenewals {
   private final Clock clock;
   private final Store store;
   private final Supplier<List<Interval>> served;
+  private final Fallbacks fallbacks;
   private int open;
   private boolean lastFailed;
   private volatile boolean cutOff;
 
   /** What storage said is not this server's. Only the controllers can mend that. */
-  private List<Interval> denied = List.of();
+  private @Nullable List<Interval> denied;
 
-  StorageRenewals(Clock clock, Store store, Supplier<List<Interval>> served) {
+  StorageRenewals(Clock clock, Store store, Supplier<List<Interval>> served, Fallbacks fallbacks) {
+    this.fallbacks = fallbacks;
     this.clock = clock;
     this.store = store;
     this.served = served;
@@ -43,16 +49,24 @@ final class StorageRenewals {
   /** Call it several times in each {@code FENCE_GRACE}. */
   void tick(HeldLease lease, HolderId holder) {
     if (lease.termNanosLeft() > LEAD_NANOS || lease.isEnded()) {
-      denied = List.of();
+      denied = null;
       lastFailed = false;
       cutOff = false;
       return;
     }
     cutOff = !lease.isValid() && (open == MAX_OPEN || lastFailed);
-    List<Interval> intervals = served.get();
-    if (open < MAX_OPEN && !intervals.isEmpty() && !intervals.equals(denied)) {
+    List<Interval> fallenBack = fallbacks.intervals();
+    List<Interval> intervals = without(served.get(), fallenBack);
+    if (open < MAX_OPEN && intervals.size() + fallenBack.size() > 0 && !intervals.equals(denied)) {
       ask(lease, holder, intervals);
     }
+  }
+
+  private static List<Interval> without(List<Interval> all, List<Interval> some) {
+    IntervalMap<Boolean> rest = new IntervalMap<>();
+    all.forEach(interval -> rest.put(interval, true));
+    some.forEach(rest::remove);
+    return rest.spans().stream().map(IntervalMap.Span::interval).toList();
   }
 
   /**
@@ -65,16 +79,21 @@ final class StorageRenewals {
   private void ask(HeldLease lease, HolderId holder, List<Interval> intervals) {
     Moment sent = Moment.now(clock);
     open++;
-    store
-        .isGuardedFor(holder, intervals)
-        .whenComplete((stand, failure) -> {
+    CompletableFuture<Boolean> own =
+        intervals.isEmpty() ? CompletableFuture.completedFuture(true) : store.isGuardedFor(holder, intervals);
+    own.thenAcceptBoth(
+            fallbacks.ask(lease),
+            (stand, serveFallbacks) -> {
+              if (stand) {
+                lease.guardsStood(sent);
+                serveFallbacks.run();
+              } else {
+                denied = intervals;
+              }
+            })
+        .whenComplete((_, failure) -> {
           open--;
           lastFailed = failure != null;
-          if (failure == null && stand) {
-            lease.guardsStood(sent);
-          } else if (failure == null) {
-            denied = intervals;
-          }
         });
   }
 }

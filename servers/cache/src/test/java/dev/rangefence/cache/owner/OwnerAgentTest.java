@@ -149,7 +149,7 @@ class OwnerAgentTest {
   @Test
   void aNewTenureServesOnlyOnceTheControllersHaveRecordedItsFence() {
     tell(new LeaseMessage.Release(grant(100, true).claim()));
-    assertThat(heard).contains(new LeaseMessage.Released(List.of(grant(100, true).claim())));
+    assertThat(heard).contains(new LeaseMessage.Released(List.of(grant(100, true).claim()), true));
 
     tell(new Assigned(++changes, List.of(), List.of(grant(200, false))));
     assertThat(storage.guard(POSITION)).isEqualTo(new Token(200));

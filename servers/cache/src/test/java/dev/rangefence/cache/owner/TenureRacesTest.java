@@ -26,9 +26,9 @@ final class TenureRacesTest {
   void aLeaseNeverMixesTheClocksOfTwoRenewals() {
     Races.explore(() -> {
       HeldLease lease = Races.shared(new HeldLease(new Races.HeldLoop()));
-      lease.extend(new HeldLease.Moment(-2_000_000_000L, 0), Duration.ofSeconds(1), true);
+      lease.extend(new HeldLease.Moment(-2_000_000_000L, 0), Duration.ofSeconds(1), true, () -> {});
       Races.run(
-          () -> lease.extend(new HeldLease.Moment(0, -2000), Duration.ofSeconds(1), true),
+          () -> lease.extend(new HeldLease.Moment(0, -2000), Duration.ofSeconds(1), true, () -> {}),
           () -> require(lease.nanosLeft() <= 0, "each has run out by one clock"));
     });
   }

@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Sees to it that every former owner is fenced (L7). The new owner normally does that. If it has
  * not within a second, or there is none, the leader installs the same token itself.
  *
- * <p>A former owner whose lease has ended may be serving on storage's word (L10). So that fence is
+ * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
+ * release was too long ago (M6). So that fence is
  * recorded, which lets the new owner serve, only {@link LeaseMessage#FENCE_GRACE} after it went in.
  * The former owner's hits stay right meanwhile, since nobody can write.
  */
@@ -41,11 +43,13 @@ final class Fencer implements GuardInstaller.Listener {
   private Token highestInStorage = Token.NONE;
 
   /**
-   * The unfenced positions that this leader has not seen released: those of ended leases, and those
-   * that it found unfenced. The shown owner would not tell, since restored controllers may have
-   * forgotten that a grant was fenced and served.
+   * The unfenced positions that may have a former owner, and for how long that stays out. There is
+   * no such time for those of ended leases, nor for those that this leader found unfenced, since
+   * restored controllers may have forgotten that a grant was fenced and served.
    */
-  private final IntervalMap<Boolean> unreleased = new IntervalMap<>();
+  private final IntervalMap<ReleaseWindow> contested = new IntervalMap<>();
+
+  private final Function<Range, ReleaseWindow> windows;
 
   /** For each unfenced range, by its first position: what calls off the wait or the install. */
   private final Map<Long, Timer> pending = new TreeMap<>();
@@ -55,8 +59,10 @@ final class Fencer implements GuardInstaller.Listener {
       ControllerState state,
       Leases leases,
       Store store,
+      Function<Range, ReleaseWindow> windows,
       BiConsumer<List<Claim>, Token> refresh) {
     this.state = state;
+    this.windows = windows;
     this.leases = leases;
     this.leaderTerm = leaderTerm;
     this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
@@ -65,7 +71,7 @@ final class Fencer implements GuardInstaller.Listener {
     this.outranked =
         new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
     for (Range range : state.ranges().unfenced()) {
-      unreleased.put(range.interval(), true);
+      contested.put(range.interval(), ReleaseWindow.CLOSED);
       watch(range, PATIENCE);
     }
   }
@@ -75,10 +81,12 @@ final class Fencer implements GuardInstaller.Listener {
     boolean anyTaker = leases.all().stream().anyMatch(t -> leases.stateOf(t) == State.UP);
     for (Range range : effects.added) {
       if (range.isFenced()) {
-        unreleased.remove(range.interval());
+        contested.remove(range.interval());
       } else {
         if (!effects.ended.isEmpty()) {
-          unreleased.put(range.interval(), true);
+          contested.put(range.interval(), ReleaseWindow.CLOSED);
+        } else if (range.shownOwner() != CacheServer.NOBODY) {
+          contested.gaps(range.interval()).forEach(gap -> contested.put(gap, windows.apply(range)));
         }
         watch(range, anyTaker || range.owner() != CacheServer.NOBODY ? PATIENCE : Duration.ZERO);
       }
@@ -107,7 +115,7 @@ final class Fencer implements GuardInstaller.Listener {
   }
 
   private boolean needsGrace(Claim claim) {
-    return !unreleased.spans(claim.interval()).isEmpty();
+    return contested.spans(claim.interval()).stream().anyMatch(span -> !span.value().isOpen());
   }
 
   private void callOff(Range range) {

@@ -91,9 +91,9 @@ public final class Leader {
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
     this.checkIns = new CheckIns(state, leases);
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
-    this.fencer = new Fencer(leaderTerm, state, leases, store, this::refresh);
-    this.marker = new StorageMarker(leaderTerm, state, store);
     this.mover = new Mover(leaderTerm, state, leases);
+    this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
+    this.marker = new StorageMarker(leaderTerm, state, store);
     this.fitness = new Fitness(leaderTerm, leases, store);
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
@@ -121,11 +121,11 @@ public final class Leader {
     return checkIns;
   }
 
-  void onReleased(Claim claim) {
+  void onReleased(Claim claim, boolean prompted) {
     if (!vouched) {
       checkIns.onReleased(claim);
     }
-    mover.onReleased(claim);
+    mover.onReleased(claim, prompted);
   }
 
   boolean isVouched() {

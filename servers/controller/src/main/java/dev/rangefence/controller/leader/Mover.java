@@ -79,7 +79,10 @@ final class Mover {
     private @Nullable Token lent;
 
     private boolean fencedEarly;
-    private boolean released;
+    private @Nullable ReleaseWindow sinceAsked;
+
+    /** Closed until the owner has answered the request to release, and if it was not prompted. */
+    private ReleaseWindow window = ReleaseWindow.CLOSED;
 
     private Move(Range range, long to, long deadlineNanos) {
       this.interval = range.interval();
@@ -164,7 +167,7 @@ final class Mover {
   }
 
   private void recordIfReady(Move move) {
-    if (move.lent != null && move.fencedEarly && move.released && move.stage == Stage.RELEASING) {
+    if (move.lent != null && move.fencedEarly && move.window.isOpen() && move.stage == Stage.RELEASING) {
       move.stage = Stage.GRANTING;
       move.installedByTarget = true;
       Handover handover = new Handover(new Claim(move.interval, move.token), move.to);
@@ -179,10 +182,18 @@ final class Mover {
     }
   }
 
-  void onReleased(Claim claim) {
+  /** For how long the former owner of a range that has just been granted stays out of it. */
+  ReleaseWindow windowOf(Range range) {
+    Move move = of(range);
+    return move != null && move.interval.equals(range.interval()) ? move.window : ReleaseWindow.CLOSED;
+  }
+
+  void onReleased(Claim claim, boolean prompted) {
     Move move = under(claim);
+    if (move != null) {
+      move.window = prompted && move.sinceAsked != null ? move.sinceAsked : ReleaseWindow.CLOSED;
+    }
     if (move != null && move.lent != null) {
-      move.released = true;
       recordIfReady(move);
       leaderTerm.after(
           EARLY_PATIENCE,
@@ -256,6 +267,9 @@ final class Mover {
 
   private void askRelease(Move move) {
     move.stage = Stage.RELEASING;
+    if (move.sinceAsked == null) {
+      move.sinceAsked = ReleaseWindow.open(leaderTerm.loop().clock());
+    }
     ServerRecord owner = leases.get(move.from);
     if (owner != null) {
       owner.send(new Release(new Claim(move.interval, move.token)));

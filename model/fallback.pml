@@ -1,0 +1,170 @@
+/*
+ * One range on its way from A to B, under controllers that may fall silent towards either at any
+ * step: rules M6 and M7 of docs/protocol.md. B's later grants stand for those of any next owner.
+ *
+ * Time appears as the two facts that the drift bound buys. A's promise outlasts the window that
+ * began when the leader asked for that very release. The grace outlasts storage's word.
+ * B is always within its term, which is the worst case. Expiries are the subject of ownership.pml.
+ *
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
+ */
+
+#define FIRST 1                /* A's token */
+#define RESERVED 2
+#define TOKENS 6
+#define WRITES 2
+
+mtype = { Held, Released, Resumed, Prompted, Unprompted };
+
+/* ---- Storage ---- */
+byte guard = FIRST, stored;
+byte writes;
+
+/* ---- Controllers ---- */
+byte last = FIRST, token = FIRST;  /* the range is A's while its token is FIRST, and then B's */
+bool fenced = true;
+bool asked, lent, heard, failedOver;
+bool windowOpen, trusted;
+
+/* ---- A ---- */
+mtype stage = Held;
+mtype release;                 /* on its way to the leader */
+bool inTerm = true, word;
+bool promiseCoversWindow, promiseOver;
+byte fallback = FIRST;         /* the token that it would fall back under */
+byte abandoned;                /* the token of a write that may still land */
+byte cachedA;
+
+/* ---- B ---- */
+byte held, replaced;
+bool guardIn, recorded, earlyAsked, earlyIn, earlyReported;
+byte offered, offerReplaced;   /* the guard that it has given up */
+bool wary;                     /* it has offered one, and has had no unfenced grant since */
+byte forsaken;                 /* the token that it has released unprompted */
+byte cachedB;
+
+#define servesA (stage == Held || stage == Resumed && (word || inTerm))
+#define servesB (guardIn && recorded)
+
+#ifdef BUG_WINDOW_NEVER_CLOSES
+#define isPrompt trusted
+#else
+#define isPrompt (trusted && windowOpen)
+#endif
+
+#ifdef BUG_REPEAT_PASSES_FOR_PROMPTED
+#define repeated Prompted
+#else
+#define repeated Unprompted
+#endif
+
+#ifdef BUG_ABANDONED_WRITE_FORGOTTEN
+#define isSettled true
+#else
+#define isSettled (abandoned < fallback)
+#endif
+
+#ifdef BUG_PROMISE_IGNORED
+#define mayFallBack (!inTerm && isSettled)
+#else
+#define mayFallBack (!inTerm && isSettled && promiseOver)
+#endif
+
+#define isOffered (offered > fallback && offerReplaced == FIRST)
+
+#ifdef BUG_OFFERED_GUARD_USED
+#define mustForsake false
+#else
+#define mustForsake (wary && (fenced || token <= offered))
+#endif
+
+#ifdef BUG_EARLY_GUARD_OFFERED_AFTER_GRANT
+#define mayOfferEarly true
+#else
+#define mayOfferEarly (held == 0)
+#endif
+
+inline write(cached) { writes++; stored = writes; cached = stored }
+
+inline offer(t) { offered = t; offerReplaced = replaced; wary = true }
+
+inline grantAnew() { last++; token = last; fenced = false }
+
+active proctype Controllers() {
+end:
+  do
+  :: d_step { token == FIRST && !asked -> asked = true; windowOpen = true }
+  :: d_step { token == FIRST && !asked && last == FIRST ->        /* M4 */
+       asked = true; windowOpen = true; lent = true; earlyAsked = true }
+  :: d_step { windowOpen -> windowOpen = false }
+  :: d_step { release != 0 && token == FIRST ->
+       heard = true; trusted = (release == Prompted); release = 0 }
+  :: d_step { token == FIRST && lent && earlyReported && heard && isPrompt ->
+       last = RESERVED; token = RESERVED }
+  :: d_step { token == FIRST && heard -> last = RESERVED; grantAnew() }        /* L6 */
+  :: d_step { !fenced && guard == token && (isPrompt || !word) -> fenced = true }  /* L10 */
+  :: d_step { forsaken == token && last < TOKENS ->
+       trusted = (trusted && !fenced); grantAnew() }
+  :: d_step { token > FIRST && last < TOKENS -> last++; token = last }         /* a fresh token */
+  :: d_step { !failedOver ->                                      /* M5 uses up the reserved one */
+       failedOver = true; last = (last == FIRST -> RESERVED : last);
+       asked = false; lent = false; heard = false; windowOpen = false; trusted = false;
+       release = 0; promiseCoversWindow = false }
+  od
+}
+
+active proctype OldOwner() {
+end:
+  do
+  :: d_step { stage == Held && asked ->
+       stage = Released; release = Prompted; promiseCoversWindow = true }
+  :: d_step { stage == Held && fallback > FIRST -> stage = Released; release = Unprompted }
+  :: d_step { stage == Released && failedOver && release == 0 && !heard -> release = repeated }
+  :: d_step { stage != Held && !(promiseCoversWindow && windowOpen) -> promiseOver = true }
+  :: d_step { inTerm -> inTerm = false }
+  :: d_step { !inTerm -> inTerm = true;
+#ifndef BUG_FALLBACK_OUTLASTS_RENEWAL
+       stage = (stage == Resumed -> Released : stage)
+#endif
+     }
+  :: d_step { stage != Resumed && isOffered -> fallback = offered }            /* M7 */
+  :: d_step { stage == Released && mayFallBack && guard == fallback ->         /* M6 */
+       stage = Resumed; word = true; cachedA = stored }
+  :: d_step { stage == Resumed && guard == fallback -> word = true }
+  :: d_step { word -> word = false }
+  :: d_step { stage == Resumed && guard != fallback -> stage = Released }
+  :: d_step { servesA && writes < WRITES && guard == (stage == Held -> FIRST : fallback) ->
+       write(cachedA) }
+  :: d_step { servesA && abandoned == 0 ->                        /* It ends with a write out. */
+       abandoned = (stage == Held -> FIRST : fallback);
+       release = (stage == Held -> Unprompted : release); stage = Released }
+  :: d_step { abandoned == guard && writes < WRITES -> writes++; stored = writes }
+  :: d_step { servesA -> assert(cachedA == stored) }
+  od
+}
+
+active proctype Target() {
+end:
+  do
+  :: d_step { earlyAsked && guard < RESERVED ->
+       earlyAsked = false; earlyIn = true; earlyReported = true; replaced = guard; guard = RESERVED }
+  :: d_step { token > FIRST && token > held ->                    /* It hears of a grant. */
+       held = token; guardIn = false; recorded = fenced;
+       if
+       :: mustForsake -> forsaken = held
+       :: else -> wary = false;
+            if
+            :: earlyIn && held == RESERVED -> earlyIn = false; guardIn = true; cachedB = stored
+            :: else
+            fi
+       fi }
+  :: d_step { held == token && fenced && held != forsaken -> recorded = true }
+  :: d_step { held > FIRST && held >= guard && !guardIn && held != forsaken ->
+       replaced = (earlyIn && guard == RESERVED -> replaced : guard); earlyIn = false;
+       guard = held; guardIn = true; cachedB = stored }
+  :: d_step { earlyIn && mayOfferEarly -> earlyIn = false; offer(RESERVED) }   /* M7 */
+  :: d_step { guardIn && !recorded -> guardIn = false; forsaken = held; offer(held) }
+  :: d_step { servesB && writes < WRITES && guard == held -> write(cachedB) }
+  :: d_step { servesB -> assert(cachedB == stored && !servesA) }
+  od
+}

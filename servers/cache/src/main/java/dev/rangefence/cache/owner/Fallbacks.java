@@ -1,0 +1,271 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.cache.owner.HeldRange.Stage;
+import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.internal.IntervalMap;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.Guard;
+import dev.rangefence.store.Store;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
+import dev.rangefence.protocol.map.PositionTable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Takes back the ranges that this server has released, if the controllers fall silent before they
+ * have finished the move (M6). The map still names this server, so clients need hear nothing.
+ *
+ * <pre>
+ * waiting --the promise and the term are over--> settling --no write is out--> asking
+ * asking --the guard stands--> serving
+ * asking, serving --it does not--> over --the target offers its own (M7)--> waiting
+ * any --word from the controllers--> waiting
+ * </pre>
+ *
+ * <p>Such a tenure rests on storage's word alone. It ends before the controllers can extend the
+ * lease, and from its first question on, {@link StorageRenewals} asks about its guard each time. So
+ * it is over within {@link LeaseMessage#FENCE_GRACE} of the next fence, which the controllers wait
+ * out unless that fence was in before the promise ended. One loop only.
+ */
+final class Fallbacks {
+  private static final Logger LOG = System.getLogger(Fallbacks.class.getName());
+
+  private enum Step {
+    WAITING,
+    SETTLING,
+    ASKING,
+    SERVING,
+    OVER
+  }
+
+  /** One attempt at one range. What was asked for an earlier attempt counts for nothing. */
+  private static final class Attempt {
+    final HeldRange range;
+    final Guard guard;
+    Step step = Step.WAITING;
+    Runnable voidLookups = () -> {};
+
+    Attempt(HeldRange range, Guard guard) {
+      this.range = range;
+      this.guard = guard;
+    }
+
+    Interval interval() {
+      return range.claim.interval();
+    }
+  }
+
+  private final Loop loop;
+  private final Store store;
+  private final Tenures tenures;
+  private final Supplier<DataPath> dataPath;
+
+  /** An attempt outlasts the revocation of its range, for as long as the map names this server. */
+  private volatile PositionTable<Attempt> attempts = PositionTable.empty();
+
+  private boolean anyUnderWay;
+
+  /** Where this server has fallen back or offered its guard, and under which token. */
+  private final IntervalMap<Token> improvised = new IntervalMap<>();
+
+  Fallbacks(Loop loop, Store store, Tenures tenures, Supplier<DataPath> dataPath) {
+    this.loop = loop;
+    this.store = store;
+    this.tenures = tenures;
+    this.dataPath = dataPath;
+  }
+
+  /** The controllers are being told of the release of {@code range}, held under {@code own}. */
+  void onReleased(HeldRange range, Guard own) {
+    stayOut(range);
+    if (attemptAt(range) == null) {
+      begin(range, own);
+    }
+  }
+
+  /** The move's target has replaced the range's guard with {@code offered}, and gives that up. */
+  void onOffer(HeldRange range, Guard offered) {
+    Attempt attempt = attemptAt(range);
+    if (attempt == null || offered.token().isAbove(attempt.guard.token())) {
+      begin(range, offered);
+    }
+  }
+
+  private void begin(HeldRange range, Guard guard) {
+    forget(range.claim.interval());
+    attempts = attempts.with(range.claim.interval(), new Attempt(range, guard));
+  }
+
+  private @Nullable Attempt attemptAt(HeldRange range) {
+    return attempts.get(range.claim.interval().first());
+  }
+
+  /** The released range at {@code position}, if it could be taken back. For any thread. */
+  @Nullable HeldRange rangeAt(long position) {
+    Attempt attempt = attempts.get(position);
+    return attempt == null ? null : attempt.range;
+  }
+
+  /** This server gives up the guard of {@code claim}, under which it has never served (M7). */
+  void onOffering(Claim claim) {
+    improvised.put(claim.interval(), claim.token());
+  }
+
+  /**
+   * Whether this server may use {@code grant}. If not, it must release it unprompted: the
+   * controllers have recorded a fence that a fallback, here or under an offered guard, may outlast.
+   */
+  boolean admit(Grant grant) {
+    return grant.fenced()
+        ? improvised.spans(grant.claim().interval()).isEmpty()
+        : admitFence(grant.claim());
+  }
+
+  /** Whether to install {@code claim}. The controllers then judge when that fence has done. */
+  boolean admitFence(Claim claim) {
+    boolean fresh =
+        improvised.spans(claim.interval()).stream()
+            .allMatch(span -> claim.token().isAbove(span.value()));
+    if (fresh) {
+      improvised.remove(claim.interval());
+    }
+    return fresh;
+  }
+
+  /** Gives up every range that reaches into {@code interval}. */
+  void forget(Interval interval) {
+    for (Attempt attempt : attempts.values(interval)) {
+      stop(attempt);
+      attempts = attempts.with(attempt.interval(), null);
+    }
+  }
+
+  /** Gives up the ranges whose moves the map shows as done. */
+  void retain(LongPredicate isShownHere) {
+    for (Attempt attempt : attempts.values(Interval.ALL)) {
+      if (!isShownHere.test(attempt.interval().first())) {
+        forget(attempt.interval());
+      }
+    }
+  }
+
+  void onLeaseEnded() {
+    forget(Interval.ALL);
+    improvised.clear();
+  }
+
+  /** Ends every fallback. Call it before acting on any word from the controllers. */
+  void withdraw() {
+    if (anyUnderWay) {
+      anyUnderWay = false;
+      attempts.values(Interval.ALL).forEach(attempt -> begin(attempt.range, attempt.guard));
+    }
+  }
+
+  /** Starts what is due. Call it only once the controllers' term is over. */
+  void tick() {
+    for (Attempt attempt : attempts.values(Interval.ALL)) {
+      HeldRange range = attempt.range;
+      if (attempt.step == Step.WAITING && range.stage == Stage.RELEASED && isPromiseOver(range)) {
+        anyUnderWay = true;
+        attempt.step = Step.SETTLING;
+        dataPath.get().returning(range.claim, () -> loop.execute(() -> onSettled(attempt)));
+      }
+    }
+  }
+
+  private boolean isPromiseOver(HeldRange range) {
+    return loop.clock().nanos() - range.leftNanos >= LeaseMessage.RELEASE_PROMISE.toNanos();
+  }
+
+  private void onSettled(Attempt attempt) {
+    if (attempt.step == Step.SETTLING) {
+      attempt.step = mayStillLand(attempt) ? Step.OVER : Step.ASKING;
+    }
+  }
+
+  /** The guard would not fence a write that an earlier tenure sent under the same token (C4). */
+  private static boolean mayStillLand(Attempt attempt) {
+    return !attempt.guard.token().isAbove(attempt.range.abandonedUnder);
+  }
+
+  /** The positions that {@link #ask} speaks for. */
+  List<Interval> intervals() {
+    return asked().stream().map(Attempt::interval).toList();
+  }
+
+  private List<Attempt> asked() {
+    return attempts.values(Interval.ALL).stream()
+        .filter(attempt -> attempt.step == Step.ASKING || attempt.step == Step.SERVING)
+        .toList();
+  }
+
+  /**
+   * Ends each fallback whose guard has fallen, and fails if storage is silent on any.
+   *
+   * @return what serves the others, to be run once {@code lease} rests on this round of questions
+   */
+  CompletableFuture<Runnable> ask(HeldLease lease) {
+    List<Attempt> asked = asked();
+    return CompletableFuture.allOf(asked.stream().map(this::ask).toArray(CompletableFuture[]::new))
+        .thenApply(_ -> () -> asked.forEach(attempt -> serve(attempt, lease)));
+  }
+
+  /** It asks by token, since an offered guard names the target, which may install another. */
+  private CompletableFuture<Void> ask(Attempt attempt) {
+    Claim claim = new Claim(attempt.interval(), attempt.guard.token());
+    return GuardInstaller.stands(store, claim, attempt.guard.holder())
+        .thenAccept(stands -> {
+          if (!stands) {
+            stop(attempt);
+          }
+        });
+  }
+
+  private void serve(Attempt attempt, HeldLease lease) {
+    HeldRange range = attempt.range;
+    if (attempt.step == Step.ASKING) {
+      LOG.log(Level.INFO, "serving " + attempt.interval() + " again, as no controller finishes its move");
+      attempt.step = Step.SERVING;
+      improvised.put(attempt.interval(), attempt.guard.token());
+      range.stage = Stage.RESUMED;
+      range.writeToken = attempt.guard.token();
+      range.guardIn = true;
+      RevocableLease own = new RevocableLease(lease);
+      attempt.voidLookups =
+          () -> {
+            own.revoke();
+            lease.replaceView();
+          };
+      tenures.begin(attempt.interval(), range.firstEpoch, own);
+      tenures.guarded(attempt.interval(), loop.clock().nanos());
+      dataPath.get().writable(attempt.interval());
+    }
+  }
+
+  private void stop(Attempt attempt) {
+    boolean wasServing = attempt.step == Step.SERVING;
+    attempt.step = Step.OVER;
+    if (wasServing) {
+      attempt.range.stage = Stage.RELEASED;
+      // Nobody waits for this recall (R4), so the next tenure must outwait the read leases.
+      stayOut(attempt.range);
+      tenures.end(attempt.interval());
+      attempt.voidLookups.run();
+      dataPath.get().ended(attempt.interval());
+    }
+  }
+
+  private void stayOut(HeldRange range) {
+    range.leftNanos = loop.clock().nanos();
+  }
+}
