@@ -40,9 +40,14 @@ public record ClusterStatus(
     WARMING
   }
 
-  /** A cache server with a lease. Its load is in key operations a second. */
+  /**
+   * A cache server with a lease.
+   *
+   * @param relieved how many ranges this leader's sharder has taken from it for its load
+   * @param load in key operations a second
+   */
   public record Server(
-      String name, Address address, State state, int ranges, float load, Duration leaseLeft) {}
+      String name, Address address, State state, int ranges, int relieved, float load, Duration leaseLeft) {}
 
   /** A position with much load. Keys themselves never reach the controller. */
   public record HotKey(long position, String owner, float load) {}

@@ -59,6 +59,7 @@ final class Reports {
         server.address(),
         leader.leases.stateOf(server),
         state.ranges().ownedBy(server.id()).size(),
+        server.relieved,
         server.report.total(),
         leader.leases.timeLeft(server));
   }

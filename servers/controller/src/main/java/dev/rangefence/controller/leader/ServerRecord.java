@@ -45,6 +45,9 @@ final class ServerRecord {
   /** The smoothed load of its ranges. */
   float load;
 
+  /** How many ranges the sharder has moved away from it. */
+  int relieved;
+
   /** It renews, but is kept from owning ranges (L8). */
   boolean unfit;
 

@@ -17,7 +17,9 @@ import dev.rangefence.verify.load.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -89,7 +91,8 @@ final class ThousandServers implements Scenario {
       bundles.add(run.keep(new CacheServerBundle(run, "bundle" + (bundles.size() + 1), size)));
       missing -= size;
     }
-    boolean even = Waiting.until(GROWTH_LIMIT, () -> isEven(run.admin().status().join(), total));
+    Evenness evenness = new Evenness();
+    boolean even = Waiting.until(GROWTH_LIMIT, () -> evenness.holds(run.admin().status().join(), total));
     ClusterStatus status = run.admin().status().join();
     run.expect(
         "the ranges spread over " + total + " servers",
@@ -99,24 +102,37 @@ final class ThousandServers implements Scenario {
     return bundles;
   }
 
-  private static boolean isEven(ClusterStatus status, int servers) {
-    double meanLoad =
-        status.servers().stream().mapToDouble(ClusterStatus.Server::load).sum() / servers;
-    return status.servers().size() == servers
-        && status.unsettledRanges() == 0
-        && status.servers().stream().allMatch(server -> hasItsShare(server, status, meanLoad));
-  }
+  /**
+   * Every server must have its share of the ranges, give or take a quarter. The sharder takes ranges
+   * from a server with a hot key, so that one may lack as many as were taken since it last had
+   * enough, and no more.
+   */
+  private static final class Evenness {
+    private static final int LEAST = RANGES_PER_SERVER * 3 / 4;
+    private static final int MOST = RANGES_PER_SERVER * 5 / 4;
 
-  /** The sharder takes ranges from a server with a hot key, so only such a one may have too few. */
-  private static boolean hasItsShare(
-      ClusterStatus.Server server, ClusterStatus status, double meanLoad) {
-    boolean hot =
-        server.load() > Math.max(HOT_LOAD, 2 * meanLoad)
-            && status.hotKeys().stream().anyMatch(key -> key.owner().equals(server.name()));
-    int surplus = server.ranges() - RANGES_PER_SERVER;
-    return server.state() == ClusterStatus.State.UP
-        && server.ranges() > 0
-        && (hot ? surplus : Math.abs(surplus)) <= RANGES_PER_SERVER / 4;
+    private final Map<String, Integer> relievedWhenFull = new HashMap<>();
+
+    boolean holds(ClusterStatus status, int servers) {
+      status.servers().stream()
+          .filter(server -> server.ranges() >= LEAST)
+          .forEach(server -> relievedWhenFull.put(server.name(), server.relieved()));
+      double meanLoad =
+          status.servers().stream().mapToDouble(ClusterStatus.Server::load).sum() / servers;
+      return status.servers().size() == servers
+          && status.unsettledRanges() == 0
+          && status.servers().stream().allMatch(server -> hasItsShare(server, status, meanLoad));
+    }
+
+    private boolean hasItsShare(ClusterStatus.Server server, ClusterStatus status, double meanLoad) {
+      boolean hot =
+          server.load() > Math.max(HOT_LOAD, 2 * meanLoad)
+              && status.hotKeys().stream().anyMatch(key -> key.owner().equals(server.name()));
+      int taken = server.relieved() - relievedWhenFull.getOrDefault(server.name(), 0);
+      return server.state() == ClusterStatus.State.UP
+          && server.ranges() >= Math.max(1, LEAST - (hot ? taken : 0))
+          && server.ranges() <= MOST;
+    }
   }
 
   /**
