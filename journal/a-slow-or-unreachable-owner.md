@@ -39,3 +39,21 @@ That client reads both keys through backups, while other clients go on writing t
 
 We built the last. Each relayed client gets its own link to the owner, so the owner's limits for one link still hold. If the backup cannot reach the owner either,
 the read can still fail until the range moves (L8).
+
+## Slow is not unreachable
+
+The controllers took every read at a backup for a complaint against the owner (L8). So second reads, and stalls of 140 ms, could bar a cold newcomer for 30 s, which made it colder.
+A flag on second reads would have left the stalls. A client now complains in a message of its own, and only of an owner that has said nothing for a second.
+
+On 12 cache machines whose compilers kept stalling them, second reads and short silences sent 3 to 9% of all keys to storage. Second reads now have a second allowance, of one key in 200,
+for those that do not win or that come while more than a few servers are slow.
+
+## An owner that answers pings and nothing else
+
+An owner that lost only storage held its misses for up to 9 s: each waited out the store's patience, and some were then shed as overload, which sends a client back to the same owner.
+
+| Option | Why not, or why |
+|---|---|
+| Second reads for any read that is open for long | They are rationed, and a reader of cold keys has only misses |
+| A store that fails quickly | Conditional writes and backups would fail too during each election, and then back off for up to twice its length |
+| **The owner refuses its misses once none has been answered for half a second** | Built (`StalledMisses`). If storage itself is down, the reads only wait at the backup instead |

@@ -43,7 +43,6 @@ before it only went on reading.
 
 ## What is left
 
-A range that has been released, and is not yet served, takes no writes until the controllers are back. Its reads go to storage. We looked at two cures and built neither:
-the old owner could resume under a spare token, and the new one could take writes without serving hits. Each covers half of the window, and the second needs a map that no controller wrote.
+A range that the outage catches between two owners is the subject of [a-move-that-falls-back.md](a-move-that-falls-back.md).
 
 One silent storage group lapses a server's whole lease while no controller answers. A lease for each group would put a lookup into every hit.

@@ -34,8 +34,9 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 times the mean load: the sharder had relieved them, as it should. The check had passed only by looking before the sharder's second round. It now lets a busy
 server with a hot key hold fewer, and also requires every server to be up.
 
-What delayed the look is not fixed. In those runs a cold newcomer was barred for 30 s, since more of its reads went to its backups than to it (L8). Whether
-second reads to the backup of a slow owner are to blame is not known.
+That exemption had no floor. The status now counts the ranges that the sharder has taken from each server, and a hot one may lack just those.
+
+What delayed the look was a cold newcomer that was barred for 30 s: see [a-slow-or-unreachable-owner.md](a-slow-or-unreachable-owner.md).
 
 ## A planted bug that got away
 

@@ -49,6 +49,35 @@ final class OwnerCrash implements Scenario {
         crash(run, ClusterQueries.largestOwner(run), fault, calm ? QUICK_WRITE_LIMIT : WRITE_LIMIT);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
+    if (!run.settings().isShort()) {
+      cutFrom(run, List.of("storage"));
+      cutFrom(run, List.of("storage", "controller"));
+    }
+  }
+
+  /** It still answers its clients. The keys are being written, so none of their reads is a hit. */
+  private static void cutFrom(Run run, List<String> roles) {
+    Load load = run.load();
+    LocalNode owner = ClusterQueries.largestOwner(run);
+    List<Key> keys = run.newKeys("cut").filter(ClusterQueries.ownedBy(run, owner.name())).limit(8).toList();
+    List<Timer> probes =
+        List.of(
+            load.stream(200, keys, (sender, key) -> load.read(sender, List.of(key))),
+            load.stream(80, keys, load::put));
+    Waiting.sleep(READ_WINDOW);
+    long startNanos = run.recorder().nanos();
+    Episode.onLinks(_ -> roles.stream().map(role -> Rule.cut(owner.name(), role)).toList())
+        .play(run, () -> Waiting.sleep(Duration.ofSeconds(10)));
+    probes.forEach(load::cancel);
+    Episode.recover(run);
+
+    RecentOperations reads = RecentOperations.since(run.recorder(), startNanos).reads().of(keys);
+    String what = owner + " cut from " + String.join(" and ", roles) + ": ";
+    run.expectWithin(
+        what + "no read takes over 1 s",
+        Duration.ofSeconds(1),
+        reads.operations().stream().mapToLong(read -> read.endNanos() - read.startNanos()).max().orElseThrow());
+    run.expect(what + "no read fails", reads.failures() == 0, reads.failures() + " failed");
   }
 
   /** Its replies take too long for comfort, but not long enough for it to count as silent. */

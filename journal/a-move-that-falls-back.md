@@ -1,0 +1,43 @@
+# A move that falls back
+
+## The problem
+
+With all controllers down, owners go on under storage's word ([renewing-a-lease-from-storage.md](renewing-a-lease-from-storage.md)). But a range that had been released
+and was not yet served took no writes until the controllers were back, and all its reads went to storage. At 500 moves a minute about one outage in twenty catches a range so,
+and one during a drain catches sixteen. In one run of `tables` it refused 83 writes.
+
+Such a range is in one of three states. The old owner A has released it and its guard stands. Or the target B has put in its own, early or under a grant. Or B has, and A never heard the request.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Commit the move first, and let A and B finish it between them | The cleanest, but a tenure would serve before its fence is recorded, which I5 forbids for the sake of restores. It would replace all of M4 and M5. |
+| B finishes alone | Clients follow the map, which names A. They would need a second way to route. It also does nothing where B has no token. |
+| A takes writes but caches nothing | Needs no clock. But conditional writes, listings and marks all rest on a tenure, and the range's reads would stay at storage. |
+| A spare token for A with each grant | It must lie above B's. Two reserved tokens change how old logs replay, and M5's one doubtful case becomes two. |
+| **A serves again, under its own token or one that B gives up** | Built (M6, M7). Clients, storage, the map and the log do not change, and an ordinary move does no more work. |
+
+## Why it is safe
+
+A fallback is like the tenure of a server whose lease has ended: it lasts 540 ms from each yes of storage. So whoever comes next must wait the 600 ms of L10, which would ruin ordinary moves.
+Hence a release became a promise for 1.5 s, and a fence that is in within 1.2 s needs no wait.
+
+## What the first design missed
+
+- **A late release looks prompt.** A new leader asks, and at once hears a release that A sent long before. Only the first answer to a request of the same session now counts.
+- **A's own old writes.** A new tenure normally has a new guard, which fences them. Under the same token it does not, so A waits for them, and stays out if it has given one up.
+- **A grant revokes the range from A** before B's fence is recorded. A story with a drain showed that A had forgotten the range by the time B's offer came. It now remembers it for as long as the map names it.
+  The same story found that B's guard often replaces B's own unused early one, not A's.
+- **An early guard offered after a grant.** Spin found this in 14 steps: B is granted the range under a fresh token, has yet to install it, and offers the early guard. Both then serve. 5,000 seeds had not found it.
+- **A reader that is paused between its two checks.** C1 takes a lease that is valid now as proof that the tenure was good a moment ago. A renewal proves nothing of a fallback, so its end
+  voids the lease as lookups under way see it (`RevocableLease`). We found this by reading. The simulation has one thread, and cannot.
+
+Ordinary seeds seldom reach a fallback: of five planted bugs, 160 of them caught one. Negative seeds now cut the controllers off in mid-move a dozen times each, and catch two of four in 100.
+The other rules have stories in `FallbackTest`, and the model catches seven bugs.
+
+## What is left
+
+- Writes to the range wait about 2 s, or 3.5 s if A never heard the request, and it starts cold.
+- The range stays out if the leader dies between telling A and telling B of the commit, if B dies too, or if storage lost an answer during that very move.
+- The leader's wall clock now matters as the servers' do: it must not be set back while that machine is suspended.
