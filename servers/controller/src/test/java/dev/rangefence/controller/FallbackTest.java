@@ -45,6 +45,21 @@ class FallbackTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(version.token());
   }
 
+  /** The fresh token that A gets for its fenced write is the one that B has installed. */
+  @Test
+  void anOwnerWhoseFreshTokenIsTheLentOneFallsBackUnderIt() {
+    Token before = cluster.storage.guard(POSITION);
+    moveUntil(LeaseMessage.Release.class);
+    a.agent.guardRefused(POSITION, before);
+    cluster.runFor(seconds(0.05));
+    cluster.world.wires().hold(a.name(), "controller-*");
+    cluster.world.wires().releaseTraps();
+    cluster.runFor(seconds(0.05));
+    killControllers();
+
+    cluster.runUntil(() -> a.writes(POSITION), seconds(4));
+  }
+
   /** A drain's moves overlap, so most of them commit their grants before their fences. */
   @ParameterizedTest
   @ValueSource(classes = {LeaseMessage.Released.class, LeaseMessage.Installed.class})

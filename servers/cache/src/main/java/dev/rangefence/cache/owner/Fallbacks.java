@@ -10,6 +10,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -84,20 +85,28 @@ final class Fallbacks {
     this.dataPath = dataPath;
   }
 
-  /** The controllers are being told of the release of {@code range}, held under {@code own}. */
-  void onReleased(HeldRange range, Guard own) {
+  /** The controllers are being told of the release of {@code range}. */
+  void onReleased(HeldRange range, HolderId self) {
     stayOut(range);
-    if (attemptAt(range) == null) {
-      begin(range, own);
+    if (range.hasServed() && attemptAt(range) == null) {
+      begin(range, new Guard(range.claim.token(), self));
     }
   }
 
-  /** The move's target has replaced the range's guard with {@code offered}, and gives that up. */
-  void onOffer(HeldRange range, Guard offered) {
+  /**
+   * The move's target has replaced the range's guard with {@code offered}, and gives that up. A
+   * token is taken only once, or its versions could repeat (G5).
+   */
+  boolean take(HeldRange range, Guard offered) {
     Attempt attempt = attemptAt(range);
-    if (attempt == null || offered.token().isAbove(attempt.guard.token())) {
+    if (attempt != null && !offered.token().isAbove(attempt.guard.token())) {
+      return true;
+    }
+    boolean fresh = isFresh(new Claim(range.claim.interval(), offered.token()));
+    if (fresh) {
       begin(range, offered);
     }
+    return fresh;
   }
 
   private void begin(HeldRange range, Guard guard) {
@@ -132,13 +141,16 @@ final class Fallbacks {
 
   /** Whether to install {@code claim}. The controllers then judge when that fence has done. */
   boolean admitFence(Claim claim) {
-    boolean fresh =
-        improvised.spans(claim.interval()).stream()
-            .allMatch(span -> claim.token().isAbove(span.value()));
+    boolean fresh = isFresh(claim);
     if (fresh) {
       improvised.remove(claim.interval());
     }
     return fresh;
+  }
+
+  private boolean isFresh(Claim claim) {
+    return improvised.spans(claim.interval()).stream()
+        .allMatch(span -> claim.token().isAbove(span.value()));
   }
 
   /** Gives up every range that reaches into {@code interval}. */

@@ -33,6 +33,9 @@ final class HeldRange {
   /** The highest token under which a write was given up that may still land. */
   Token abandonedUnder = Token.NONE;
 
+  /** The last guard that this server had in here, under this token or an earlier one. */
+  Token lastGuard = Token.NONE;
+
   /** It comes from a live owner, which could take it back (M7). */
   boolean moved;
 

@@ -253,6 +253,8 @@ final class Holdings implements GuardInstaller.Listener {
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
     range.abandonedUnder = same == null ? Token.NONE : same.abandonedUnder;
+    range.lastGuard =
+        replaced.size() == 1 && grant.fenced() ? replaced.getFirst().lastGuard : Token.NONE;
     range.moved = expected.gaps(claim.interval()).isEmpty();
     expected.remove(claim.interval());
     ranges = ranges.with(claim.interval(), range);
@@ -283,6 +285,7 @@ final class Holdings implements GuardInstaller.Listener {
       range.install = null;
       range.guardIn = true;
       range.wasGuarded = true;
+      range.lastGuard = claim.token();
       // An early fence that came to nothing may lie between the old owner's guard and this one.
       Token beforeEarly = earlyFence.take(new Claim(claim.interval(), replaced));
       range.replaced = beforeEarly == null ? replaced : beforeEarly;
@@ -343,10 +346,14 @@ final class Holdings implements GuardInstaller.Listener {
   /** Takes a guard that replaced this server's own, so that nobody can have served in between. */
   boolean take(Offer offer) {
     HeldRange range = heldOrReleasedAt(offer.replaced().interval().first());
-    if (range == null || !range.claim.equals(offer.replaced()) || !range.hasServed()) {
+    // A write that the offered guard fenced may have earned the range that very token.
+    if (range == null
+        || !range.controllerKnowsFenced
+        || !offer.replaced().equals(new Claim(range.claim.interval(), range.lastGuard))
+        || range.claim.token().isAbove(offer.guard().token())
+        || !fallbacks.take(range, offer.guard())) {
       return false;
     }
-    fallbacks.onOffer(range, offer.guard());
     if (range.stage == Stage.HELD) {
       recall(range); // The request to release never came.
     }
@@ -386,9 +393,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (range.stage == Stage.RELEASED) {
       confirmations.released(range.claim, range.prompted);
       range.prompted = false;
-      if (range.hasServed()) {
-        fallbacks.onReleased(range, new Guard(range.claim.token(), holder.get()));
-      }
+      fallbacks.onReleased(range, holder.get());
     } else if (range.stage == Stage.HELD && range.wantsToken) {
       confirmations.wantToken(range.claim, Token.NONE);
     } else if (range.stage == Stage.HELD && range.guardIn && !range.controllerKnowsFenced) {
