@@ -68,7 +68,9 @@ class FallbackTest extends Story {
     cluster.world.wires().onNext(last::isInstance, this::killControllers);
     cluster.admin.drain(a.name());
     cluster.runFor(seconds(1));
-    assertThat(positions).filteredOn(position -> !cluster.takesWrites(position)).hasSizeGreaterThan(1);
+    assertThat(positions)
+        .filteredOn(position -> !cluster.takesWrites(position))
+        .hasSizeGreaterThan(1);
 
     cluster.runFor(seconds(2));
 

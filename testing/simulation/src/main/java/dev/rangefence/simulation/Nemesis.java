@@ -1,6 +1,7 @@
 package dev.rangefence.simulation;
 
 import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -17,7 +18,6 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import dev.rangefence.control.lease.LeaseMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,7 +118,9 @@ final class Nemesis {
       faults.addAll(Collections.nCopies(3, Fault.SILENCE_CONTROLLERS_IN_MID_MOVE));
       faults.add(Fault.STALL_WRITE);
     }
-    maxGapNanos = Duration.ofMillis((aboutMoves ? 1000L : 200L) << random.nextInt(aboutMoves ? 3 : 4)).toNanos();
+    maxGapNanos =
+        Duration.ofMillis((aboutMoves ? 1000L : 200L) << random.nextInt(aboutMoves ? 3 : 4))
+            .toNanos();
     suspends = random.nextBoolean();
   }
 

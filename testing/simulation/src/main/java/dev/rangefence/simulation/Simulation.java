@@ -49,7 +49,12 @@ public final class Simulation {
   private final Workload workload;
   private final Nemesis nemesis;
 
-  private Simulation(SimWorld world, boolean aboutMoves, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
+  private Simulation(
+      SimWorld world,
+      boolean aboutMoves,
+      Path disk,
+      Tally tally,
+      Consumer<Throwable> wrongAnswers) {
     this.world = world;
     cluster = new SimCluster(world, disk, tally);
     recorder = new Recorder(cluster.observer.clock(), 1);

@@ -65,12 +65,15 @@ class PlantedBugsTest {
 
   @Test
   void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
-    assertCaughtInMoves("SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
+    assertCaughtInMoves(
+        "SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
   }
 
   @Test
   void withAReleaseTrustedForEverTwoServersOwnAKey() {
-    assertCaughtInMoves("SINGLE_OWNER", new Mutant("controller.leader.ReleaseWindow", "lambda$open$0", Mutant::returnTrue));
+    assertCaughtInMoves(
+        "SINGLE_OWNER",
+        new Mutant("controller.leader.ReleaseWindow", "lambda$open$0", Mutant::returnTrue));
   }
 
   @Test

@@ -47,7 +47,13 @@ public record ClusterStatus(
    * @param load in key operations a second
    */
   public record Server(
-      String name, Address address, State state, int ranges, int relieved, float load, Duration leaseLeft) {}
+      String name,
+      Address address,
+      State state,
+      int ranges,
+      int relieved,
+      float load,
+      Duration leaseLeft) {}
 
   /** A position with much load. Keys themselves never reach the controller. */
   public record HotKey(long position, String owner, float load) {}

@@ -24,7 +24,8 @@ final class Confirmations {
   Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
     this.controller = controller;
     released = new Batch<>(loop, claims -> controller.accept(new Released(claims, true)));
-    releasedUnprompted = new Batch<>(loop, claims -> controller.accept(new Released(claims, false)));
+    releasedUnprompted =
+        new Batch<>(loop, claims -> controller.accept(new Released(claims, false)));
     installed = new Batch<>(loop, claims -> controller.accept(new Installed(claims)));
     serving = new Batch<>(loop, claims -> controller.accept(new Serving(claims)));
     wantTokens =

@@ -9,17 +9,17 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.PositionTable;
 import dev.rangefence.store.Guard;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongPredicate;
-import dev.rangefence.protocol.map.PositionTable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes back the ranges that this server has released, if the controllers fall silent before they
@@ -246,7 +246,9 @@ final class Fallbacks {
   private void serve(Attempt attempt, HeldLease lease) {
     HeldRange range = attempt.range;
     if (attempt.step == Step.ASKING) {
-      LOG.log(Level.INFO, "serving " + attempt.interval() + " again, as no controller finishes its move");
+      LOG.log(
+          Level.INFO,
+          "serving " + attempt.interval() + " again, as no controller finishes its move");
       attempt.step = Step.SERVING;
       improvised.put(attempt.interval(), attempt.guard.token());
       range.stage = Stage.RESUMED;

@@ -1,8 +1,6 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
-import dev.rangefence.protocol.map.CacheServer;
-import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
@@ -10,6 +8,8 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.store.Guard;
 import java.time.Duration;
 import java.util.LinkedHashSet;

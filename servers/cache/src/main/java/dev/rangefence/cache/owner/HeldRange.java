@@ -2,8 +2,8 @@ package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.Grant;
-import dev.rangefence.core.Token;
 import dev.rangefence.control.lease.GuardInstaller.Install;
+import dev.rangefence.core.Token;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.cache.owner.GuardOffers.Offer;
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.control.lease.Claim;
@@ -12,15 +13,14 @@ import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.PositionTable;
+import dev.rangefence.store.Guard;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import dev.rangefence.store.Guard;
-import dev.rangefence.cache.owner.GuardOffers.Offer;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -176,7 +176,8 @@ final class Holdings implements GuardInstaller.Listener {
       for (long position : List.of(run.first(), run.last())) {
         HeldRange range = heldOrReleasedAt(position);
         Stage stage = range == null ? Stage.RELEASED : range.stage;
-        Invariant.check(stage == Stage.RESUMED || tenure.lease().equals(lease), "a tenure ends with its lease");
+        Invariant.check(
+            stage == Stage.RESUMED || tenure.lease().equals(lease), "a tenure ends with its lease");
         Invariant.check(
             stage == Stage.HELD || stage == Stage.RECALLING || stage == Stage.RESUMED,
             "a tenure ends before its range is released (L6)");
@@ -329,7 +330,10 @@ final class Holdings implements GuardInstaller.Listener {
       offers.add(offer(early, Objects.requireNonNull(earlyFence.take(early))));
     }
     for (HeldRange range : ranges.values(Interval.ALL)) {
-      if (range.stage == Stage.HELD && range.moved && range.guardIn && !range.controllerKnowsFenced) {
+      if (range.stage == Stage.HELD
+          && range.moved
+          && range.guardIn
+          && !range.controllerKnowsFenced) {
         range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
         offers.add(offer(range.claim, range.replaced));
         recall(range);
@@ -415,7 +419,9 @@ final class Holdings implements GuardInstaller.Listener {
     earlyFence.forget();
     fallbacks.withdraw();
     endTenures(Interval.ALL);
-    ranges.values(Interval.ALL).stream().filter(range -> range.stage == Stage.HELD).forEach(this::recall);
+    ranges.values(Interval.ALL).stream()
+        .filter(range -> range.stage == Stage.HELD)
+        .forEach(this::recall);
   }
 
   private void recall(HeldRange range) {

@@ -100,7 +100,8 @@ public final class OwnerAgent implements Ownership {
             tenures,
             fallbacks);
     this.offers =
-        new GuardOffers(network, server, loop, offer -> keeper.isTermOver() && holdings.take(offer));
+        new GuardOffers(
+            network, server, loop, offer -> keeper.isTermOver() && holdings.take(offer));
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)

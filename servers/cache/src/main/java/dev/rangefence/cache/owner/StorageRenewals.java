@@ -2,15 +2,15 @@ package dev.rangefence.cache.owner;
 
 import dev.rangefence.cache.owner.HeldLease.Moment;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
-import dev.rangefence.core.internal.IntervalMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a lease valid while no controller renews it, by asking storage whether this server's guards
@@ -80,7 +80,9 @@ final class StorageRenewals {
     Moment sent = Moment.now(clock);
     open++;
     CompletableFuture<Boolean> own =
-        intervals.isEmpty() ? CompletableFuture.completedFuture(true) : store.isGuardedFor(holder, intervals);
+        intervals.isEmpty()
+            ? CompletableFuture.completedFuture(true)
+            : store.isGuardedFor(holder, intervals);
     own.thenAcceptBoth(
             fallbacks.ask(lease),
             (stand, serveFallbacks) -> {

@@ -27,9 +27,9 @@ import java.util.function.Function;
  * not within a second, or there is none, the leader installs the same token itself.
  *
  * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
- * release was too long ago (M6). So that fence is
- * recorded, which lets the new owner serve, only {@link LeaseMessage#FENCE_GRACE} after it went in.
- * The former owner's hits stay right meanwhile, since nobody can write.
+ * release was too long ago (M6). So that fence is recorded, which lets the new owner serve, only
+ * {@link LeaseMessage#FENCE_GRACE} after it went in. The former owner's hits stay right meanwhile,
+ * since nobody can write.
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);

@@ -55,7 +55,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     switch (message) {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
-      case Released released -> released.claims().forEach(claim -> leader.onReleased(claim, released.prompted()));
+      case Released released ->
+          released.claims().forEach(claim -> leader.onReleased(claim, released.prompted()));
       case LeaseMessage.FencedEarly early -> leader.mover.onFencedEarly(from, early.claim());
       case Installed installed ->
           installed

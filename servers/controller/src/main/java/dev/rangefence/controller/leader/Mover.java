@@ -167,7 +167,10 @@ final class Mover {
   }
 
   private void recordIfReady(Move move) {
-    if (move.lent != null && move.fencedEarly && move.window.isOpen() && move.stage == Stage.RELEASING) {
+    if (move.lent != null
+        && move.fencedEarly
+        && move.window.isOpen()
+        && move.stage == Stage.RELEASING) {
       move.stage = Stage.GRANTING;
       move.installedByTarget = true;
       Handover handover = new Handover(new Claim(move.interval, move.token), move.to);
@@ -185,7 +188,9 @@ final class Mover {
   /** For how long the former owner of a range that has just been granted stays out of it. */
   ReleaseWindow windowOf(Range range) {
     Move move = of(range);
-    return move != null && move.interval.equals(range.interval()) ? move.window : ReleaseWindow.CLOSED;
+    return move != null && move.interval.equals(range.interval())
+        ? move.window
+        : ReleaseWindow.CLOSED;
   }
 
   void onReleased(Claim claim, boolean prompted) {

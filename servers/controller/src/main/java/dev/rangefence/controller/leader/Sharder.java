@@ -100,7 +100,11 @@ final class Sharder {
       float load = leader.loads.of(range);
       double room = Math.min(server.load - mean, OVERLOADED * mean - idlest.load);
       if (load <= room && moved < MAX_MOVES_PER_SERVER) {
-        leader.mover.start(range, idlest, PATIENCE).done.thenAccept(arrived -> server.relieved += arrived ? 1 : 0);
+        leader
+            .mover
+            .start(range, idlest, PATIENCE)
+            .done
+            .thenAccept(arrived -> server.relieved += arrived ? 1 : 0);
         server.load -= load;
         idlest.load += load;
         moved++;

@@ -2,19 +2,22 @@ package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.faults.Rule;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.verify.load.Load;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import dev.rangefence.core.Key;
-import dev.rangefence.core.time.Timer;
-import dev.rangefence.faults.Rule;
-import dev.rangefence.verify.load.Load;
 
-/** All controllers are killed, later paused, and in the full form killed in the middle of a move. Owners go on under storage's word (L10). */
+/**
+ * All controllers are killed, later paused, and in the full form killed in the middle of a move.
+ * Owners go on under storage's word (L10).
+ */
 final class ControllerOutage implements Scenario {
   /** By now every term that the controllers granted is over. */
   private static final Duration TERMS_OVER = Duration.ofSeconds(3);
@@ -50,8 +53,12 @@ final class ControllerOutage implements Scenario {
     LocalNode owner = ClusterQueries.largestOwner(run);
     LocalNode leader = ClusterQueries.controllerLeader(run);
     LocalNode target =
-        run.cluster().nodes(Role.CACHE).stream().filter(node -> !node.equals(owner)).findAny().orElseThrow();
-    List<Key> keys = run.newKeys("moving").filter(ClusterQueries.ownedBy(run, owner.name())).limit(1).toList();
+        run.cluster().nodes(Role.CACHE).stream()
+            .filter(node -> !node.equals(owner))
+            .findAny()
+            .orElseThrow();
+    List<Key> keys =
+        run.newKeys("moving").filter(ClusterQueries.ownedBy(run, owner.name())).limit(1).toList();
     Timer writes = load.stream(20, keys, load::put);
     Timer reads = load.stream(200, keys, (sender, key) -> load.read(sender, List.of(key)));
     List<LocalNode> controllers = run.cluster().nodes(Role.CONTROLLER);
@@ -61,11 +68,14 @@ final class ControllerOutage implements Scenario {
         .play(
             run,
             () -> {
-              CompletableFuture<?> move = run.admin().move(keys.getFirst().position(), target.name());
+              CompletableFuture<?> move =
+                  run.admin().move(keys.getFirst().position(), target.name());
               Waiting.sleep(LAG.dividedBy(3));
               NodeFault.KILL.strike(run, leader);
               finished.set(move.isDone());
-              controllers.stream().filter(node -> !node.equals(leader)).forEach(node -> NodeFault.KILL.strike(run, node));
+              controllers.stream()
+                  .filter(node -> !node.equals(leader))
+                  .forEach(node -> NodeFault.KILL.strike(run, node));
             });
     // Longer than a write's timeout, so that none can simply outwait the outage.
     Waiting.sleep(Duration.ofSeconds(15));

@@ -59,7 +59,8 @@ final class OwnerCrash implements Scenario {
   private static void cutFrom(Run run, List<String> roles) {
     Load load = run.load();
     LocalNode owner = ClusterQueries.largestOwner(run);
-    List<Key> keys = run.newKeys("cut").filter(ClusterQueries.ownedBy(run, owner.name())).limit(8).toList();
+    List<Key> keys =
+        run.newKeys("cut").filter(ClusterQueries.ownedBy(run, owner.name())).limit(8).toList();
     List<Timer> probes =
         List.of(
             load.stream(200, keys, (sender, key) -> load.read(sender, List.of(key))),
@@ -76,7 +77,10 @@ final class OwnerCrash implements Scenario {
     run.expectWithin(
         what + "no read takes over 1 s",
         Duration.ofSeconds(1),
-        reads.operations().stream().mapToLong(read -> read.endNanos() - read.startNanos()).max().orElseThrow());
+        reads.operations().stream()
+            .mapToLong(read -> read.endNanos() - read.startNanos())
+            .max()
+            .orElseThrow());
     run.expect(what + "no read fails", reads.failures() == 0, reads.failures() + " failed");
   }
 

@@ -92,7 +92,8 @@ final class ThousandServers implements Scenario {
       missing -= size;
     }
     Evenness evenness = new Evenness();
-    boolean even = Waiting.until(GROWTH_LIMIT, () -> evenness.holds(run.admin().status().join(), total));
+    boolean even =
+        Waiting.until(GROWTH_LIMIT, () -> evenness.holds(run.admin().status().join(), total));
     ClusterStatus status = run.admin().status().join();
     run.expect(
         "the ranges spread over " + total + " servers",
@@ -103,9 +104,9 @@ final class ThousandServers implements Scenario {
   }
 
   /**
-   * Every server must have its share of the ranges, give or take a quarter. The sharder takes ranges
-   * from a server with a hot key, so that one may lack as many as were taken since it last had
-   * enough, and no more.
+   * Every server must have its share of the ranges, give or take a quarter. The sharder takes
+   * ranges from a server with a hot key, so that one may lack as many as were taken since it last
+   * had enough, and no more.
    */
   private static final class Evenness {
     private static final int LEAST = RANGES_PER_SERVER * 3 / 4;
@@ -124,7 +125,8 @@ final class ThousandServers implements Scenario {
           && status.servers().stream().allMatch(server -> hasItsShare(server, status, meanLoad));
     }
 
-    private boolean hasItsShare(ClusterStatus.Server server, ClusterStatus status, double meanLoad) {
+    private boolean hasItsShare(
+        ClusterStatus.Server server, ClusterStatus status, double meanLoad) {
       boolean hot =
           server.load() > Math.max(HOT_LOAD, 2 * meanLoad)
               && status.hotKeys().stream().anyMatch(key -> key.owner().equals(server.name()));
