@@ -111,7 +111,7 @@ public final class KeySets {
     KeySet newest = sets.length == 0 ? null : sets[sets.length - 1];
     wholeTables.set(slice, null);
     if (newest != null
-        && Slices.isWhole(newest.part())
+        && newest.part().equals(Slices.bounds(slice))
         && newest.tenure().id() >= wholeTenureIds.get(slice)) {
       wholeTenureIds.set(slice, newest.tenure().id());
       wholeTables.set(slice, newest.completeTable());

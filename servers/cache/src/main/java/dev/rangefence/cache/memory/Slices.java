@@ -1,5 +1,7 @@
 package dev.rangefence.cache.memory;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.Interval;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,19 +22,16 @@ public final class Slices {
     return (int) ((position ^ Long.MIN_VALUE) >>> SHIFT);
   }
 
-  /** Whether {@code interval} has all of the slice that it starts in. */
-  public static boolean isWhole(Interval interval) {
-    long inSlice = (1L << SHIFT) - 1;
-    return (interval.first() & inSlice) == 0 && interval.last() >= interval.first() + inSlice;
+  public static Interval bounds(int slice) {
+    long first = ((long) slice << SHIFT) ^ Long.MIN_VALUE;
+    return new Interval(first, first + (1L << SHIFT) - 1);
   }
 
   /** Cuts {@code interval} wherever a slice ends. */
   public static List<Interval> cut(Interval interval) {
     List<Interval> parts = new ArrayList<>();
-    for (long slice = of(interval.first()); slice <= of(interval.last()); slice++) {
-      long first = (slice << SHIFT) ^ Long.MIN_VALUE;
-      long last = first + (1L << SHIFT) - 1;
-      parts.add(new Interval(Math.max(first, interval.first()), Math.min(last, interval.last())));
+    for (int slice = of(interval.first()); slice <= of(interval.last()); slice++) {
+      parts.add(requireNonNull(bounds(slice).intersection(interval)));
     }
     return parts;
   }

@@ -77,10 +77,11 @@ final class HeldTenure implements Tenure {
     return guardedSinceNanos;
   }
 
-  boolean servesAll(Interval window) {
-    List<Span<Phase>> spans = phases.spans(window);
-    return phases.gaps(window).isEmpty()
-        && spans.stream().allMatch(s -> s.value() == Phase.SERVING);
+  List<Interval> servingIn(Interval window) {
+    return phases.spans(window).stream()
+        .filter(span -> span.value() == Phase.SERVING)
+        .map(Span::interval)
+        .toList();
   }
 
   List<Interval> unbrokenIn(Interval window) {

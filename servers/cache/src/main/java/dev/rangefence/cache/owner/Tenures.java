@@ -32,9 +32,11 @@ final class Tenures {
   }
 
   private void noteServing(Interval part, HeldTenure tenure) {
-    for (Interval slice : Slices.cut(part)) {
-      if (Slices.isWhole(slice) && tenure.servesAll(slice)) {
-        servingBySlice.set(Slices.of(slice.first()), tenure.id());
+    for (Interval serving : tenure.servingIn(part)) {
+      for (int slice = Slices.of(serving.first()); slice <= Slices.of(serving.last()); slice++) {
+        if (serving.contains(Slices.bounds(slice))) {
+          servingBySlice.set(slice, tenure.id());
+        }
       }
     }
   }

@@ -17,7 +17,7 @@ final class KeySetRacesTest {
   private static final Key[] KEYS =
       IntStream.range(0, 8).mapToObj(i -> Key.of("k" + i)).toArray(Key[]::new);
 
-  private static final Interval SLICE = Slices.cut(Interval.ALL).get(Slices.of(KEYS[0].position()));
+  private static final Interval SLICE = Slices.bounds(Slices.of(KEYS[0].position()));
 
   @Test
   void aListedKeyIsNeverRuledOutWhileTheSetGrowsAndCompletes() {
