@@ -68,7 +68,7 @@ against memcached's 0.38) and 1.24 on `permissions` (a p99 of 11 ms against Valk
   falls short of twice memcached.
 - **`permissions`.** No rule explains the gap. The client takes 2.1 µs against 1.4, and the server 1.1 against 0.3. A query still has a future, a key
   object for each key and a view for each value, so a hit does allocate unless the compiler sees through the reader. And our bookkeeping leaves room
-  for fewer copies: 83% of reads are local, against 86%. Closing it would take a call that reads many queries over flat arrays. We have not built one.
+  for fewer copies: 83% of reads are local, against 86%. Closing it would take a call that reads many queries over flat arrays. We built one later, and [it did not](flat-copies.md).
 - **`crowd`** saves no bytes, so nothing offsets durable writes, or 600 clients that each follow the map.
 - **`contended`.** Once queues form, hot keys change between two owners' answers, and queries need further rounds. The peers promise no snapshot.
 

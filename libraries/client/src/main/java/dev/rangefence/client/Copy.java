@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link CopyTable} holds for one key: a version and its value, or its absence. The caller
- * brings one along and has it filled, so that a hit allocates nothing.
+ * brings one along and has it filled, so that finding a hit allocates nothing.
  *
  * <p>A small or {@linkplain ReusableValue reusable} value is only lent: it lies in the table's own
  * memory, which the loop reuses.

@@ -114,8 +114,8 @@ public interface RangefenceClient extends AutoCloseable {
 
   /**
    * Starts many reads at once, such as the requests that have arrived together. Each is a snapshot
-   * of its own and ends by itself, as with {@link #readInPlace(List, ValueReader)}, but costs less:
-   * it needs no future, and the copies of all are looked up side by side.
+   * of its own and ends by itself, as with {@link #readInPlace(List, ValueReader)}, but its caller
+   * needs no future, and the copies of all are looked up side by side.
    */
   default void readEach(List<? extends InPlaceRead> reads) {
     readEach(reads, readTimeout());

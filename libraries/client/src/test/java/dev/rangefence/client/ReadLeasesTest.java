@@ -1,14 +1,20 @@
 package dev.rangefence.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,6 +49,65 @@ class ReadLeasesTest {
     assertThat(client.stats())
         .extracting(ClientStats::sentWhole, ClientStats::revalidated, ClientStats::local)
         .containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void aReaderThatStartsAnotherReadStillGetsItsOwnValues() {
+    Key other = Key.of("other");
+    cluster.set(other, "denied");
+    read(other);
+    read(other);
+    List<String> heard = new ArrayList<>();
+    record Nesting(RangefenceClient client, List<Key> keys, List<String> heard)
+        implements InPlaceRead, ProvisionalReader {
+      @Override
+      public void found(int index, Version version, ByteBuffer value) {
+        Versioned inner = client.getAsync(keys.get(1 - index)).getNow(Versioned.ABSENT);
+        heard.add(value.position() + " " + UTF_8.decode(value) + " " + inner.value().toUtf8());
+      }
+
+      @Override
+      public void missing(int index) {
+        heard.add("missing");
+      }
+
+      @Override
+      public void withdrawn(int index) {
+        heard.add("withdrawn");
+      }
+
+      @Override
+      public void ended(Throwable failure) {
+        heard.add("ended: " + failure);
+      }
+    }
+    Nesting nesting = new Nesting(client, List.of(KEY, other), heard);
+    cluster.app.loop().execute(() -> client.readEach(List.of(nesting)));
+    world.runFor(ofMillis(10));
+
+    assertThat(heard).containsExactly("0 granted denied", "0 denied granted", "ended: null");
+  }
+
+  @Test
+  void keysWithOneHashKeepTheirOwnValuesAndAreRecalledTogether() {
+    Map<Integer, Key> seen = new HashMap<>();
+    Key one = KEY;
+    Key twin = null;
+    for (int i = 0; twin == null; i++) {
+      one = Key.of("k" + i);
+      twin = seen.put(one.hashCode(), one);
+    }
+    List<Key> both = List.of(one, twin);
+    for (Key key : both) {
+      cluster.set(key, key.toUtf8());
+      read(key);
+      read(key);
+    }
+
+    both.forEach(key -> assertThat(client.getAsync(key)).isCompletedWithValue(cluster.get(key)));
+    cluster.recall(one);
+    world.runFor(ofMillis(10));
+    both.forEach(key -> assertThat(client.getAsync(key)).isNotDone());
   }
 
   @Test
