@@ -1,5 +1,8 @@
 package dev.rangefence.bench.driver;
 
+import dev.rangefence.net.Loops;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.bench.load.Pacer;
 import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
@@ -24,7 +27,8 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * The cluster's cache servers, all inside the generator. A client that is none of them plays the
  * front end, and hands each query to the owner of its first key. That server reads the other keys
- * from its peers, or from its copies.
+ * from its peers, or from its copies. As with the plain client, the application has a loop for each
+ * core, on which its clients run too.
  */
 public final class LinkedDriver implements Driver {
   /** The server that {@link #crashServer} stops. */
@@ -32,6 +36,7 @@ public final class LinkedDriver implements Driver {
 
   private final Traffic traffic;
   private final PortClaim ports;
+  private final Loops loops = new Loops("client", Runtime.getRuntime().availableProcessors());
   private final List<LinkedCache> servers = new ArrayList<>();
   private final Map<String, LinkedCache> alive = new ConcurrentHashMap<>();
   private final RangefenceClient frontEnd;
@@ -51,7 +56,7 @@ public final class LinkedDriver implements Driver {
           LinkedCache.builder(nameOf(i), addresses.getLast().toString())
               .memoryBytes(setup.linkedBytes())
               .threads(1)
-              .client(client -> client.copies(setup.copies()).copyMemoryBytes(copyBytes))
+              .client(client -> client.loop(loops.next()).copies(setup.copies()).copyMemoryBytes(copyBytes))
               .join(controllers));
       alive.put(nameOf(i), servers.getLast());
     }
@@ -104,6 +109,13 @@ public final class LinkedDriver implements Driver {
   }
 
   private final class Application implements LoadClient {
+    private final Loop loop = loops.next();
+
+    @Override
+    public void drive(Pacer pacer) {
+      RangefenceLoadClient.drive(pacer, loop);
+    }
+
     @Override
     public void read(Query query) {
       Key[] keys = RangefenceLoadClient.keys(query, traffic);
