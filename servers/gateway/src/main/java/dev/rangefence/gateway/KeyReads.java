@@ -165,7 +165,7 @@ final class KeyReads {
     @SuppressWarnings("ByteBufferBackingArray") // It is used only if the value is all of it.
     private Resp keep(ByteBuffer value) {
       int length = value.remaining();
-      if (value.hasArray() && value.array().length == length && length < Replies.BATCH_BYTES) {
+      if (value.hasArray() && value.array().length == length) {
         return new Resp.Bulk(
             Bytes.wrap(value.array())); // A copy of the client's, which stays as it is.
       } else if (length >= OWN_BUFFER_BYTES) {

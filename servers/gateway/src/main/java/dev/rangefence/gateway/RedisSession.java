@@ -8,6 +8,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.redis.RedisCodecException;
 import io.netty.handler.codec.redis.RedisDecoder;
+import io.netty.handler.stream.ChunkedWriteHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.lang.System.Logger;
@@ -76,6 +77,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private boolean advancing;
   private boolean finishing;
   private boolean willLookAgain;
+  private boolean blocked;
 
   /** Time that does not count against deadlines, and how far it has been added up. */
   private long excusedNanos;
@@ -98,7 +100,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   /** Adds all that speaks the Redis protocol to the end of {@code channel}'s pipeline. */
   static RedisSession attach(Channel channel, LoopContext shard, long id) {
     RedisSession session = new RedisSession(channel, shard, id);
-    channel.pipeline().addLast(new RedisDecoder(true), session.reader, session);
+    channel
+        .pipeline()
+        .addLast(new ChunkedWriteHandler(), new RedisDecoder(true), session.reader, session);
     if (!session.conversation.loggedIn()) {
       Future<?> timer =
           channel.eventLoop().schedule(session::requireLogin, LOGIN_SECONDS, TimeUnit.SECONDS);
@@ -287,11 +291,11 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (channel.isWritable()) {
-      excusedNanos += shard.clock().nanos() - blockedSinceNanos;
-    } else {
-      blockedSinceNanos = shard.clock().nanos();
-    }
+    // It may be full again by now, if a large value was waiting for the room.
+    long nowNanos = shard.clock().nanos();
+    excusedNanos += blocked ? nowNanos - blockedSinceNanos : 0;
+    blocked = !channel.isWritable();
+    blockedSinceNanos = nowNanos;
     advance();
   }
 

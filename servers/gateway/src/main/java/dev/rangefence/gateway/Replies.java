@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * way starts small, grows by one with each, and shrinks at once to fit a large one.
  */
 final class Replies {
-  static final int BATCH_BYTES = 256 << 10;
+  private static final int BATCH_BYTES = 256 << 10;
 
   /** A reply this small is never replaced. */
   private static final int SMALL_BYTES = 1024;
@@ -71,6 +71,7 @@ final class Replies {
   private final MemoryPool.Account memory;
   private final GatewayMeters meters;
   private final Runnable onRoom;
+  private final Streams streams;
   private final Runnable flush = this::flush;
   private final Queue<Slot> slots = new ArrayDeque<>();
   private Resp.@Nullable Problem last;
@@ -86,6 +87,7 @@ final class Replies {
     this.memory = memory;
     this.meters = meters;
     this.onRoom = onRoom;
+    this.streams = new Streams(channel);
   }
 
   Slot reserve() {
@@ -170,7 +172,11 @@ final class Replies {
           if (loose.isReadable()) {
             channel.write(loose.readRetainedSlice(loose.readableBytes()), channel.voidPromise());
           }
-          channel.write(value, channel.voidPromise());
+          if (value.isDirect()) {
+            channel.write(value, channel.voidPromise());
+          } else {
+            streams.write(value);
+          }
         };
     for (; count > 0; count--) {
       Slot slot = slots.remove();
@@ -196,6 +202,7 @@ final class Replies {
   long progress() {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
     return sentBytes
+        + streams.offeredBytes()
         + (unsent == null ? 0 : unsent.currentProgress() - unsent.totalPendingWriteBytes());
   }
 }

@@ -6,6 +6,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -14,6 +15,9 @@ import java.util.function.Consumer;
 sealed interface Resp {
   /** Room for a type, the longest number and two line ends. */
   int FRAMING_BYTES = 25;
+
+  /** A value of this size on the heap goes to the socket piece by piece, as that takes it. */
+  int STREAMED_BYTES = 256 << 10;
 
   short CRLF = ('\r' << 8) | '\n';
 
@@ -68,36 +72,40 @@ sealed interface Resp {
     return maxBytes(true);
   }
 
-  /** The same, with or without the parts that are {@link Encoded}. */
-  default long maxBytes(boolean withEncoded) {
+  /** The same, with or without the parts that {@link #writeTo} does not copy. */
+  default long maxBytes(boolean whole) {
     return FRAMING_BYTES
         + switch (this) {
-          case Encoded(ByteBuf bytes) -> withEncoded ? bytes.readableBytes() : 0;
-          case Bulk(Bytes bytes) -> bytes.length();
-          case Array(List<Resp> items) -> maxBytes(items, withEncoded);
-          case Charged(Resp reply, long _) -> reply.maxBytes(withEncoded);
+          case Encoded(ByteBuf bytes) -> whole ? bytes.readableBytes() : 0;
+          case Bulk(Bytes bytes) -> whole || bytes.length() < STREAMED_BYTES ? bytes.length() : 0;
+          case Array(List<Resp> items) -> maxBytes(items, whole);
+          case Charged(Resp reply, long _) -> reply.maxBytes(whole);
           case Status(String text) -> text.length();
           case Problem(String text) -> text.length();
-          case Pairs(List<Resp> items) -> maxBytes(items, withEncoded);
+          case Pairs(List<Resp> items) -> maxBytes(items, whole);
           case Count _, Null _, NullArray _ -> 0;
         };
   }
 
-  private static long maxBytes(List<Resp> items, boolean withEncoded) {
+  private static long maxBytes(List<Resp> items, boolean whole) {
     long total = 0;
     for (Resp item : items) {
-      total += item.maxBytes(withEncoded);
+      total += item.maxBytes(whole);
     }
     return total;
   }
 
-  /** Appends to {@code out}, but gives each {@link Encoded} part to {@code insert} in its turn. */
+  /** Appends to {@code out}, but gives {@code insert} each {@link Encoded} or streamed part. */
   default void writeTo(ByteBuf out, Consumer<ByteBuf> insert, boolean resp3) {
     switch (this) {
       case Encoded(ByteBuf bytes) -> insert.accept(bytes);
       case Bulk(Bytes bytes) -> {
         line(out, '$', bytes.length());
-        Raw.write(bytes, out);
+        if (bytes.length() < STREAMED_BYTES) {
+          Raw.write(bytes, out);
+        } else {
+          insert.accept(Unpooled.wrappedBuffer(Raw.array(bytes)));
+        }
         out.writeShort(CRLF);
       }
       case Array(List<Resp> items) -> {

@@ -120,6 +120,22 @@ class MemoryTest {
   }
 
   @Test
+  void aLargeValueLeavesOnlyAsTheSocketTakesItAndKeepsItsPlace() {
+    Rig rig = connect();
+    String value = "0123456789".repeat(70_001);
+    rig.ask("SET k " + value);
+    rig.client.holding = true;
+    rig.ask("MGET k none k", "EXISTS k");
+    rig.setWritable(false, ZERO);
+    rig.finish(1, ZERO);
+
+    assertThat(rig.finish(0, ZERO)).doesNotContain("0123456789");
+    rig.setWritable(true, ZERO);
+    assertThat(rig.replies()).endsWith(value + "|$-1|$700010|" + value + "|:1|");
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
   void aReadKnownNotToFitFetchesNothingUntilItsSizesAreForgotten() {
     Rig rig = connect();
     rig.ask("GET large");

@@ -1,14 +1,12 @@
 package dev.rangefence.bench.driver;
 
-import dev.rangefence.net.Loops;
-import dev.rangefence.core.time.Loop;
-import dev.rangefence.bench.load.Pacer;
 import static java.util.stream.Collectors.joining;
 
 import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
+import dev.rangefence.bench.load.Pacer;
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
@@ -16,7 +14,9 @@ import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.linked.LinkedCache;
+import dev.rangefence.net.Loops;
 import dev.rangefence.node.PortClaim;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,8 @@ public final class LinkedDriver implements Driver {
           LinkedCache.builder(nameOf(i), addresses.getLast().toString())
               .memoryBytes(setup.linkedBytes())
               .threads(1)
-              .client(client -> client.loop(loops.next()).copies(setup.copies()).copyMemoryBytes(copyBytes))
+              .client(client ->
+                  client.loop(loops.next()).copies(setup.copies()).copyMemoryBytes(copyBytes))
               .join(controllers));
       alive.put(nameOf(i), servers.getLast());
     }
