@@ -179,15 +179,28 @@ final class HandoverTest extends Story {
   void aSilentDonorDoesNotHoldUpTheMoveAndWhatItKeptIsFreedLater() {
     fill(100);
     world.wires().hold("a", "b");
-    long startNanos = world.nowNanos();
 
-    prefetch(a, b);
-    assertThat(Duration.ofNanos(world.nowNanos() - startNanos)).isLessThan(Duration.ofMillis(10));
+    CompletableFuture<Void> copied = startCopy(Interval.ALL, a, b);
     move(a, b);
 
     assertThat(await(clientOf(b).get("k1"))).isEqualTo(VALUE);
+    assertThat(copied).as("neither the move nor the read has waited for it").isNotDone();
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(copied).isDone();
     world.runFor(Duration.ofSeconds(11));
     assertThat(a.cache().stats().entries()).isZero();
+  }
+
+  @Test
+  void aMoveThatWaitsForItsCopyFindsEveryEntryThere() {
+    fill(600);
+
+    Interval.ALL.divide(16).stream()
+        .map(range -> startCopy(range, a, b))
+        .toList()
+        .forEach(this::await);
+
+    assertThat(b.cache().stats().entries()).isEqualTo(600);
   }
 
   @Test
@@ -211,9 +224,14 @@ final class HandoverTest extends Story {
     return keys;
   }
 
+  /** Like an operator's move, it does not wait for the copy's end. */
   private void prefetch(Node from, Node to) {
-    CompletableFuture<Void> ready = new CompletableFuture<>();
-    to.owner().dataPath().prefetch(Interval.ALL, from.identity(), () -> ready.complete(null));
-    await(ready);
+    startCopy(Interval.ALL, from, to);
+  }
+
+  private CompletableFuture<Void> startCopy(Interval range, Node from, Node to) {
+    CompletableFuture<Void> copied = new CompletableFuture<>();
+    to.owner().dataPath().prefetch(range, from.identity(), () -> copied.complete(null));
+    return copied;
   }
 }

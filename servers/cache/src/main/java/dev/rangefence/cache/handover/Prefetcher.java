@@ -27,11 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the entries of arriving ranges from their last owners, the most used first, and after the
- * install asks what has changed behind the copy (M1). A move waits only for the start of the copy,
- * and the rest follows while the range is served. A copy that fails is dropped, which costs only
+ * install asks what has changed behind the copy (M1). A move waits for its copy as long as the
+ * controller has patience, and the rest follows while the range is served. A copy that fails is dropped, which costs only
  * misses.
  */
 public final class Prefetcher {
+  /** Few, while their ranges are still served elsewhere, so that both servers have time for hits. */
+  private static final int COPIES_AHEAD = 2;
+
   private static final int CONCURRENT_COPIES = 8;
   private static final int MAX_COPIES = 1024;
   private static final int LINKS_KEPT = 16;
@@ -80,7 +83,7 @@ public final class Prefetcher {
     this.budgetBytes = Math.min(budgetBytes, memoryBytes);
   }
 
-  /** On the agent's loop. Completes when the move should go ahead. */
+  /** On the agent's loop. Completes when the copy has ended. */
   public CompletableFuture<Void> prefetch(Interval interval, Address from) {
     Copy copy = new Copy(interval, from);
     if (shared.ownership().tenureAt(interval.first()) == null) {
@@ -106,6 +109,7 @@ public final class Prefetcher {
     Tenure tenure = shared.ownership().tenureAt(interval.first());
     if (copy != null && tenure != null) {
       copy.begun.thenRunAsync(() -> copy.askForChanges(replaced, tenure), loop);
+      loop.execute(this::startQueued);
     }
   }
 
@@ -114,9 +118,18 @@ public final class Prefetcher {
   }
 
   private void startQueued() {
-    while (running < CONCURRENT_COPIES && !queued.isEmpty()) {
+    while (running < CONCURRENT_COPIES) {
+      Copy next =
+          queued.stream()
+              .filter(Copy::isLate)
+              .findFirst()
+              .orElse(running < COPIES_AHEAD ? queued.peek() : null);
+      if (next == null) {
+        return;
+      }
+      queued.remove(next);
       running++;
-      queued.remove().start();
+      next.start();
     }
   }
 
@@ -149,7 +162,11 @@ public final class Prefetcher {
       number = loop.random().nextLong();
       fetch(Entries.SCAN_START);
       begun.complete(null);
-      ready.complete(null);
+    }
+
+    /** Whether its range has arrived, so that what is still to copy is being missed. */
+    boolean isLate() {
+      return shared.ownership().tenureAt(interval.first()) != null;
     }
 
     private void fetch(long cursor) {
@@ -212,6 +229,7 @@ public final class Prefetcher {
 
     private void finish() {
       loop.schedule(KEEP_AFTER_COPY, this::close);
+      lastPageStored.thenRun(() -> ready.complete(null));
       running--;
       startQueued();
     }

@@ -38,6 +38,9 @@ final class Spreader {
   /** A plan holds up moves for 3 µs a server, so a large cluster at rest is surveyed less often. */
   private static final int SERVERS_SURVEYED_PER_TICK = 50;
 
+  /** Evening out is in no hurry, so its ranges wait for their copies, and arrive warm. */
+  private static final Duration EVENING_PATIENCE = Duration.ofSeconds(2);
+
   private static final int MAX_MOVES_PER_SERVER = 16;
   private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
   private static final int MAX_EVENING_MOVES = 256;
@@ -153,7 +156,7 @@ final class Spreader {
       }
       for (Range range : vacant) {
         if (leader.mover.of(range) == null) {
-          move(range, heirOf(range));
+          move(range, heirOf(range), Duration.ZERO);
         }
       }
     }
@@ -180,12 +183,13 @@ final class Spreader {
         return;
       }
       int maxMoves = source.server.unfit ? MAX_MOVES_PER_UNFIT_SERVER : MAX_MOVES_PER_SERVER;
+      Duration patience = source.server.unfit ? Duration.ZERO : Sharder.PATIENCE;
       for (Range range : ranges.ownedBy(source.server.id())) {
         if (source.moves >= maxMoves && !takers.isEmpty()) {
           return;
         }
         if (leader.mover.of(range) == null) {
-          move(range, takers.isEmpty() ? null : takers.first());
+          move(range, takers.isEmpty() ? null : takers.first(), patience);
         }
       }
     }
@@ -210,7 +214,7 @@ final class Spreader {
           evening = false;
         } else {
           allowance--;
-          move(range, least);
+          move(range, least, EVENING_PATIENCE);
         }
       }
     }
@@ -226,9 +230,9 @@ final class Spreader {
           .orElse(null);
     }
 
-    private void move(Range range, @Nullable Outlook target) {
+    private void move(Range range, @Nullable Outlook target, Duration patience) {
       Move move =
-          leader.mover.start(range, target == null ? null : target.server, Sharder.PATIENCE);
+          leader.mover.start(range, target == null ? null : target.server, patience);
       count(move, range.interval().share());
       move.done.thenAccept(arrived -> {
         if (arrived) {
