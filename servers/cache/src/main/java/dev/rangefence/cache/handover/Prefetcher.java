@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Copies the entries of arriving ranges from their last owners, the most used first, and after the
  * install asks what has changed behind the copy (M1). A move waits for its copy as long as the
- * controller has patience, and the rest follows while the range is served. A copy that fails is dropped, which costs only
- * misses.
+ * controller has patience, and the rest follows while the range is served. A copy that fails is
+ * dropped, which costs only misses.
  */
 public final class Prefetcher {
-  /** Few, while their ranges are still served elsewhere, so that both servers have time for hits. */
+  /**
+   * Few, while their ranges are still served elsewhere, so that both servers have time for hits.
+   */
   private static final int COPIES_AHEAD = 2;
 
   private static final int CONCURRENT_COPIES = 8;

@@ -231,8 +231,7 @@ final class Spreader {
     }
 
     private void move(Range range, @Nullable Outlook target, Duration patience) {
-      Move move =
-          leader.mover.start(range, target == null ? null : target.server, patience);
+      Move move = leader.mover.start(range, target == null ? null : target.server, patience);
       count(move, range.interval().share());
       move.done.thenAccept(arrived -> {
         if (arrived) {

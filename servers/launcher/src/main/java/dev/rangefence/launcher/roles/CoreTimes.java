@@ -8,14 +8,25 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** For each core, the time since the machine started that no thread of ordinary rank has had. */
-record CoreTimes(Map<Integer, Long> spareNanos) {
-  private static final long NANOS_PER_TICK = 10_000_000;
+/** How each core has spent its time since the machine started. */
+record CoreTimes(Map<Integer, Ticks> byCore) {
+  private static final double NANOS_PER_TICK = 10_000_000;
+
+  /** Threads with a nice value, idleness, and idleness during I/O. */
+  private static final List<Integer> SPARE_COLUMNS = List.of(2, 4, 5);
+
+  /** Two kinds of interrupts, and a virtual machine's host. */
+  private static final List<Integer> LOST_COLUMNS = List.of(6, 7, 8);
+
+  record Ticks(long spare, long lost) {}
 
   /**
-   * Threads with a nice value, idleness, idleness during I/O, two kinds of interrupts, the host.
+   * Shares of a period.
+   *
+   * @param busy what threads of ordinary rank had
+   * @param spare what was left for threads of a lower rank
    */
-  private static final List<Integer> SPARE_COLUMNS = List.of(2, 4, 5, 6, 7, 8);
+  record Use(double busy, double spare) {}
 
   static CoreTimes read() throws IOException {
     try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
@@ -24,21 +35,31 @@ record CoreTimes(Map<Integer, Long> spareNanos) {
   }
 
   static CoreTimes parse(List<String> lines) {
-    Map<Integer, Long> spare = new HashMap<>();
+    Map<Integer, Ticks> byCore = new HashMap<>();
     for (String line : lines) {
       if (!line.startsWith("cpu ")) {
         String[] columns = line.split(" ", -1);
-        long ticks = SPARE_COLUMNS.stream().mapToLong(at -> Long.parseLong(columns[at])).sum();
-        spare.put(Integer.valueOf(columns[0].substring("cpu".length())), ticks * NANOS_PER_TICK);
+        byCore.put(
+            Integer.valueOf(columns[0].substring("cpu".length())),
+            new Ticks(sum(columns, SPARE_COLUMNS), sum(columns, LOST_COLUMNS)));
       }
     }
-    return new CoreTimes(spare);
+    return new CoreTimes(byCore);
   }
 
-  /** How busy {@code core} was in the {@code nanos} since then. One that is not listed was full. */
-  double busyShareSince(CoreTimes earlier, int core, long nanos) {
-    Long before = earlier.spareNanos.get(core);
-    Long after = spareNanos.get(core);
-    return before == null || after == null ? 1 : 1 - (double) (after - before) / nanos;
+  /** For the {@code nanos} since then. A core that is not listed counts as full. */
+  Use useSince(CoreTimes earlier, int core, long nanos) {
+    Ticks before = earlier.byCore.get(core);
+    Ticks after = byCore.get(core);
+    if (before == null || after == null) {
+      return new Use(1, 0);
+    }
+    double spare = (after.spare() - before.spare()) * NANOS_PER_TICK / nanos;
+    double lost = (after.lost() - before.lost()) * NANOS_PER_TICK / nanos;
+    return new Use(1 - spare - lost, spare);
+  }
+
+  private static long sum(String[] columns, List<Integer> places) {
+    return places.stream().mapToLong(at -> Long.parseLong(columns[at])).sum();
   }
 }

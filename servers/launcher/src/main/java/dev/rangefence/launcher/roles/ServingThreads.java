@@ -54,7 +54,7 @@ final class ServingThreads {
     }
     double spare =
         LinuxThread.first().cores().stream()
-            .mapToDouble(core -> 1 - cores.busyShareSince(before, core, nanos))
+            .mapToDouble(core -> cores.useSince(before, core, nanos).spare())
             .max()
             .orElse(0);
     if (rightOfWay.review(busiestLoop, spare)) {
@@ -93,7 +93,7 @@ final class ServingThreads {
       int core = thread.state().core();
       int next =
           rule.after(
-              new HomeCore.Period(core, ran, waited, cores.busyShareSince(before, core, nanos)));
+              new HomeCore.Period(core, ran, waited, cores.useSince(before, core, nanos).busy()));
       if (next != home && (next == HomeCore.NONE || isFree(next))) {
         home = next;
         BitSet allowed = home == HomeCore.NONE ? LinuxThread.first().cores() : only(home);

@@ -42,12 +42,12 @@ class HomeCoreTest {
   }
 
   @Test
-  void aCoreIsBusyWithWhatIsNeitherNiceNorAnInterrupt() {
+  void interruptsAndTheHostLeaveACoreNeitherBusyNorSpare() {
     CoreTimes before = CoreTimes.parse(List.of("cpu  9 9 9", "cpu3 0 0 0 0 0 0 0 0 0 0"));
-    CoreTimes after = CoreTimes.parse(List.of("cpu  9 9 9", "cpu3 15 20 10 40 5 2 3 5 0 0"));
+    CoreTimes after = CoreTimes.parse(List.of("cpu  9 9 9", "cpu3 15 20 10 25 5 2 18 5 0 0"));
 
-    assertThat(after.busyShareSince(before, 3, 1_000_000_000)).isEqualTo(0.25);
-    assertThat(after.busyShareSince(before, 4, 1_000_000_000)).as("not listed").isEqualTo(1);
+    assertThat(after.useSince(before, 3, 1_000_000_000)).isEqualTo(new CoreTimes.Use(0.25, 0.5));
+    assertThat(after.useSince(before, 4, 1_000_000_000).spare()).as("not listed").isZero();
   }
 
   private int afterMany(Period period) {
