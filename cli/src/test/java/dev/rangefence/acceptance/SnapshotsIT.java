@@ -23,9 +23,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -37,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
  * On real processes, a writer removes Ada from a group and then shares a secret with it, over and
  * over, while every kind of read asks for both. The secret's server is 20 ms slower. The race is
  * run first with no reader that keeps copies, since its recalls can hold the writer in step with
- * all of them.
+ * all of them. Each race goes on until two plain gets have seen both, which shows that it can.
  */
 @Timeout(180)
 final class SnapshotsIT {
@@ -46,19 +48,18 @@ final class SnapshotsIT {
   private static final Key ADA = Key.of("{group}ada");
   private static final Key SECRET = Key.of("{secret}shared");
   private static final List<Key> BOTH = List.of(ADA, SECRET);
+  private static final String TORN = "true true";
   private static final Bytes YES = Bytes.utf8("yes");
 
   private final AtomicBoolean writing = new AtomicBoolean(true);
 
-  /** How often one way of reading saw each state, as "member shared". */
-  private Map<String, Integer> watch(Supplier<List<Boolean>> read) {
-    Map<String, Integer> seen = new HashMap<>();
+  /** Counts how often one way of reading sees each state, as "member shared". */
+  private void watch(Supplier<List<Boolean>> read, Map<String, Integer> seen) {
     while (writing.get()) {
       List<Boolean> found = read.get();
       seen.merge(found.get(0) + " " + found.get(1), 1, Integer::sum);
       LockSupport.parkNanos(100_000); // A read of leased copies waits for nothing.
     }
-    return seen;
   }
 
   @Test
@@ -101,9 +102,7 @@ final class SnapshotsIT {
               () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
       Supplier<List<Boolean>> twoGets = () -> found(List.of(client.get(ADA), client.get(SECRET)));
 
-      assertThat(race(writer, snapshots, twoGets, threads))
-          .as("two gets are no snapshot")
-          .containsKey("true true");
+      race(writer, snapshots, twoGets, threads);
       Map<String, Supplier<List<Boolean>>> withCopies = new HashMap<>(snapshots);
       withCopies.put("getAll with copies", () -> found(leasing.getAll(BOTH)));
       race(writer, withCopies, twoGets, threads);
@@ -111,31 +110,50 @@ final class SnapshotsIT {
     }
   }
 
-  /** Checks what each of the {@code snapshots} saw, and returns what {@code control} saw. */
-  private Map<String, Integer> race(
+  /** Checks that {@code control} sees both at once, and that none of the {@code snapshots} does. */
+  private void race(
       RangefenceClient writer,
       Map<String, Supplier<List<Boolean>>> snapshots,
       Supplier<List<Boolean>> control,
       ExecutorService threads)
       throws Exception {
     writing.set(true);
-    Map<String, Future<Map<String, Integer>>> seen = new HashMap<>();
-    snapshots.forEach((name, read) -> seen.put(name, threads.submit(() -> watch(read))));
-    Future<Map<String, Integer>> seenByControl = threads.submit(() -> watch(control));
+    Map<String, Map<String, Integer>> seen = new HashMap<>();
+    Map<String, Integer> seenByControl = new ConcurrentHashMap<>();
+    List<Future<?>> readers = new ArrayList<>();
+    snapshots.forEach((name, read) -> {
+      Map<String, Integer> states = new HashMap<>();
+      seen.put(name, states);
+      readers.add(threads.submit(() -> watch(read, states)));
+    });
+    readers.add(threads.submit(() -> watch(control, seenByControl)));
     try {
       for (int cycle = 0; cycle < CYCLES; cycle++) {
-        writer.put(ADA, YES);
-        writer.delete(ADA);
-        writer.put(SECRET, YES);
-        writer.delete(SECRET);
+        cycle(writer, () -> {});
+      }
+      // Uneven pauses take the writer out of step with the readers.
+      Runnable pause = () -> LockSupport.parkNanos(ThreadLocalRandom.current().nextInt(15_000_000));
+      long endNanos = System.nanoTime() + PATIENCE.toNanos();
+      while (!seenByControl.containsKey(TORN) && System.nanoTime() - endNanos < 0) {
+        cycle(writer, pause);
       }
     } finally {
       writing.set(false);
     }
-    for (String name : seen.keySet()) {
-      assertThat(seen.get(name).get()).as(name).isNotEmpty().doesNotContainKey("true true");
+    for (Future<?> reader : readers) {
+      reader.get();
     }
-    return seenByControl.get();
+    assertThat(seenByControl).as("two gets are no snapshot").containsKey(TORN);
+    seen.forEach(
+        (name, states) -> assertThat(states).as(name).isNotEmpty().doesNotContainKey(TORN));
+  }
+
+  private static void cycle(RangefenceClient writer, Runnable whilePresent) throws Exception {
+    for (Key key : BOTH) {
+      writer.put(key, YES);
+      whilePresent.run();
+      writer.delete(key);
+    }
   }
 
   private static List<Boolean> found(List<Versioned> answers) {
