@@ -83,13 +83,18 @@ final class Surplus implements Scenario {
       Outcomes reads = crowd.flood(1, NONE, NONE, read);
       run.expect("200 readers are answered or refused", reads.doneOr(OVERLOADED), reads.toString());
       List<Key> keys = run.newKeys("large").limit(8).toList();
-      Outcomes writes = crowd.flood(1, NONE, NONE, Crowd.put(() -> anyOf(keys), value));
+      Action put = Crowd.put(() -> anyOf(keys), value);
+      Outcomes writes = crowd.flood(1, NONE, NONE, put);
       run.expect(
           "200 writers are answered or refused", writes.doneOr(OVERLOADED), writes.toString());
       Timer stall = crowd.stallAfter(read);
       Outcomes beside = light.flood(1, NONE, phase(run), read);
       stall.cancel();
+      // Servers have closed some of their links, which they have yet to find out.
+      Outcomes woken = crowd.flood(1, NONE, NONE, put);
       run.expect("200 stalled readers block nobody", beside.doneOr(), beside.toString());
+      run.expect(
+          "their next writes are answered or refused", woken.doneOr(OVERLOADED), woken.toString());
       run.figure("large_read_beside_stalled_max_ms", beside.doneMillisAt(100));
     }
   }
