@@ -174,6 +174,12 @@ final class Connection implements Receiver<CacheMessage> {
     }
   }
 
+  /** Takes a write that was turned away. Behind newer ones, it could lose every turn to them. */
+  void restartWrite(WriteLine.Attempt write) {
+    writes.waiting().addFirst(write);
+    beBusy();
+  }
+
   WriteLine writes() {
     return writes;
   }

@@ -1,6 +1,8 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -35,7 +37,7 @@ final class PendingWrite<T> extends Operation<T> {
   /**
    * Where it has had to wait for room, and since when. Waiting for a new owner is another matter.
    */
-  private @Nullable Connection heldAt;
+  private @Nullable Address heldAt;
 
   private long heldSinceNanos;
 
@@ -80,6 +82,13 @@ final class PendingWrite<T> extends Operation<T> {
             : new BatchOutcome.Refused(failure.reason(), failure.detail()));
   }
 
+  /** A large write needs longer to arrive, so its wait counts for more: double at 16 MiB. */
+  private boolean isTooLate() {
+    long nowNanos = context.clock.nanos();
+    double scale = 1 + (double) weightBytes / Limits.MAX_VALUE_BYTES;
+    return hasWaitedTooLong(nowNanos - (long) (scale * (nowNanos - heldSinceNanos)), nowNanos);
+  }
+
   private void end(BatchOutcome outcome) {
     finish(toResult.apply(outcome));
   }
@@ -100,17 +109,15 @@ final class PendingWrite<T> extends Operation<T> {
     @Override
     void onHeld(long sinceNanos) {
       obstacle = Failure.of(connection.address(), Refusal.OVERLOADED);
-      if (!connection.equals(heldAt)) {
-        heldAt = connection;
+      if (!connection.address().equals(heldAt)) {
+        heldAt = connection.address();
         heldSinceNanos = sinceNanos;
       }
     }
 
     @Override
     void onTurn() {
-      if (connection.equals(heldAt)
-          && !done()
-          && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
+      if (connection.address().equals(heldAt) && !done() && isTooLate()) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt)
           && !done()
@@ -158,7 +165,11 @@ final class PendingWrite<T> extends Operation<T> {
         }
         case OVERLOADED -> {
           onHeld(sentNanos);
-          start();
+          if (connection.equals(context.router.owner(key))) {
+            connection.restartWrite(new Attempt(connection));
+          } else {
+            start();
+          }
         }
         case UNAVAILABLE -> {
           keptAt = connection;
