@@ -108,9 +108,10 @@ public sealed interface Request extends CacheMessage {
    * snapshot (S5). The server promises nothing, and does not reply.
    *
    * @param reader the client's number for the read, which may send several of these
+   * @param termMillis how long it may need. The server has a least and a longest term.
    */
   @Tag(9)
-  record Pause(long reader, @AtMost(Limits.MAX_KEYS_PER_READ) long[] positions)
+  record Pause(long reader, int termMillis, @AtMost(Limits.MAX_KEYS_PER_READ) long[] positions)
       implements Request {}
 
   /**

@@ -17,7 +17,13 @@ import java.util.concurrent.CompletableFuture;
  * sent to the wrong server, costs the read another round.
  */
 final class PauseRequests {
+  private static final int FIRST_TRY_WITH_PAUSES = 3;
+
+  /** A read that has taken this long cannot afford a try that is likely to fail. */
+  private static final long SLOW_NANOS = 400_000_000;
+
   private final Reads reads;
+  private final long startNanos;
   private final CompletableFuture<?> read;
   private volatile boolean on;
 
@@ -25,9 +31,15 @@ final class PauseRequests {
   private final Set<Connection> asked = new LinkedHashSet<>();
   private long number;
 
-  PauseRequests(Reads reads, CompletableFuture<?> read) {
+  PauseRequests(Reads reads, CompletableFuture<?> read, long startNanos) {
+    this.startNanos = startNanos;
     this.reads = reads;
     this.read = read;
+  }
+
+  /** Whether a read needs pauses for its round, or its run, of this number. The first is 1. */
+  static boolean areDue(int number, long tookNanos) {
+    return number >= FIRST_TRY_WITH_PAUSES || (number > 1 && tookNanos > SLOW_NANOS);
   }
 
   /** From any thread. */
@@ -64,10 +76,13 @@ final class PauseRequests {
 
   private void request(Connection server, Set<Long> positions, boolean relay) {
     asked.add(server);
+    // It must outwait the writes that have passed and then ask twice, at its pace so far.
+    long termNanos = 2 * (reads.clock().nanos() - startNanos);
+    int termMillis = (int) Math.min(Integer.MAX_VALUE, termNanos / 1_000_000);
     long[] all = positions.stream().mapToLong(Long::longValue).toArray();
     for (int from = 0; from < all.length; from += Limits.MAX_KEYS_PER_READ) {
       int to = Math.min(all.length, from + Limits.MAX_KEYS_PER_READ);
-      Request.Pause pause = new Request.Pause(number, Arrays.copyOfRange(all, from, to));
+      Request.Pause pause = new Request.Pause(number, termMillis, Arrays.copyOfRange(all, from, to));
       server.tell(relay ? new Request.RelayPause(pause) : pause);
     }
   }

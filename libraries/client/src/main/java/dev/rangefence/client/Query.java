@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Only a {@link ProvisionalReader} sees an answer before the last round has ended.
  */
 final class Query<T> extends Operation<T> {
-  private static final int FIRST_ROUND_WITH_PAUSES = 3;
-
   private static final boolean[] NO_SLOTS = {};
 
   private final Reads reads;
@@ -246,8 +244,9 @@ final class Query<T> extends Operation<T> {
     round++;
     if (round == 2) {
       reads.counters().secondRounds.increment();
-    } else if (round == FIRST_ROUND_WITH_PAUSES) {
-      pauses = pauses == null ? new PauseRequests(reads, future) : pauses;
+    }
+    if (PauseRequests.areDue(round, nowNanos - startNanos)) {
+      pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
       pauses.turnOn();
     }
     confirming = new boolean[set.size()];

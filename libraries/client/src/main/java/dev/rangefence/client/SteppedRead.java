@@ -23,15 +23,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A run has one {@link ReadSet}, and each step is a {@link Query} that adds keys or a page to
  * it. A later run first reads all the keys of the run before it together. If the function asks for
  * the same keys again, as it mostly does, nothing can then go wrong. If its keys depend on a value
- * that keeps changing, writes are paused from the third run on.
+ * that keeps changing, writes are paused from the third run on, or the second if it is slow.
  */
 final class SteppedRead<T extends @Nullable Object> {
-  private static final int FIRST_RUN_WITH_PAUSES = 3;
   private static final Failure CONTRADICTED =
       new Failure(Reason.UNAVAILABLE, "a key of the snapshot has changed; the read starts again");
 
   private final RoutingClient client;
   private final Reads reads;
+  private final long startNanos;
   private final long deadlineNanos;
   private final CompletableFuture<T> outcome = new CompletableFuture<>();
   private final PauseRequests pauses;
@@ -41,7 +41,8 @@ final class SteppedRead<T extends @Nullable Object> {
     this.client = client;
     this.reads = reads;
     this.deadlineNanos = deadlineNanos;
-    this.pauses = new PauseRequests(reads, outcome);
+    this.startNanos = reads.clock().nanos();
+    this.pauses = new PauseRequests(reads, outcome, startNanos);
   }
 
   /** Runs {@code reader} on this thread. */
@@ -125,7 +126,7 @@ final class SteppedRead<T extends @Nullable Object> {
       long startMillis = reads.clock().wallMillis();
       this.set = new ReadSet(new Key[0], reads.clusterNumber(), reads.clock().nanos(), startMillis);
       this.toPrefetch = likely;
-      if (++runs == FIRST_RUN_WITH_PAUSES) {
+      if (PauseRequests.areDue(++runs, reads.clock().nanos() - startNanos)) {
         pauses.turnOn();
       }
     }

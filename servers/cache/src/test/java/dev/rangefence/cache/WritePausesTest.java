@@ -14,7 +14,7 @@ class WritePausesTest extends Story {
   private final RawClient reader = clientOf(a);
 
   private void pause(long number) {
-    reader.call(new Request.Pause(number, new long[] {Key.of("{t}").position()}));
+    reader.call(new Request.Pause(number, 0, new long[] {Key.of("{t}").position()}));
     settle();
   }
 
@@ -66,6 +66,19 @@ class WritePausesTest extends Story {
     assertThat(held).isNotDone();
 
     world.runFor(WritePauses.TERM.dividedBy(2));
+
+    assertThat(held).isDone();
+  }
+
+  @Test
+  void aSlowReaderGetsALongerTermButNotAnyItLikes() {
+    reader.call(new Request.Pause(1, Integer.MAX_VALUE, new long[] {Key.of("{t}").position()}));
+    settle();
+    CompletableFuture<CacheMessage> held = put("{t}k");
+    world.runFor(WritePauses.LONGEST_TERM.minus(WritePauses.TERM));
+    assertThat(held).isNotDone();
+
+    world.runFor(WritePauses.TERM);
 
     assertThat(held).isDone();
   }

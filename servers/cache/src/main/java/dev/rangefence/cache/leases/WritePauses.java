@@ -14,7 +14,7 @@ import java.util.Objects;
  * <p>Readers and writers take turns. The first write to find a position paused waits for the pauses
  * that are there at that moment, and later writes wait with it. A pause that begins meanwhile does
  * not hold those writes, but holds all that come after they have gone. So a write waits for one
- * {@link #TERM} at most, and a reader sees one burst of writes at most before the position is
+ * term at most, and a reader sees one burst of writes at most before the position is
  * still. No reader waits for a write that is held here, so there is no deadlock.
  *
  * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
@@ -22,6 +22,9 @@ import java.util.Objects;
 public final class WritePauses {
   /** A pause ends by itself after this. It allows for a few round trips between continents. */
   public static final Duration TERM = Duration.ofMillis(400);
+
+  /** For a reader whose rounds are slow. No shorter pause would ever see it through. */
+  public static final Duration LONGEST_TERM = Duration.ofMillis(1600);
 
   /** One request for a pause. */
   public static final class Pause {
@@ -55,6 +58,10 @@ public final class WritePauses {
   private volatile boolean any;
   private long lastNumber;
 
+  public static Duration termFor(int wantedMillis) {
+    return Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
+  }
+
   /** Runs {@code write} on {@code loop}, once it is the writers' turn at {@code position}. */
   public void pass(long position, Loop loop, Runnable write) {
     if (!any || !hold(position, () -> loop.execute(write))) {
@@ -75,7 +82,7 @@ public final class WritePauses {
     return true;
   }
 
-  /** The caller must {@link #end} it, once, within {@link #TERM}. */
+  /** The caller must {@link #end} it, once, within its term. */
   public synchronized void begin(Pause pause) {
     pause.number = ++lastNumber;
     for (long position : pause.positions) {

@@ -3,6 +3,7 @@ package dev.rangefence.cache.session;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.Request;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,12 +28,13 @@ final class ClientPauses {
     this.loop = loop;
   }
 
-  void pause(long reader, long[] wanted) {
-    WritePauses.Pause pause = new WritePauses.Pause(wanted);
+  void pause(Request.Pause request) {
+    long reader = request.reader();
+    WritePauses.Pause pause = new WritePauses.Pause(request.positions());
     if (pause.size() > 0 && positions + pause.size() <= MAX_POSITIONS) {
       positions += pause.size();
       pauses.begin(pause);
-      Timer expiry = loop.schedule(WritePauses.TERM, () -> end(reader, pause));
+      Timer expiry = loop.schedule(WritePauses.termFor(request.termMillis()), () -> end(reader, pause));
       byReader.computeIfAbsent(reader, _ -> new LinkedHashMap<>()).put(pause, expiry);
     }
   }

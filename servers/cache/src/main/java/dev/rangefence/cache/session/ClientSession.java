@@ -131,7 +131,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
               call,
               new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
       case Request.Recalled(long number) -> holder.completeRecalls(number);
-      case Request.Pause(long reader, long[] positions) -> pauses.pause(reader, positions);
+      case Request.Pause pause -> pauses.pause(pause);
       case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
       case Request.Complaint(long position, int keys) ->
           shared.ownership().ownerSilent(position, Math.max(0, keys));
