@@ -12,15 +12,14 @@ import org.jspecify.annotations.Nullable;
  * and can still be refused for certain.
  *
  * <p>Writes leave as fast as the link takes them, until the server turns one away for overload.
- * From then on the bytes that are unanswered have a limit, which halves with each round of refusals
- * and grows with each other answer. One write may always be out. If even that is turned away, as it
- * is when very many clients write, the line rests for longer and longer.
+ * From then on the bytes that are unanswered have a limit. A refusal lowers it to what the server
+ * has taken, and each other answer raises it. The server shares its room fairly, so a link that
+ * backed off further would only wait longer than the rest. One write may always be out. If even that
+ * is turned away, the line rests for longer and longer.
  */
 final class WriteLine {
-  /** A round trip without a refusal raises the limit by this fraction of itself, and a step. */
+  /** A round trip without a refusal raises the limit by this fraction, and by half a write. */
   private static final int GROWTH_DIVISOR = 16;
-
-  private static final long STEP_BYTES = 4 << 10;
 
   /** A large write is followed by a longer rest, since its refusal costs both ends more. */
   private static final int BYTES_PER_REST = 256 << 10;
@@ -42,7 +41,6 @@ final class WriteLine {
   private final Backoff rests = new Backoff(Duration.ofMillis(10), Duration.ofMillis(640));
   private long limitBytes = OpenOperations.MAX_WEIGHT_BYTES;
   private long openBytes;
-  private long shrunkNanos;
   private boolean resting;
 
   /** A write that ends runs its caller's code, which may begin another. */
@@ -51,7 +49,6 @@ final class WriteLine {
   WriteLine(Loop loop, Runnable onRested) {
     this.loop = loop;
     this.onRested = onRested;
-    this.shrunkNanos = loop.clock().nanos();
   }
 
   /** Those that wait, for the link to drop or to hand back. */
@@ -88,18 +85,13 @@ final class WriteLine {
     ended(write);
     rests.reset();
     long weight = write.weightBytes();
-    long growth = weight / GROWTH_DIVISOR + STEP_BYTES * weight / Math.max(weight, limitBytes);
+    long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);
   }
 
   /** The server turned the write away for overload. */
   void shed(Attempt write) {
     ended(write);
-    // Once a round: the writes that left before the last change say nothing about it.
-    if (write.sentNanos - shrunkNanos >= 0) {
-      shrunkNanos = loop.clock().nanos();
-      limitBytes = Math.min(limitBytes, openBytes + write.weightBytes()) / 2;
-    }
     limitBytes = Math.min(limitBytes, openBytes); // A refusal makes no room for the next write.
     if (openBytes == 0 && !resting) {
       resting = true;
