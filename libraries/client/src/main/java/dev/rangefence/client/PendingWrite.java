@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -26,6 +25,9 @@ final class PendingWrite<T> extends Operation<T> {
   /** What all of a client's writes work with. */
   record Context(
       Clock clock, Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
+
+  /** Such a write takes long to arrive when many are on their way. */
+  private static final int LARGE_BYTES = 1 << 20;
 
   private final Context context;
   private final Key key;
@@ -82,11 +84,16 @@ final class PendingWrite<T> extends Operation<T> {
             : new BatchOutcome.Refused(failure.reason(), failure.detail()));
   }
 
-  /** A large write needs longer to arrive, so its wait counts for more: double at 16 MiB. */
-  private boolean isTooLate() {
+  /**
+   * Whether it has too little time left to be sent. It may wait for three quarters of its time
+   * while answers are quick, for half while they are slow, and for a third if it is large.
+   */
+  private boolean isTooLate(long answerNanos) {
     long nowNanos = context.clock.nanos();
-    double scale = 1 + (double) weightBytes / Limits.MAX_VALUE_BYTES;
-    return hasWaitedTooLong(nowNanos - (long) (scale * (nowNanos - heldSinceNanos)), nowNanos);
+    long waitedNanos = nowNanos - heldSinceNanos;
+    boolean large = weightBytes > LARGE_BYTES;
+    long needed = Math.min(waitedNanos, Math.max(waitedNanos / 3, 3 * answerNanos));
+    return deadlineNanos - nowNanos <= (large ? 2 * waitedNanos : needed);
   }
 
   private void end(BatchOutcome outcome) {
@@ -117,7 +124,7 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     void onTurn() {
-      if (connection.address().equals(heldAt) && !done() && isTooLate()) {
+      if (connection.address().equals(heldAt) && !done() && isTooLate(connection.writes().answerNanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt)
           && !done()

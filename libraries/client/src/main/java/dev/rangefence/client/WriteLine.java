@@ -24,6 +24,8 @@ final class WriteLine {
   /** A large write is followed by a longer rest, since its refusal costs both ends more. */
   private static final int BYTES_PER_REST = 256 << 10;
 
+  private static final long UNKNOWN_NANOS = Duration.ofMillis(500).toNanos();
+
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
     abstract long weightBytes();
@@ -41,6 +43,7 @@ final class WriteLine {
   private final Backoff rests = new Backoff(Duration.ofMillis(10), Duration.ofMillis(640));
   private long limitBytes = OpenOperations.MAX_WEIGHT_BYTES;
   private long openBytes;
+  private long answerNanos = UNKNOWN_NANOS;
   private boolean resting;
 
   /** A write that ends runs its caller's code, which may begin another. */
@@ -54,6 +57,11 @@ final class WriteLine {
   /** Those that wait, for the link to drop or to hand back. */
   Deque<Attempt> waiting() {
     return waiting;
+  }
+
+  /** How long the slowest of the last few answers took, leaving out refusals for overload. */
+  long answerNanos() {
+    return answerNanos;
   }
 
   /** Takes the next write that may leave, if any may. It counts until it has {@link #ended}. */
@@ -84,6 +92,7 @@ final class WriteLine {
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
+    answerNanos = Math.max(write.repliedNanos - write.sentNanos, answerNanos - answerNanos / 4);
     long weight = write.weightBytes();
     long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);
