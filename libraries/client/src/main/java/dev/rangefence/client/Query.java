@@ -131,8 +131,8 @@ final class Query<T> extends Operation<T> {
 
   private void ask() {
     if (pauses != null && pauses.isOn()) {
-      pauses.request(
-          IntStream.range(0, set.size()).filter(this::isOpen).mapToObj(set::key).toList());
+      // Also the keys that this round leaves alone, which are the ones that changed last.
+      pauses.request(IntStream.range(0, set.size()).mapToObj(set::key).toList());
     }
     for (int slot = 0; slot < set.size(); slot++) {
       if (isOpen(slot)) {

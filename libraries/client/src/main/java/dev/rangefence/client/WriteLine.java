@@ -24,7 +24,8 @@ final class WriteLine {
   /** A large write is followed by a longer rest, since its refusal costs both ends more. */
   private static final int BYTES_PER_REST = 256 << 10;
 
-  private static final long UNKNOWN_NANOS = Duration.ofMillis(500).toNanos();
+  /** Until the server has taken a write, it counts as slow. */
+  private static final long UNKNOWN = Duration.ofDays(1).toNanos();
 
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
@@ -43,7 +44,7 @@ final class WriteLine {
   private final Backoff rests = new Backoff(Duration.ofMillis(10), Duration.ofMillis(640));
   private long limitBytes = OpenOperations.MAX_WEIGHT_BYTES;
   private long openBytes;
-  private long answerNanos = UNKNOWN_NANOS;
+  private long answerNanos = UNKNOWN;
   private boolean resting;
 
   /** A write that ends runs its caller's code, which may begin another. */
@@ -92,7 +93,8 @@ final class WriteLine {
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
-    answerNanos = Math.max(write.repliedNanos - write.sentNanos, answerNanos - answerNanos / 4);
+    long tookNanos = write.repliedNanos - write.sentNanos;
+    answerNanos = Math.max(tookNanos, answerNanos == UNKNOWN ? 0 : answerNanos - answerNanos / 4);
     long weight = write.weightBytes();
     long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimClock;
 import java.util.concurrent.CompletableFuture;
@@ -73,14 +74,13 @@ class WritePausesTest extends Story {
   @Test
   void aSlowReaderGetsALongerTermButNotAnyItLikes() {
     reader.call(new Request.Pause(1, Integer.MAX_VALUE, new long[] {Key.of("{t}").position()}));
-    settle();
-    CompletableFuture<CacheMessage> held = put("{t}k");
     world.runFor(WritePauses.LONGEST_TERM.minus(WritePauses.TERM));
+    CompletableFuture<CacheMessage> held = put("{t}k");
     assertThat(held).isNotDone();
 
     world.runFor(WritePauses.TERM);
 
-    assertThat(held).isDone();
+    assertThat(held).isCompletedWithValueMatching(Reply.Committed.class::isInstance);
   }
 
   @Test

@@ -22,12 +22,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>its {@link Checks} are decided (C7, B3);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
  *       (R2);
+ *   <li>it lets the readers go first that have asked for a pause (S5);
  *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
  * </ol>
  *
  * <p>The claim lasts until the commit has ended, so this server changes nothing that was checked.
  * Nor does any other: storage applies the commit only while this tenure's token is the guard. A
- * write that has to leave before step 4 keeps nothing, and is checked again if it comes back.
+ * write that has to leave before step 5 keeps nothing, and is checked again if it comes back.
  */
 final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private final Shard shard;
@@ -136,13 +137,17 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
       }
     }
     if (recalls.isEmpty()) {
-      send();
+      awaitTurn();
     } else {
       Futures.whenDone(
           CompletableFuture.allOf(recalls.toArray(CompletableFuture<?>[]::new)),
           shard.loop(),
-          (_, _) -> send());
+          (_, _) -> awaitTurn());
     }
+  }
+
+  private void awaitTurn() {
+    shard.pauses().pass(write.position(), shard.loop(), this::send);
   }
 
   /** Sends this write, together with the unchecked writes of the same keys behind it (C5). */

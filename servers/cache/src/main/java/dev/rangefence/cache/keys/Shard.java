@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.leases.ReadLeases;
+import dev.rangefence.cache.leases.WritePauses;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.memory.Partition;
@@ -208,6 +209,10 @@ final class Shard {
 
   Writes writes() {
     return writes;
+  }
+
+  WritePauses pauses() {
+    return shared.pauses();
   }
 
   WriteGate writeGate() {

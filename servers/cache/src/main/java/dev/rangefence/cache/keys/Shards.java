@@ -180,7 +180,7 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    shared.pauses().pass(position, shard.loop(), () -> shard.writes().accept(write, counted));
+    shard.loop().execute(() -> shard.writes().accept(write, counted));
   }
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */

@@ -9,13 +9,16 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Holds new writes back for readers whose snapshots they keep spoiling (S5). Any thread.
+ * Holds writes back for readers whose snapshots they keep spoiling (S5). Any thread.
  *
  * <p>Readers and writers take turns. The first write to find a position paused waits for the pauses
  * that are there at that moment, and later writes wait with it. A pause that begins meanwhile does
- * not hold those writes, but holds all that come after they have gone. So a write waits for one
- * term at most, and a reader sees one burst of writes at most before the position is
- * still. No reader waits for a write that is held here, so there is no deadlock.
+ * not hold those writes, but holds all that come after they have gone. So a write waits here for one
+ * term at most, and a reader sees one commit of each key at most before the position is still. No
+ * reader waits for a write that is held here, so there is no deadlock.
+ *
+ * <p>A write comes here just before it goes to storage. Held as they arrived, the writes of a hot key
+ * would pass together and then commit one by one, for longer than any pause.
  *
  * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
  */
@@ -62,10 +65,13 @@ public final class WritePauses {
     return Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
   }
 
-  /** Runs {@code write} on {@code loop}, once it is the writers' turn at {@code position}. */
-  public void pass(long position, Loop loop, Runnable write) {
-    if (!any || !hold(position, () -> loop.execute(write))) {
-      loop.execute(write);
+  /**
+   * Call it on {@code loop}. Runs {@code send} there once it is the writers' turn at {@code
+   * position}, which is nearly always inside this call.
+   */
+  public void pass(long position, Loop loop, Runnable send) {
+    if (!any || !hold(position, () -> loop.execute(send))) {
+      send.run();
     }
   }
 
