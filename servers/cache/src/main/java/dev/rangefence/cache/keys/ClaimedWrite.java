@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>its {@link Checks} are decided (C7, B3);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
  *       (R2);
- *   <li>it lets the readers go first that have asked for a pause (S5);
+ *   <li>it lets slow readers go first that have asked for a pause (S5);
  *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
  * </ol>
  *
@@ -147,7 +148,9 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   private void awaitTurn() {
-    shard.pauses().pass(write.position(), shard.loop(), this::send);
+    if (!shard.pauses().holds(write.position(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
+      send();
+    }
   }
 
   /** Sends this write, together with the unchecked writes of the same keys behind it (C5). */

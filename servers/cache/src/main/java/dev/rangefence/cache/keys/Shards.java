@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
@@ -180,7 +181,10 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    shard.loop().execute(() -> shard.writes().accept(write, counted));
+    Runnable accept = () -> shard.writes().accept(write, counted);
+    if (!shared.pauses().holds(position, Stage.ARRIVED, shard.loop(), accept)) {
+      shard.loop().execute(accept);
+    }
   }
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */

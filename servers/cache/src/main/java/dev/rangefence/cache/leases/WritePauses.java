@@ -13,12 +13,13 @@ import java.util.Objects;
  *
  * <p>Readers and writers take turns. The first write to find a position paused waits for the pauses
  * that are there at that moment, and later writes wait with it. A pause that begins meanwhile does
- * not hold those writes, but holds all that come after they have gone. So a write waits here for one
- * term at most, and a reader sees one commit of each key at most before the position is still. No
- * reader waits for a write that is held here, so there is no deadlock.
+ * not hold those writes, but holds all that come after they have gone. So a write waits at a gate
+ * for one term at most, and a reader sees one burst of writes at most before the position is still.
+ * No reader waits for a write that is held here, so there is no deadlock.
  *
- * <p>A write comes here just before it goes to storage. Held as they arrived, the writes of a hot key
- * would pass together and then commit one by one, for longer than any pause.
+ * <p>Most pauses hold writes as they arrive, which costs each write one wait. But a burst of
+ * conditional writes to one key commits one by one, and on a starved machine that outlasts any term.
+ * So the pauses of slow readers hold each write just before it goes to storage.
  *
  * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
  */
@@ -29,18 +30,36 @@ public final class WritePauses {
   /** For a reader whose rounds are slow. No shorter pause would ever see it through. */
   public static final Duration LONGEST_TERM = Duration.ofMillis(1600);
 
+  private static final Duration SLOW_READERS_TERM = Duration.ofSeconds(1);
+
+  /** Where a write is on its way when it meets a gate. */
+  public enum Stage {
+    ARRIVED,
+    READY_FOR_STORAGE
+  }
+
+  private record Place(long position, Stage stage) {}
+
   /** One request for a pause. */
   public static final class Pause {
     private final long[] positions;
+    private final Duration term;
+    private final Stage stage;
     private long number;
 
     /** A position may be named twice, and is then paused twice. */
-    public Pause(long[] positions) {
+    public Pause(long[] positions, int wantedMillis) {
       this.positions = positions;
+      term = Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
+      stage = term.compareTo(SLOW_READERS_TERM) < 0 ? Stage.ARRIVED : Stage.READY_FOR_STORAGE;
     }
 
     public int size() {
       return positions.length;
+    }
+
+    public Duration term() {
+      return term;
     }
   }
 
@@ -57,26 +76,20 @@ public final class WritePauses {
     final List<Runnable> held = new ArrayList<>();
   }
 
-  private final Map<Long, Gate> gates = new HashMap<>();
+  private final Map<Place, Gate> gates = new HashMap<>();
   private volatile boolean any;
   private long lastNumber;
 
-  public static Duration termFor(int wantedMillis) {
-    return Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
-  }
-
   /**
-   * Call it on {@code loop}. Runs {@code send} there once it is the writers' turn at {@code
-   * position}, which is nearly always inside this call.
+   * Says whether a write must wait for the writers' turn. If so, {@code goOn} is then run on {@code
+   * loop}.
    */
-  public void pass(long position, Loop loop, Runnable send) {
-    if (!any || !hold(position, () -> loop.execute(send))) {
-      send.run();
-    }
+  public boolean holds(long position, Stage stage, Loop loop, Runnable goOn) {
+    return any && hold(new Place(position, stage), () -> loop.execute(goOn));
   }
 
-  private synchronized boolean hold(long position, Runnable release) {
-    Gate gate = gates.get(position);
+  private synchronized boolean hold(Place place, Runnable release) {
+    Gate gate = gates.get(place);
     if (gate == null) {
       return false;
     }
@@ -92,20 +105,21 @@ public final class WritePauses {
   public synchronized void begin(Pause pause) {
     pause.number = ++lastNumber;
     for (long position : pause.positions) {
-      gates.computeIfAbsent(position, _ -> new Gate()).pauses++;
+      gates.computeIfAbsent(new Place(position, pause.stage), _ -> new Gate()).pauses++;
     }
     any = !gates.isEmpty();
   }
 
   public synchronized void end(Pause pause) {
     for (long position : pause.positions) {
-      Gate gate = Objects.requireNonNull(gates.get(position));
+      Place place = new Place(position, pause.stage);
+      Gate gate = Objects.requireNonNull(gates.get(place));
       if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
         gate.held.forEach(Runnable::run);
         gate.held.clear();
       }
       if (--gate.pauses == 0) {
-        gates.remove(position);
+        gates.remove(place);
       }
     }
     any = !gates.isEmpty();

@@ -30,11 +30,11 @@ final class ClientPauses {
 
   void pause(Request.Pause request) {
     long reader = request.reader();
-    WritePauses.Pause pause = new WritePauses.Pause(request.positions());
+    WritePauses.Pause pause = new WritePauses.Pause(request.positions(), request.termMillis());
     if (pause.size() > 0 && positions + pause.size() <= MAX_POSITIONS) {
       positions += pause.size();
       pauses.begin(pause);
-      Timer expiry = loop.schedule(WritePauses.termFor(request.termMillis()), () -> end(reader, pause));
+      Timer expiry = loop.schedule(pause.term(), () -> end(reader, pause));
       byReader.computeIfAbsent(reader, _ -> new LinkedHashMap<>()).put(pause, expiry);
     }
   }

@@ -49,11 +49,17 @@ final class LeaseRacesTest {
   void aWriteThatMeetsTheEndOfAPauseRunsOnce() {
     Races.explore(() -> {
       WritePauses pauses = Races.shared(new WritePauses());
-      WritePauses.Pause pause = new WritePauses.Pause(new long[] {7});
+      WritePauses.Pause pause = new WritePauses.Pause(new long[] {7}, 0);
       Races.HeldLoop loop = new Races.HeldLoop();
       int[] runs = {0};
       pauses.begin(pause);
-      Races.run(() -> pauses.pass(7, loop, () -> runs[0]++), () -> pauses.end(pause));
+      Runnable write =
+          () -> {
+            if (!pauses.holds(7, WritePauses.Stage.ARRIVED, loop, () -> runs[0]++)) {
+              runs[0]++;
+            }
+          };
+      Races.run(write, () -> pauses.end(pause));
       loop.drain();
       require(runs[0] == 1, "it is neither lost nor repeated");
     });
