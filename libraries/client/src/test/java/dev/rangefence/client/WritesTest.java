@@ -159,6 +159,25 @@ class WritesTest {
   }
 
   @Test
+  void aWriteThatIsShedGoesAgainBeforeNewerOnes() {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    CompletableFuture<WriteOutcome> older = write();
+    world.runFor(ofMillis(100));
+    CompletableFuture<WriteOutcome> newer = write();
+    for (long sent = writesHeard(); writesHeard() == sent; ) {
+      world.runFor(ofMillis(1));
+    }
+    cluster.refusing.clear();
+
+    assertThat(((Committed) world.await(older)).version())
+        .isLessThan(((Committed) world.await(newer)).version());
+  }
+
+  private long writesHeard() {
+    return cluster.heard(Request.Write.class).count();
+  }
+
+  @Test
   void aWriteThatIsKeptWaitingAndRefusedAgainAndAgainEndsAsRefused() {
     cluster.refusing.put("a", Refusal.UNAVAILABLE);
     cluster.refusalsTake = ofSeconds(1);

@@ -84,6 +84,22 @@ class WritePausesTest extends Story {
   }
 
   @Test
+  void aSlowReaderAlsoHoldsTheWritesThatHadQueuedBeforeItsPause() {
+    Runnable letCommitReturn = a.stores().writes.shut();
+    CompletableFuture<CacheMessage> first = put("{t}k");
+    CompletableFuture<CacheMessage> queued = put("{t}k");
+    reader.call(new Request.Pause(1, 1000, new long[] {Key.of("{t}").position()}));
+    settle();
+    letCommitReturn.run();
+    settle();
+
+    assertThat(first).isDone();
+    assertThat(queued).isNotDone();
+    resume(1);
+    assertThat(queued).isCompletedWithValueMatching(Reply.Committed.class::isInstance);
+  }
+
+  @Test
   void aLinkThatClosesEndsItsPauses() {
     pause(1);
     CompletableFuture<CacheMessage> held = put("{t}k");
