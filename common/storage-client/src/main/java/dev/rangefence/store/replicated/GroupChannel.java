@@ -41,6 +41,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   private static final int MAX_READS_IN_FLIGHT = 256;
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
+  /** The slowest that a working group is taken to commit: 4 MB a second. */
+  private static final long NANOS_PER_BYTE = 250;
+
   /** A write is reported doubtful much sooner, but keeps its place in the window for this long. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -234,11 +237,16 @@ final class GroupChannel implements LeaderSearch.Listener {
       // A former leader that is alive answers a write by itself, and more definitely than we could.
       if (superseded && (!pending.isWrite() || ageNanos > SLOW_NANOS) && end(open.getKey())) {
         abandon(pending, false);
-      } else if (pending.isWrite() && ageNanos > CALL_TIMEOUT.toNanos()) {
+      } else if (pending.isWrite() && ageNanos > doubtNanos(pending)) {
         abandon(pending, false);
       }
     }
     flush();
+  }
+
+  /** A large write gets longer, or on a slow machine each resend would be doubted in its turn. */
+  private static long doubtNanos(PendingRequest write) {
+    return CALL_TIMEOUT.toNanos() + NANOS_PER_BYTE * write.writeBytes();
   }
 
   /** C6: a write that may have been taken is never sent again from here. */

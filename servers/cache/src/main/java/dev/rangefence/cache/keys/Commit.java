@@ -81,6 +81,7 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
+    shard.writeGate().storageAsked(write.cost());
     Futures.whenDone(
         shard.store().write(write),
         shard.loop(),

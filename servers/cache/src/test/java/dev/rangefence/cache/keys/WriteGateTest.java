@@ -16,6 +16,7 @@ class WriteGateTest {
   private int flood() {
     int entered = 0;
     while (gate.tryEnter(heavy, BYTES)) {
+      gate.storageAsked(BYTES);
       entered++;
     }
     return entered;
@@ -52,6 +53,7 @@ class WriteGateTest {
     rounds(SECOND);
     for (int i = 0; i < 300; i++) {
       assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
+      gate.storageAsked(BYTES);
     }
 
     WriteGate.Sender small = new WriteGate.Sender();
@@ -59,6 +61,17 @@ class WriteGateTest {
       assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
     }
     assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
+  }
+
+  @Test
+  void writesThatWaitForOtherThingsThanStorageKeepNoneOut() {
+    int atFirst = round(0);
+    rounds(SECOND);
+
+    for (int i = 0; i < atFirst; i++) {
+      assertThat(gate.tryEnter(heavy, BYTES)).isTrue();
+    }
+    assertThat(gate.tryEnter(heavy, BYTES)).isFalse();
   }
 
   @Test
