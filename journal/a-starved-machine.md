@@ -1,0 +1,1 @@
+# A starved machine should cost time, not reads
