@@ -79,6 +79,7 @@ record CacheWire(Address address) implements Wire {
             new Request.Pause(1, 0, new long[] {key.position()}),
             new Request.RelayPause(new Request.Pause(1, 0, new long[] {key.position()})),
             new Request.Resume(1),
+            new Request.Reserve(2 << 20),
             new Request.Write(1, Transaction.of(key, Bytes.utf8("value"))),
             new Request.Write(1, Transaction.of(key, null)),
             new Request.Write(1, batch),

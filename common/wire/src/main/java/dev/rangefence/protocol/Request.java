@@ -127,6 +127,16 @@ public sealed interface Request extends CacheMessage {
   @Tag(30)
   record Complaint(long position, int keys) implements Request {}
 
+  /**
+   * Asks for room for a large {@link Write} before it is sent, which would take long only to be
+   * refused. Gets what a {@link Ping} does, or {@link Refusal#OVERLOADED}. The room is kept for a
+   * few seconds.
+   *
+   * @param bytes those of its keys and values, and 1 KiB for each of its parts
+   */
+  @Tag(22)
+  record Reserve(int bytes) implements Request {}
+
   /** Ends every {@link Pause} of {@code reader}. No reply. */
   @Tag(10)
   record Resume(long reader) implements Request {}

@@ -174,7 +174,7 @@ final class Connection implements Receiver<CacheMessage> {
     }
   }
 
-  /** Takes a write that was turned away. Behind newer ones, it could lose every turn to them. */
+  /** Takes a write that has had a turn. Behind newer ones, it could lose every turn to them. */
   void restartWrite(WriteLine.Attempt write) {
     writes.waiting().addFirst(write);
     beBusy();

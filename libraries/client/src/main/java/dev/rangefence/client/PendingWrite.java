@@ -26,7 +26,7 @@ final class PendingWrite<T> extends Operation<T> {
   record Context(
       Clock clock, Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
 
-  /** Such a write takes long to arrive when many are on their way. */
+  /** A heavier write asks for room first, or a crowd would send gigabytes only to be refused. */
   private static final int LARGE_BYTES = 1 << 20;
 
   private final Context context;
@@ -104,8 +104,19 @@ final class PendingWrite<T> extends Operation<T> {
     private final Connection connection;
     private final long mapEpoch = context.router.epoch();
 
+    /** Whether it only asks for room, which puts nothing in doubt. */
+    private final boolean asking;
+
+    /** Whether it was asking, and another attempt has taken over. */
+    private boolean replaced;
+
     Attempt(Connection connection) {
+      this(connection, weightBytes > LARGE_BYTES);
+    }
+
+    Attempt(Connection connection, boolean asking) {
       this.connection = connection;
+      this.asking = asking;
     }
 
     @Override
@@ -135,6 +146,9 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     Request send() {
+      if (asking) {
+        return new Request.Reserve((int) weightBytes);
+      }
       inDoubt = true;
       obstacle = null;
       return new Request.Write(mapEpoch, transaction);
@@ -142,6 +156,13 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     boolean onReply(Reply reply) {
+      if (replaced || (asking && reply instanceof Reply.Pong)) {
+        connection.writes().ended(this);
+        if (!replaced) {
+          connection.restartWrite(new Attempt(connection, false));
+        }
+        return true;
+      }
       if (reply instanceof Reply.Refused refused && refused.why() == Refusal.OVERLOADED) {
         connection.writes().shed(this);
       } else {
@@ -194,11 +215,19 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     void onSilence(Failure why) {
-      obstacle = why;
+      if (!asking) {
+        obstacle = why;
+      } else if (!replaced) {
+        replaced = true;
+        start();
+      }
     }
 
     @Override
     void onLost(Failure why) {
+      if (replaced) {
+        return;
+      }
       if (inDoubt) {
         fail(why);
       } else {
@@ -208,7 +237,7 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     boolean abandoned() {
-      return done();
+      return replaced || done();
     }
   }
 }

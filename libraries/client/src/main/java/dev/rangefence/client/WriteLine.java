@@ -21,9 +21,6 @@ final class WriteLine {
   /** A round trip without a refusal raises the limit by this fraction, and by half a write. */
   private static final int GROWTH_DIVISOR = 16;
 
-  /** A large write is followed by a longer rest, since its refusal costs both ends more. */
-  private static final int BYTES_PER_REST = 256 << 10;
-
   /** Until the server has taken a write, it counts as slow. */
   private static final long UNKNOWN = Duration.ofDays(1).toNanos();
 
@@ -107,7 +104,7 @@ final class WriteLine {
     if (openBytes == 0 && !resting) {
       resting = true;
       loop.schedule(
-          rests.nextNanos(loop.random()) * (1 + write.weightBytes() / BYTES_PER_REST),
+          rests.nextNanos(loop.random()),
           () -> {
             resting = false;
             onRested.run();

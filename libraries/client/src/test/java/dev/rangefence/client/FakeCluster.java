@@ -162,6 +162,8 @@ final class FakeCluster {
               call,
               new Reply.Answers(map.epoch(), LEASE.toNanos(), false, Trace.NONE, answer(read, i)));
         }
+      } else if (message instanceof Request.Reserve) {
+        link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));
       } else if (message instanceof Request.ListKeys list) {

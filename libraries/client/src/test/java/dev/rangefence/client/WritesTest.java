@@ -173,6 +173,25 @@ class WritesTest {
         .isLessThan(((Committed) world.await(newer)).version());
   }
 
+  @Test
+  void aLargeWriteLeavesOnlyOnceAnOwnerHasRoomForIt() {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    CompletableFuture<WriteOutcome> outcome =
+        client.write(KEY, Bytes.wrap(new byte[2 << 20]), Condition.always());
+    world.runFor(ofMillis(300));
+    cluster.process("a").pause();
+    world.runFor(ofSeconds(1));
+    assertThat(writesHeard()).isZero();
+
+    cluster.moveAllTo("b");
+
+    assertThat(world.await(outcome)).isInstanceOf(Committed.class);
+    cluster.refusing.clear();
+    cluster.process("a").resume();
+    world.runFor(ofSeconds(1));
+    assertThat(writesHeard()).isOne();
+  }
+
   private long writesHeard() {
     return cluster.heard(Request.Write.class).count();
   }

@@ -2,6 +2,9 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.internal.FairShare;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which writes a server takes on. It takes as many as storage commits soon, so that a
@@ -22,10 +25,23 @@ public final class WriteGate {
   private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
   private static final int GROWTH_DIVISOR = 8;
 
+  /** Room that is not used by then is given up, so that a stalled client does not keep it. */
+  public static final Duration RESERVATION_TERM = Duration.ofSeconds(3);
+
+  /** Room that counts as an open write until that write comes. Told apart by identity. */
+  private static final class Reservation {
+    private final long bytes;
+
+    Reservation(long bytes) {
+      this.bytes = bytes;
+    }
+  }
+
   /** One link's part of the open writes. */
   public static final class Sender {
     private long bytes;
     private long weightBytes;
+    private final List<Reservation> reservations = new ArrayList<>(0);
   }
 
   private final Sender all = new Sender();
@@ -40,12 +56,44 @@ public final class WriteGate {
     shrunkNanos = nowNanos;
   }
 
-  public synchronized boolean hasMemoryFor(Sender sender, long bytes) {
+  /** Whether a write of about this size is worth taking from its link. */
+  public synchronized boolean mayArrive(Sender sender, long bytes) {
+    return !sender.reservations.isEmpty() || hasMemoryFor(sender, bytes);
+  }
+
+  /** Returns null if there is no room, or else what gives it up unless its write has come. */
+  public synchronized @Nullable Runnable tryReserve(Sender sender, long bytes) {
+    // None is small, which bounds their number.
+    Reservation reservation = new Reservation(Math.max(bytes, MAX_WEIGHT_BYTES));
+    if (!tryCount(sender, reservation.bytes)) {
+      return null;
+    }
+    sender.reservations.add(reservation);
+    return () -> cancel(sender, reservation);
+  }
+
+  private synchronized void cancel(Sender sender, Reservation reservation) {
+    if (sender.reservations.remove(reservation)) {
+      leave(sender, reservation.bytes);
+    }
+  }
+
+  private boolean hasMemoryFor(Sender sender, long bytes) {
     return FairShare.allows(sender.bytes + bytes, MAX_BYTES - all.bytes - bytes);
   }
 
   /** A write that enters must {@link #leave}. */
   synchronized boolean tryEnter(Sender sender, long bytes) {
+    for (int i = 0; i < sender.reservations.size(); i++) {
+      if (sender.reservations.get(i).bytes == bytes) {
+        sender.reservations.remove(i);
+        return true;
+      }
+    }
+    return tryCount(sender, bytes);
+  }
+
+  private boolean tryCount(Sender sender, long bytes) {
     long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
     // A crowd passes the limit with one write each, and an equal share is then of what it holds.
     boolean light =

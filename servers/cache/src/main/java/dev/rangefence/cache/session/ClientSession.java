@@ -91,7 +91,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   /** A frame that is larger than any read is a write. */
   @Override
   public boolean wants(int bytes) {
-    return bytes <= MAX_READ_BYTES || shards.writeGate().hasMemoryFor(writer, bytes);
+    return bytes <= MAX_READ_BYTES || shards.writeGate().mayArrive(writer, bytes);
   }
 
   private void shed(long call) {
@@ -108,7 +108,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           Request.Pause _,
           Request.RelayPause _ ->
           link.peer().may(Right.READ);
-      case Request.Write _ -> link.peer().may(Right.WRITE);
+      case Request.Write _, Request.Reserve _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,
           Request.Recalled _,
@@ -126,10 +126,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
           shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
-      case Request.Ping _ ->
-          link.send(
-              call,
-              new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
+      case Request.Reserve(int bytes) -> reserve(call, bytes);
+      case Request.Ping _ -> pong(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
       case Request.Pause pause -> pauses.pause(pause);
       case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
@@ -148,6 +146,21 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
+    }
+  }
+
+  private void pong(long call) {
+    link.send(
+        call, new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
+  }
+
+  private void reserve(long call, int bytes) {
+    Runnable cancel = shards.writeGate().tryReserve(writer, bytes);
+    if (cancel == null) {
+      shed(call);
+    } else {
+      link.loop().schedule(WriteGate.RESERVATION_TERM, cancel);
+      pong(call);
     }
   }
 

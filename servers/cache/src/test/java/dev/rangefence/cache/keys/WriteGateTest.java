@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.internal.Limits;
@@ -72,6 +73,22 @@ class WriteGateTest {
       assertThat(gate.tryEnter(heavy, BYTES)).isTrue();
     }
     assertThat(gate.tryEnter(heavy, BYTES)).isFalse();
+  }
+
+  @Test
+  void roomIsKeptForItsWriteAndGivenUpIfThatDoesNotCome() {
+    WriteGate.Sender other = new WriteGate.Sender();
+    int large = Limits.MAX_BATCH_BYTES;
+    Runnable unused = requireNonNull(gate.tryReserve(other, large));
+    assertThat(gate.tryReserve(heavy, large)).isNull();
+    unused.run();
+
+    Runnable used = requireNonNull(gate.tryReserve(other, large));
+    flood();
+    assertThat(gate.mayArrive(other, large)).isTrue();
+    assertThat(gate.tryEnter(other, large)).isTrue();
+    used.run();
+    assertThat(flood()).isZero();
   }
 
   @Test
