@@ -100,6 +100,21 @@ class WritePausesTest extends Story {
   }
 
   @Test
+  void writersWhoHaveWaitedForASlowReaderGetATurnAsLong() {
+    long[] position = {Key.of("{t}").position()};
+    reader.call(new Request.Pause(1, 1600, position));
+    settle();
+    put("{t}first");
+    reader.call(new Request.Pause(2, 1600, position));
+    world.runFor(WritePauses.TERM);
+    resume(1);
+
+    assertThat(put("{t}second")).isDone();
+    world.runFor(WritePauses.TERM);
+    assertThat(put("{t}third")).isNotDone();
+  }
+
+  @Test
   void aLinkThatClosesEndsItsPauses() {
     pause(1);
     CompletableFuture<CacheMessage> held = put("{t}k");

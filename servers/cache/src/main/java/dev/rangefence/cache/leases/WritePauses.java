@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds writes back for readers whose snapshots they keep spoiling (S5). Any thread.
@@ -19,7 +20,9 @@ import java.util.Objects;
  *
  * <p>Most pauses hold writes as they arrive, which costs each write one wait. But a burst of
  * conditional writes to one key commits one by one, and on a starved machine that outlasts any term.
- * So the pauses of slow readers hold each write just before it goes to storage.
+ * So the pauses of slow readers hold each write just before it goes to storage. There the
+ * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
+ * commit for each pause.
  *
  * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
  */
@@ -37,6 +40,8 @@ public final class WritePauses {
     ARRIVED,
     READY_FOR_STORAGE
   }
+
+  private record Turn(long fromNanos, long lengthNanos) {}
 
   private record Place(long position, Stage stage) {}
 
@@ -72,8 +77,15 @@ public final class WritePauses {
 
     long lastAwaited;
 
+    /** Null until a write has been held before storage. Writes then pass for a while. */
+    @Nullable Turn writersTurn;
+
     /** Bounded by the server's limit on waiting writes. */
     final List<Runnable> held = new ArrayList<>();
+
+    boolean isWritersTurn(long nowNanos) {
+      return writersTurn != null && nowNanos - writersTurn.fromNanos < writersTurn.lengthNanos;
+    }
   }
 
   private final Map<Place, Gate> gates = new HashMap<>();
@@ -85,19 +97,26 @@ public final class WritePauses {
    * loop}.
    */
   public boolean holds(long position, Stage stage, Loop loop, Runnable goOn) {
-    return any && hold(new Place(position, stage), () -> loop.execute(goOn));
+    return any && hold(new Place(position, stage), loop, goOn);
   }
 
-  private synchronized boolean hold(Place place, Runnable release) {
+  private synchronized boolean hold(Place place, Loop loop, Runnable goOn) {
     Gate gate = gates.get(place);
-    if (gate == null) {
+    long sinceNanos = loop.clock().nanos();
+    if (gate == null || gate.isWritersTurn(sinceNanos)) {
       return false;
     }
     if (gate.held.isEmpty()) {
       gate.awaited = gate.pauses;
       gate.lastAwaited = lastNumber;
     }
-    gate.held.add(release);
+    if (gate.held.isEmpty() && place.stage == Stage.READY_FOR_STORAGE) {
+      gate.held.add(() -> {
+        long nowNanos = loop.clock().nanos();
+        gate.writersTurn = new Turn(nowNanos, Math.min(nowNanos - sinceNanos, TERM.toNanos()));
+      });
+    }
+    gate.held.add(() -> loop.execute(goOn));
     return true;
   }
 
