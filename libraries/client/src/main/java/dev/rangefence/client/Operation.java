@@ -76,8 +76,8 @@ abstract class Operation<T> {
   }
 
   /**
-   * Whether it has waited for room for as long as it has left. It is then refused and not sent,
-   * since work that its caller gives up on is lost, and a write's outcome would be unknown.
+   * Whether it has waited for room for as long as it has left. From then on it may be refused and
+   * not sent: work that its caller gives up on is lost, and a write's outcome would be unknown.
    */
   final boolean hasWaitedTooLong(long sinceNanos, long nowNanos) {
     return nowNanos - sinceNanos >= deadlineNanos - nowNanos;

@@ -82,7 +82,8 @@ final class PauseRequests {
     long[] all = positions.stream().mapToLong(Long::longValue).toArray();
     for (int from = 0; from < all.length; from += Limits.MAX_KEYS_PER_READ) {
       int to = Math.min(all.length, from + Limits.MAX_KEYS_PER_READ);
-      Request.Pause pause = new Request.Pause(number, termMillis, Arrays.copyOfRange(all, from, to));
+      Request.Pause pause =
+          new Request.Pause(number, termMillis, Arrays.copyOfRange(all, from, to));
       server.tell(relay ? new Request.RelayPause(pause) : pause);
     }
   }

@@ -86,14 +86,13 @@ final class PendingWrite<T> extends Operation<T> {
 
   /**
    * Whether it has too little time left to be sent. It may wait for three quarters of its time
-   * while answers are quick, for half while they are slow, and for a third if it is large.
+   * while answers are quick, and for half if they are slow or it is large.
    */
   private boolean isTooLate(long answerNanos) {
     long nowNanos = context.clock.nanos();
-    long waitedNanos = nowNanos - heldSinceNanos;
-    boolean large = weightBytes > LARGE_BYTES;
-    long needed = Math.min(waitedNanos, Math.max(waitedNanos / 3, 3 * answerNanos));
-    return deadlineNanos - nowNanos <= (large ? 2 * waitedNanos : needed);
+    long usualNeedNanos = Math.max((nowNanos - heldSinceNanos) / 3, 3 * answerNanos);
+    return hasWaitedTooLong(heldSinceNanos, nowNanos)
+        && (weightBytes > LARGE_BYTES || deadlineNanos - nowNanos <= usualNeedNanos);
   }
 
   private void end(BatchOutcome outcome) {
@@ -135,7 +134,9 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     void onTurn() {
-      if (connection.address().equals(heldAt) && !done() && isTooLate(connection.writes().answerNanos())) {
+      if (connection.address().equals(heldAt)
+          && !done()
+          && isTooLate(connection.writes().answerNanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt)
           && !done()

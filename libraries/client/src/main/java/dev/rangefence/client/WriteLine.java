@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Writes leave as fast as the link takes them, until the server turns one away for overload.
  * From then on the bytes that are unanswered have a limit. A refusal lowers it to what the server
  * has taken, and each other answer raises it. The server shares its room fairly, so a link that
- * backed off further would only wait longer than the rest. One write may always be out. If even that
- * is turned away, the line rests for longer and longer.
+ * backed off further would only wait longer than the rest. One write may always be out. If even
+ * that is turned away, the line rests for longer and longer.
  */
 final class WriteLine {
   /** A round trip without a refusal raises the limit by this fraction, and by half a write. */

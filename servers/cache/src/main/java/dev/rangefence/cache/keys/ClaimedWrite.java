@@ -148,7 +148,9 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   }
 
   private void awaitTurn() {
-    if (!shard.pauses().holds(write.position(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
+    if (!shard
+        .pauses()
+        .holds(write.position(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
       send();
     }
   }

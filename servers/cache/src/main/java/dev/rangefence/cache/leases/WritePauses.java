@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * No reader waits for a write that is held here, so there is no deadlock.
  *
  * <p>Most pauses hold writes as they arrive, which costs each write one wait. But a burst of
- * conditional writes to one key commits one by one, and on a starved machine that outlasts any term.
- * So the pauses of slow readers hold each write just before it goes to storage. There the
+ * conditional writes to one key commits one by one, and on a starved machine that outlasts any
+ * term. So the pauses of slow readers hold each write just before it goes to storage. There the
  * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
  * commit for each pause.
  *

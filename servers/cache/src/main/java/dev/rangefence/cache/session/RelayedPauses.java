@@ -47,7 +47,9 @@ final class RelayedPauses {
             .computeIfAbsent(address, OwnerLink::new)
             .tell(
                 new Request.Pause(
-                    pause.reader(), pause.termMillis(), positions.stream().mapToLong(Long::longValue).toArray())));
+                    pause.reader(),
+                    pause.termMillis(),
+                    positions.stream().mapToLong(Long::longValue).toArray())));
   }
 
   void resume(long reader) {
