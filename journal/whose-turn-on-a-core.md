@@ -31,6 +31,8 @@ If those starve on a crowded machine, the price is a stall, an election or a loo
 
 ## Not kept
 
+The first two were later built in a form that can be undone: see [a-core-for-each-loop.md](a-core-for-each-loop.md).
+
 - **`SCHED_IDLE` for compilers.** Loops then hardly waited for them. But a cold server under load never got its code compiled: 1.9 cores
   and a p99 of 111 ms, in one run. And a thread cannot leave that class without privilege.
 - **Pinning loops.** Two loops that may use two cores sometimes seem to share one for 10 to 18 ms while the other idles. Pinning gave the best p90 in three runs of three,
