@@ -84,11 +84,11 @@ final class PauseRequests {
       int to = Math.min(all.length, from + Limits.MAX_KEYS_PER_READ);
       Request.Pause pause =
           new Request.Pause(number, termMillis, Arrays.copyOfRange(all, from, to));
-      server.tell(relay ? new Request.RelayPause(pause) : pause);
+      reads.tellSoon(server, relay ? new Request.RelayPause(pause) : pause);
     }
   }
 
   private void resume() {
-    asked.forEach(owner -> owner.tell(new Request.Resume(number)));
+    asked.forEach(owner -> reads.tellSoon(owner, new Request.Resume(number)));
   }
 }

@@ -256,16 +256,18 @@ final class Query<T> extends Operation<T> {
         openCount++;
       }
     }
+    reads.flushLast();
     ask();
   }
 
-  /** Says whether that was enough to end the query. */
+  /** Says whether that was enough to end the query. A key that was asked for is seldom leased. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
     Copy copy = new Copy();
     for (int slot = 0; slot < set.size() && !done(); slot++) {
       boolean isKey = set.pageRequest(slot) == null;
       if (isKey
           && set.needsConfirming(slot)
+          && !set.cameInFrameOfHits(slot)
           && reads.copies().isLeased(set.key(slot), nowNanos, nowMillis, copy)) {
         record(slot, copy, nowNanos);
       }

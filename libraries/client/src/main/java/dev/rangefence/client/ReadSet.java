@@ -341,6 +341,10 @@ final class ReadSet {
     return spans.review();
   }
 
+  boolean cameInFrameOfHits(int slot) {
+    return timed(slot).group() != Spans.ALONE;
+  }
+
   /** After {@link #isSnapshot} has said no: whether this key must be asked for again. */
   boolean needsConfirming(int slot) {
     return Objects.requireNonNull(spans).needsConfirming(slot);

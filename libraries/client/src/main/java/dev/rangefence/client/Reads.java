@@ -1,5 +1,7 @@
 package dev.rangefence.client;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
@@ -47,7 +49,7 @@ final class Reads {
    *
    * @param held the value of the copy whose version it offers. With none, it may offer the query's
    *     own.
-   * @param copied whether the key had a copy at all when it was asked for
+   * @param copied whether the key was found to have a copy when it was asked for
    * @param sharer an earlier want of the same key in the same request, which asks for it only once
    */
   record Want(
@@ -83,7 +85,9 @@ final class Reads {
   /** By hash, a copy's index in the request that last offered it. Only a guess. */
   private final byte[] lastIndexes = new byte[LAST_INDEXES];
 
+  private final Queue<Runnable> untold = new ArrayDeque<>();
   private List<ReadCall> unsent = new ArrayList<>();
+  private boolean flushDue;
 
   /** The size of the largest recent request, so that a new one seldom has to grow. */
   private int expectedKeys = 1;
@@ -278,14 +282,37 @@ final class Reads {
   }
 
   private ReadCall sendSoon(ReadCall call) {
-    if (unsent.isEmpty()) {
+    if (!flushDue) {
+      flushDue = true;
       loop.execute(flush);
     }
     unsent.add(call);
     return call;
   }
 
+  /**
+   * Has what is sent from now on wait for the loop's other tasks, and its timers that are due. A
+   * further round begins when a reply arrives, and a busy loop is about to start new queries. They
+   * then share a message.
+   */
+  void flushLast() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(() -> loop.execute(flush));
+    }
+  }
+
+  /** Sends a request that has no reply along with the next reads, and before them. */
+  void tellSoon(Connection server, Request request) {
+    untold.add(() -> server.tell(request));
+    flushLast();
+  }
+
   private void flush() {
+    flushDue = false;
+    while (!untold.isEmpty()) {
+      untold.remove().run();
+    }
     List<ReadCall> due = unsent;
     unsent = new ArrayList<>();
     toHelpers.clear();
@@ -327,11 +354,10 @@ final class Reads {
         sharers++;
         return;
       }
-      int place = copies.find(key);
+      // A query that confirms its own answer needs no copy, and that is no further read of one.
       long toConfirm = query.set().version(slot);
-      boolean offers =
-          copies.toRevalidate(key, place, connection.number(), copy)
-              && (toConfirm == 0 || toConfirm == copy.version);
+      int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
+      boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
       Payload held = offers ? copy.offer() : null;
       if (held != null) {
         lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
@@ -482,8 +508,9 @@ final class Reads {
     }
 
     private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
-      float earlierReads = want.copied ? 0 : copies.countMiss(want.keyHash);
-      if (!want.copied && !copies.mayAdmit(value.length(), earlierReads)) {
+      boolean copied = want.copied || (want.round > 1 && copies.find(key) != CopySlots.NONE);
+      float earlierReads = copied ? 0 : copies.countMiss(want.keyHash);
+      if (!copied && !copies.mayAdmit(value.length(), earlierReads)) {
         return false;
       }
       // R3: the only place where a copy gains a lease, in the order of the link's recalls.

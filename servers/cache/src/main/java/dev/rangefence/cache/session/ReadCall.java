@@ -1,5 +1,6 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
@@ -42,6 +43,9 @@ final class ReadCall {
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
   private static final int MISSES_WHEN_SLOW = 2;
 
+  /** Storage mostly answers sooner than this, which saves the receipt's message and wake-up. */
+  private static final long RECEIPT_NANOS = 1_000_000;
+
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
   private record Scratch(AskTable keys, AnswerBatch answers) {}
 
@@ -56,6 +60,7 @@ final class ReadCall {
   private final Request.Read request;
   private final AskBatch asks;
   private final BitSet toLookUp;
+  private Timer receipt = Timer.NONE;
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
   private int nextSample;
@@ -91,9 +96,14 @@ final class ReadCall {
     awaitingRoom = false;
     advance();
     if (!replied && !awaitingRoom) {
-      // The client takes a read with no reply for a queue at the server, and holds others back.
-      send(new AnswerBatch(0), false, 0, Trace.of(startNanos));
+      receipt.cancel();
+      receipt = link.loop().schedule(RECEIPT_NANOS, this::sendReceipt);
     }
+  }
+
+  /** The client takes a read with no reply for a queue at the server, and holds others back. */
+  private void sendReceipt() {
+    send(new AnswerBatch(0), false, 0, Trace.of(startNanos));
   }
 
   private void advance() {
@@ -248,7 +258,7 @@ final class ReadCall {
 
   /** A grant counts only together with the lease time in its frame, which may be none. */
   private void send(AnswerBatch answers, boolean simultaneous, long leaseNanosLeft, long trace) {
-    replied = true;
+    noteReply();
     shared.counters().add(Count.UNCHANGED, unchanged);
     shared.counters().add(Count.LEASES_GRANTED, leasesGranted);
     unchanged = 0;
@@ -261,6 +271,11 @@ final class ReadCall {
             simultaneous,
             trace,
             answers));
+  }
+
+  private void noteReply() {
+    replied = true;
+    receipt.cancel();
   }
 
   /** A key of this read that was not a hit. */
@@ -306,7 +321,9 @@ final class ReadCall {
       return key;
     }
 
+    /** For a reply that is about to be sent. */
     Reply.Asker asker() {
+      noteReply();
       return new Reply.Asker(call, index, trace());
     }
 
