@@ -1,7 +1,5 @@
 package dev.rangefence.client;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
@@ -14,10 +12,12 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

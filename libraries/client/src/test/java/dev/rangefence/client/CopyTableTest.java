@@ -9,8 +9,9 @@ import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -197,7 +198,7 @@ class CopyTableTest {
 
   @Example
   void aCopyThatKeepsChangingKeepsItsArray() {
-    Set<byte[]> arrays = new HashSet<>();
+    Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     Copy copy = new Copy();
     for (int version = 1; version < 300; version++) {
       Versioned latest = large(version, 20_000 + version % 100);

@@ -1,6 +1,5 @@
 package dev.rangefence.cache.session;
 
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
@@ -12,6 +11,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.AskTable;
