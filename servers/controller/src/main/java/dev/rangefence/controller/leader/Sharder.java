@@ -47,10 +47,6 @@ final class Sharder {
     this.ranges = leader.state.ranges();
   }
 
-  static boolean isBusy(ServerRecord server) {
-    return server.load >= BUSY;
-  }
-
   static boolean isAboveMean(ServerRecord server, double meanLoad) {
     return server.load > Math.max(meanLoad, BUSY / 2);
   }
@@ -61,7 +57,7 @@ final class Sharder {
       return;
     }
     double mean = servers.stream().mapToDouble(server -> server.load).average().orElse(0);
-    List<ServerRecord> busy = servers.stream().filter(Sharder::isBusy).toList();
+    List<ServerRecord> busy = servers.stream().filter(server -> server.load >= BUSY).toList();
     List<ServerRecord> overloaded =
         busy.stream()
             .filter(server -> servers.size() > 1 && !isolateHotKeys(server, mean))
@@ -72,7 +68,6 @@ final class Sharder {
     // Servers report at different moments, so a sudden rise looks like an imbalance for one round.
     overloaded.stream()
         .filter(overloadedBefore::contains)
-        .filter(_ -> !leader.spreader.isRamping())
         .forEach(server -> relieve(server, servers, mean));
     overloadedBefore = overloaded;
     mergeCold(COLD_RANGE * Math.max(mean, BUSY));

@@ -1,6 +1,5 @@
 package dev.rangefence.controller.leader;
 
-import java.util.HashMap;
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
@@ -42,23 +41,12 @@ final class Spreader {
   /** Evening out is in no hurry, so its ranges wait for their copies, and arrive warm. */
   private static final Duration EVENING_PATIENCE = Duration.ofSeconds(2);
 
-  /**
-   * Under load, the least time in which a newcomer gets a whole share. A range is served while its
-   * entries are still being copied, so given all at once, the newcomer misses until it sheds reads.
-   */
-  private static final long RAMP_TICKS = 200;
-
   private static final int MAX_MOVES_PER_SERVER = 16;
   private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
   private static final int MAX_EVENING_MOVES = 256;
 
   private final Leader leader;
   private final RangeTable ranges;
-
-  /** By lease, the share that evening out has sent to a server in this tick. */
-  private final Map<Long, Double> gained = new HashMap<>();
-
-  private long ticksSinceRamp = Integer.MAX_VALUE;
   private boolean planDue;
   private boolean evening;
   private int allowance;
@@ -91,16 +79,9 @@ final class Spreader {
     }
   }
 
-  /** Whether a newcomer is being given its share slowly, or was within the last round of loads. */
-  boolean isRamping() {
-    return ticksSinceRamp < Sharder.ROUND.dividedBy(TICK);
-  }
-
   private void tick() {
     int servers = leader.leases.all().size();
     allowance = MAP_CHANGES_PER_TICK / Math.max(1, servers);
-    gained.clear();
-    ticksSinceRamp++;
     boolean atRest = !evening && ranges.ownedBy(NOBODY).isEmpty();
     if (!atRest || ++ticksSincePlan * SERVERS_SURVEYED_PER_TICK >= servers) {
       planSoon();
@@ -228,17 +209,11 @@ final class Spreader {
         if (allowance == 0 || Math.max(most.moves, least.moves) >= MAX_MOVES_PER_SERVER) {
           return;
         }
-        if (Sharder.isBusy(most.server)
-            && gained.getOrDefault(least.server.id(), 0.0) >= meanShare / RAMP_TICKS) {
-          ticksSinceRamp = 0;
-          return;
-        }
         Range range = spare(most.server, (most.share - least.share) * 2 / 3);
         if (range == null) {
           evening = false;
         } else {
           allowance--;
-          gained.merge(least.server.id(), range.interval().share(), Double::sum);
           move(range, least, EVENING_PATIENCE);
         }
       }
