@@ -50,12 +50,16 @@ public final class Shards {
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
+  private final Contention contention;
+  private final List<WriteTurns> turns;
 
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
     this.writeGate = new WriteGate(shared.clock().nanos());
     this.gate = new MissGate(shared.clock());
+    this.contention = new Contention(shared.clock(), loops.size());
+    this.turns = loops.stream().map(loop -> new WriteTurns(loop, contention)).toList();
     ListingMemory listingMemory = new ListingMemory(listingBytes);
     for (Loop loop : loops) {
       shards.add(
@@ -181,10 +185,16 @@ public final class Shards {
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
-    Runnable accept = () -> shard.writes().accept(write, counted);
+    WriteTurns itsTurns = turns.get(numberOf(position));
+    Runnable accept = () -> itsTurns.pass(position, () -> shard.writes().accept(write, counted));
     if (!shared.pauses().holds(position, Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
+  }
+
+  /** A reader has asked for a pause at these positions (S7). */
+  public void notePause(long[] positions) {
+    contention.notePause(positions);
   }
 
   /** The store that belongs to {@code loop}, which must be one of the server's. */

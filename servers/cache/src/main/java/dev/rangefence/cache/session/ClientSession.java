@@ -129,7 +129,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Reserve(int bytes) -> reserve(call, bytes);
       case Request.Ping _ -> pong(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
-      case Request.Pause pause -> pauses.pause(pause);
+      case Request.Pause pause -> {
+        shards.notePause(pause.positions());
+        pauses.pause(pause);
+      }
       case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
       case Request.Complaint(long position, int keys) ->
           shared.ownership().ownerSilent(position, Math.max(0, keys));
