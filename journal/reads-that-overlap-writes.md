@@ -11,7 +11,7 @@ A read of a marked key [waited for the commit](waiting-for-a-commit.md), so its 
 |---|---|
 | Ask storage which version is committed, and take that or the commit, whichever is first | **Built** (C5, `Mark`) |
 | Serve the old value, and have storage hide the new one from others until the owner has heard | No read would wait. But a hit would differ from storage's latest commit, and PostgreSQL hides nothing. |
-| Let the leader answer alone for 10 ms after a quorum, and its successor wait that long | Its ceiling is measured below. A deposed leader would answer "old" after a follower had applied the write. No client could tell, but it is not storage's latest commit, and the simulation's oracle would have had to forgive it. |
+| Let the leader answer alone for 10 ms after a quorum, and its successor wait that long | Its ceiling is measured below. A deposed leader would answer "old" after a follower had applied the write. No client could tell, but it is not storage's latest commit, and the simulation's oracle would have had to forgive it. [A form without that flaw](a-lease-for-storage-leaders.md) has been built since. |
 | Ask the leader and a follower side by side | Not built. It saves a round trip, but every cache server would have to check voters' identities (G9). |
 
 Readers share only a question that left after they came, and a key has two out at most. Once storage has shown the new version, later readers need not ask, since no other write can
