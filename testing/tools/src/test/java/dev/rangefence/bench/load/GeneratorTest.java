@@ -8,6 +8,7 @@ import dev.rangefence.bench.workload.SyntheticTraffic;
 import dev.rangefence.bench.workload.Workload;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -15,12 +16,27 @@ class GeneratorTest {
   private static final Step STEP = new Step("step", Mode.FULL, 2000, 0.5);
 
   private final Map<Integer, byte[]> values = new ConcurrentHashMap<>();
+  private volatile int callers;
+  private volatile CountDownLatch together = new CountDownLatch(0);
   private volatile boolean losesWrites;
   private volatile long stallUntilNanos = System.nanoTime();
 
   private final class MapSession implements LoadClient {
     @Override
+    public void drive(Pacer pacer) {
+      if (callers == 0) {
+        LoadClient.super.drive(pacer);
+      } else {
+        PreciseSleep.drive(pacer, callers);
+      }
+    }
+
+    @Override
     public void read(Query query) {
+      together.countDown();
+      while (together.getCount() > 0) {
+        LockSupport.parkNanos(1_000_000);
+      }
       while (stallUntilNanos - System.nanoTime() > 0) {
         LockSupport.parkNanos(1_000_000);
       }
@@ -65,6 +81,20 @@ class GeneratorTest {
       assertThat(honest.get(Count.READS)).isPositive();
       assertThat(honest.get(Count.STALE_READS) + honest.errors()).isZero();
       assertThat(losing.get(Count.STALE_READS)).isPositive();
+    }
+  }
+
+  @Test
+  void queriesDoNotQueueBehindBlockedCallersWhileOthersAreFree() throws Exception {
+    try (Generator generator = loadedGenerator()) {
+      callers = 3;
+      together = new CountDownLatch(4 * callers); // No read ends until every caller is in one.
+
+      Tally pooled = generator.run(STEP).tally();
+
+      assertThat(together.getCount()).isZero();
+      assertThat(pooled.get(Count.READS)).isPositive();
+      assertThat(pooled.get(Count.STALE_READS) + pooled.get(Count.WRONG_READS)).isZero();
     }
   }
 
