@@ -16,7 +16,7 @@ And the small amounts that are never refused had no sum: 10,000 connections coul
 | Values are charged as they arrive | A read that does not fit keeps only its sizes |
 | Such a read waits, and reads again | An error at once would punish healthy readers for the half second that it takes to find the stalled |
 | A stalled client loses its memory | A command or transaction fails and the connection stays. Unread replies cannot be taken back, so that connection is closed |
-| Large values are fetched 32 MiB at a time | A small answer waits behind them on the shared link to the server |
+| Large values [take turns](#a-burst-of-values-that-nobody-has-seen) | A small answer waits behind them on the shared link to the server |
 
 The links between nodes have `Backlog`, which bounds unsent bytes. The gateway must also count commands, transactions and replies that wait for their turn, and must know
 a reply's size before it commits a transaction. So it shares only the rule, `FairShare`.
@@ -26,7 +26,7 @@ a reply's size before it commits a transaction. So it shares only the rule, `Fai
 A first version let any waiting read take freed memory. A unit test showed a pipeline's later reads taking the room that its first needed, and their replies cannot leave before
 that one's. A connection's reads now get memory in their order.
 
-Bounding memory did not protect the small reader. It got no error, but waited 1.8 s behind gigabytes that the gateway fetched only to drop. Hence the memory of sizes.
+Bounding memory did not protect the small reader. It got no error, but waited 1.8 s behind gigabytes that the gateway fetched only to drop. Hence the memory of sizes, by which the gateway at first also fetched large values 32 MiB at a time.
 
 ## Results
 
@@ -41,6 +41,25 @@ The same test, with a 2 GB heap and two threads, on an 8-core virtual machine. O
 | A transaction that reads 128 MiB | 1, 1 | 0, 0 | 1.7 s |
 | A `SET` of 16 MiB | 5, 2,109 | 0, 0 | 95 ms |
 
-**One burst still hurts others for up to 2 s**, if it is of large values that the thread has not seen, or comes in transactions. All of it is asked for before the first size is known.
-The fourth row has more errors because the client now refuses at once on a link that is far behind. The cure is a server that sends a large value's size first, or
-lets small answers overtake. We built neither.
+## A burst of values that nobody has seen
+
+One burst still hurt others for up to 2 s, if it was of large values that the thread had not seen, or came in transactions. All of it was asked for before the first size was known.
+
+| Option | Verdict |
+|---|---|
+| A second link for large values | The gateway cannot tell which reads belong on it. Only the server knows a size |
+| The server lets small answers overtake | It would hold every large key that was asked for, 3 TB here, and send them long after their readers had gone |
+| The server answers with the length, and the client asks again in its own time | **Built** (`LargeValues`). It serves transactions and Java clients too, and a read that has ended costs nothing more. A value of 1 MiB or more pays a round trip |
+
+That took three steps, since each cure showed the next cause. This is the 50 KB reader's longest wait, on a fresh gateway with two threads and an 8 GB heap:
+
+| The 200 stall in | Before | Values take turns | And a read gets its memory on hearing a length | And values leave in pieces |
+|---|---|---|---|---|
+| 20 `GET` | 1.8 s, 2 errors | 0.5 s | 210, 112 ms | 105, 85 ms |
+| An `MGET` of 1,024 | 2.0 s, 1 error | 1.5 s | 0.6 s; 3.1 s, 1 error | 214, 30 ms |
+| A transaction that reads 128 MiB | 1.8 s, 1 error | 1.4 s | 1.1, 0.6 s | 31, 36 ms |
+
+We had blamed the link alone. The profile then showed the gateway's own thread, which copied up to 1.5 GB out of its copies into fresh native memory in one turn. Now a reply refers to
+such a value, and 256 KiB are copied whenever the socket has room.
+
+The reader of 16 MiB still competes with the 200 for memory. In the first row it got one `UNAVAILABLE` in each run, before they were cut off.

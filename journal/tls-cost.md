@@ -38,3 +38,23 @@ In the second row TLS added 18 µs to a query of 59, for the 66 KB that travel. 
 
 Those alone cost 18% of the rate, and their share grows as the plain path gets faster. The kernel's TLS would save the copies, but this kernel has none, and
 Netty does not support it. A record layer of our own would too, and we will not write cryptography for 3 µs. What would help is sending fewer bytes.
+
+## A second attempt
+
+We suspected memory rather than arithmetic: a batch of 768 KiB and its ciphertext do not fit a core's cache together. Each variant was switched on and off in the same running
+processes, in turns of 2 s, flooded, with 30,000 objects. Queries a second per core, as the median and range of five or six turns:
+
+| | First sitting | Second sitting |
+|---|---|---|
+| No TLS | 11,400 (10,100 to 11,800) | 12,700 (10,500 to 14,300) |
+| TLS as it is | 8,800 (8,200 to 9,400) | 7,800 (7,200 to 10,100) |
+| Encrypt and send 128 KiB at a time | 8,300 (6,300 to 8,500) | |
+| Read and decrypt 128 KiB at a time | 9,400 (8,000 to 9,900) | 8,600 (6,800 to 9,600) |
+| Both | 7,900 (7,200 to 8,000) | |
+| Encrypt each value where it lies in the cache, with no copy into the batch | | 7,600 (6,600 to 9,300) |
+
+We kept none. Smaller reads have the better medians, but lost five of their eleven turns. The copy that the last row saves is a tenth of a server's time, but it is the first touch of cold memory,
+which the cipher then pays instead.
+
+So TLS cost 23% in one sitting and 39% in the other, and **the aim is still not met**. In the first, BoringSSL and its own copies were 18% of a server's time and 23% of a client's, which is the aim's whole allowance.
+At 16,000 queries a second TLS cost 14% of the rate. The p99 there was 12.7 ms (4.2 to 25) against 7.2 (3.9 to 30) without, on a host too busy to tell them apart.

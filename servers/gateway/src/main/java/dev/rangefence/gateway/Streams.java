@@ -48,6 +48,7 @@ final class Streams {
 
     @Override
     @Deprecated
+    @SuppressWarnings("InlineMeSuggester") // Netty's interface still demands it.
     public @Nullable ByteBuf readChunk(ChannelHandlerContext context) {
       return readChunk(context.alloc());
     }
