@@ -40,3 +40,21 @@ In steps of 10 s, all three generators sustained 9,000 queries a second, and two
 - With the zone away, p99 was 50 to 320 ms at 9,000, against about 80 before.
 - In the second row, replicas were being made again in the other two zones when the third came back. 55 s later all twelve groups spanned three zones.
 - `NodeDown` fired after two minutes, and `SheddingLoad` too. `status` named every group without a spare, and each that for a while could not lose a zone.
+
+## When it returns
+
+The last column was a surprise: cache servers that came back could cost as much as their loss. A newcomer got its whole share within seconds, and served
+each range while its entries were still being copied, with code that was not yet compiled. It missed until it shed reads.
+
+On one 8-core virtual machine, a third cache server joined two under 12,000 queries a second of `catalog`, each on one core:
+
+| Evening out | Failed queries, in each run | Worst p99 of 10 s, ms |
+|---|---|---|
+| As it was | 92,021; 10,361; 7,730; 48,645; 39,974 | failures |
+| Spread over 20 s | 65,192 | failures |
+| That, with the sharder's relief held back meanwhile | 12,179; 0; 0 | failures; 1,980; 93 |
+| Each move waits for its copy (chosen) | 0; 0; 0 | 213; 1,340; 532 |
+| All three (dfd40278) | 0; 0 | 68; 54 |
+
+The ramp has the better tail, and is worth another look. We left it out because it also delays help for a server with a hot key, and had not been run with
+a thousand servers. The chosen form has not been run on separate machines.

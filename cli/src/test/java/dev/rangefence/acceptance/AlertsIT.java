@@ -1,5 +1,6 @@
 package dev.rangefence.acceptance;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -62,9 +63,9 @@ final class AlertsIT {
           awaitFiring(names ->
               names.contains("GroupWithoutLeader")
                   && (names.contains("WritesRefused") || names.contains("WritesInDoubt")));
-          assertThat(Cli.on(cluster).run("status").out()).contains("has no leader", "writes: of ");
-          assertThat(Web.get(cluster.node("controller-1").http("/status.json")).body())
-              .contains("has no leader", "writes: of ");
+          URI page = cluster.node("controller-1").http("/status.json");
+          awaitWords(() -> Cli.on(cluster).run("status").out(), "has no leader", "writes: of ");
+          awaitWords(() -> Web.get(page).body(), "has no leader", "writes: of ");
           cluster.up();
           awaitFiring(List::isEmpty);
         }
@@ -74,11 +75,17 @@ final class AlertsIT {
         controller.wipe();
         controller.start();
         awaitFiring(names -> names.contains("AwaitingOperator"));
-        assertThat(Cli.on(cluster).run("status").err()).contains("rangefence recover");
+        awaitWords(() -> Cli.on(cluster).run("status").err(), "rangefence recover");
       } finally {
         prometheus.destroyForcibly().onExit().join();
       }
     }
+  }
+
+  private static void awaitWords(Supplier<String> text, String... words) {
+    assertThat(Waiting.until(PATIENCE, () -> Stream.of(words).allMatch(text.get()::contains)))
+        .as(text)
+        .isTrue();
   }
 
   private void everyPanelHasData(LocalCluster cluster) throws IOException {

@@ -260,7 +260,8 @@ class SecurityIT {
             Waiting.until(
                 PATIENCE, () -> Web.get(cache.http("/health")).body().contains("runs out at")))
         .isTrue();
-    assertThat(ADMIN.ok("status").out()).contains("problem: cache-1: certificate: it runs out at");
+    String warning = "problem: cache-1: certificate: it runs out at";
+    assertThat(Waiting.until(PATIENCE, () -> ADMIN.run("status").out().contains(warning))).isTrue();
     ADMIN.ok("certs", KEYRING.path());
     CLUSTER.node("cache-3").stop();
     CLUSTER.up();

@@ -31,7 +31,10 @@ public final class FailedWrites {
     }
   }
 
-  /** Empty unless they are over 1%, which is where the alerts begin. */
+  /**
+   * Empty unless they are over 0.1%. Writers that wait send little, so an outage's first seconds
+   * have few failures beside the rest of the minute's successes.
+   */
   public synchronized Optional<String> problem() {
     Totals now = totals();
     Totals then = samples.getFirst();
@@ -40,7 +43,7 @@ public final class FailedWrites {
     long stalled = now.stalled() - then.stalled();
     long unknown = now.unknown() - then.unknown();
     // The counts begin again in a cluster that is created anew.
-    return all < 0 || 100 * (refused + stalled + unknown) <= all
+    return all < 0 || 1000 * (refused + stalled + unknown) <= all
         ? Optional.empty()
         : Optional.of(
             "of "

@@ -12,15 +12,15 @@ class FailedWritesTest {
   private final FailedWrites failed = new FailedWrites(count -> counts.getOrDefault(count, 0L));
 
   @Test
-  void overOneInAHundredShowAtOnceAndForAMinute() {
-    counts.put(Count.WRITES, 200L);
+  void overOneInAThousandShowAtOnceAndForAMinute() {
+    counts.put(Count.WRITES, 2000L);
     counts.put(Count.REFUSED_WRITES, 2L);
     assertThat(failed.problem()).isEmpty();
 
     counts.put(Count.UNKNOWN_WRITES, 1L);
     for (int seconds = 0; seconds < 60; seconds += 5) {
       assertThat(failed.problem())
-          .hasValue("of 200 in the last minute, 2 were refused, 0 stalled and 1 ended unknown");
+          .hasValue("of 2000 in the last minute, 2 were refused, 0 stalled and 1 ended unknown");
       failed.sample();
     }
     assertThat(failed.problem()).isEmpty();
