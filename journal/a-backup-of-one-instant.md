@@ -55,7 +55,7 @@ so links spread the folder over two disks and memory, which flatters the backup'
 
 Each p99 is of 30 s at one generator. The second row misses the aim of at most double. Its worst step had one stall of 0.65 s, at the backup's very end,
 in which cache servers and storage nodes alike answered scrapes late. Cache servers take no part in a backup, so we suspect the machines, but did not prove it.
-The third row was run to find out, and shows as much spread with no backup. These machines are too noisy to tell a factor of two in one step; the medians do not rise.
+The third row was run to find out, and shows as much spread with no backup. Its median does not rise, but these machines are too noisy to show a factor of two in one step.
 
 Four writers counted through rings of 50 keys meanwhile, each write after the last one's acknowledgement. The first backup and the incremental one held
 50 consecutive numbers of every ring, and the longest such write during the first took 248 ms.
