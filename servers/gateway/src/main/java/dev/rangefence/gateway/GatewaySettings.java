@@ -31,6 +31,16 @@ public record GatewaySettings(
     }
   }
 
+  /**
+   * The threads divide an eighth of the heap for the reads of transactions, and each must be left
+   * room for the largest. More than four would split the copies and the batches too finely.
+   */
+  public static int defaultThreads() {
+    Runtime runtime = Runtime.getRuntime();
+    long byHeap = runtime.maxMemory() / (512 << 20);
+    return Math.clamp(Math.min(runtime.availableProcessors(), byHeap), 1, 4);
+  }
+
   /** A heap in which the collector is seldom busy: the copies, and room for values in passing. */
   public long heapBytes() {
     return 2 * copyMemoryBytes + (384L << 20);

@@ -23,8 +23,10 @@ public final class GatewayCommand extends NodeCommand {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads that serve Redis clients (default: one for every two cores, up to 4).")
-  private int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+      description =
+          "Threads that serve Redis clients (default: one a core, up to 4, and one for each 512MiB"
+              + " of heap at most).")
+  private int threads = GatewaySettings.defaultThreads();
 
   @Option(
       names = "--copies",
