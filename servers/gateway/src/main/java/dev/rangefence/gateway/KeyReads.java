@@ -67,7 +67,8 @@ final class KeyReads {
     return reading.reply;
   }
 
-  private void startWaiting() {
+  /** Starts the reads that wait for memory, as far as there is some now. */
+  void startWaiting() {
     while (!waiting.isEmpty()) {
       Reading first = waiting.element();
       long leftNanos = first.deadlineNanos - context.clock().nanos();
@@ -166,8 +167,8 @@ final class KeyReads {
     private Resp keep(ByteBuffer value) {
       int length = value.remaining();
       if (value.hasArray() && value.array().length == length) {
-        return new Resp.Bulk(
-            Bytes.wrap(value.array())); // A copy of the client's, which stays as it is.
+        // One of the client's copies, which stays as it is.
+        return new Resp.Bulk(Bytes.wrap(value.array()));
       } else if (length >= OWN_BUFFER_BYTES) {
         return Resp.Encoded.bulk(value, channel.alloc());
       }
@@ -218,7 +219,9 @@ final class KeyReads {
       if (failure != null) {
         dropValues();
         boolean mayWait =
-            Causes.unwrap(failure) instanceof BadCommand && memory.couldEverTake(neededBytes);
+            lacksRoom
+                && Causes.unwrap(failure) instanceof BadCommand
+                && memory.couldEverTake(neededBytes);
         if (!mayWait) {
           return finish(Failures.ofRead(failure));
         }

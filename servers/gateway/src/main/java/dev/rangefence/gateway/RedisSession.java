@@ -94,7 +94,13 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
             shard, memory, new KeyReads(channel, shard, memory), id, Sockets.remoteHost(channel));
     this.reader = new CommandReader(memory, conversation::loggedIn);
     this.stalls = new Stalls(shard.memory());
-    this.replies = new Replies(channel, memory, shard.meters(), this::advance);
+    this.replies = new Replies(channel, memory, shard.meters(), this::afterReplies);
+  }
+
+  /** Those that the socket took have freed their memory. */
+  private void afterReplies() {
+    conversation.reads().startWaiting();
+    advance();
   }
 
   /** Adds all that speaks the Redis protocol to the end of {@code channel}'s pipeline. */

@@ -30,6 +30,7 @@ final class Rig implements Clock {
 
   Rig(Accounts accounts, MemoryPool memory) {
     this.memory = memory;
+    channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
     shard = new LoopContext(client, this, accounts, memory, new LargeReads(this), meters);
