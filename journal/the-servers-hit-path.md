@@ -81,5 +81,5 @@ snapshots take further rounds, and pauses show in the profile. The prototype run
 | An epoll loop of our own | 17.2 µs against Netty's 18.9 in the prototype, with rounds that overlap. It would cost TLS and the client's place on an application's loops |
 | Shenandoah with huge pages and compact headers, for the index's sake | 1.7, 1.5, 1.6 µs on `permissions`, exactly as with ZGC |
 | Huge pages for compiled code; the serial collector with 8 MB of young space, to keep garbage in the processor's cache | 19,900 and 19,800 per core on `catalog`, against 19,900 |
-| Keys as offsets in the frame, and entries stored as they are sent | Not built. Decoding all the keys, hashing included, is 3% of the server on `permissions`, and writing the rows' headers is 1%. So a hit still allocates its key and a view of its entry, and linked mode shares the lookup |
+| Keys as offsets in the frame, and entries stored as they are sent | Decoding all the keys was 3% of the server on `permissions`. We built it later: see [a-flat-server.md](a-flat-server.md) |
 | No task for the flush after a read | TLS can pass on a message with no end of a read behind it, and its reply would then wait. The task hardly shows in a profile |
