@@ -57,3 +57,6 @@ An owner that lost only storage held its misses for up to 9 s: each waited out t
 | Second reads for any read that is open for long | They are rationed, and a reader of cold keys has only misses |
 | A store that fails quickly | Conditional writes and backups would fail too during each election, and then back off for up to twice its length |
 | **The owner refuses its misses once none has been answered for half a second** | Built (`StalledMisses`). If storage itself is down, the reads only wait at the backup instead |
+
+The first version watched only ranges that the server still served. On real processes most reads then took 0.5 s at worst, but those that came between the release, or the lease's end, and the
+next map still took 4.5 s. That was also the 4.7 s which an audit had seen and nobody had explained.

@@ -238,9 +238,16 @@ final class Reads {
       case OVERLOADED -> holdBack(want.query, want.slot, want.refusals, failure);
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
-        boolean avoidOwner = !backup;
+        // If its range has moved by the next attempt, it may itself be the backup.
+        Key key = want.query.set().key(want.slot);
         retries.backOff(
-            want.refusals, () -> route(want.query, want.slot, want.refusals + 1, avoidOwner));
+            want.refusals,
+            () ->
+                route(
+                    want.query,
+                    want.slot,
+                    want.refusals + 1,
+                    !backup && server.equals(router.owner(key))));
       }
       case FORBIDDEN, STORAGE_FULL, STORAGE_ERROR, UNSUPPORTED, LARGE -> want.query.fail(failure);
     }

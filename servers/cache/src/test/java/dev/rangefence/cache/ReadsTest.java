@@ -127,6 +127,19 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void soDoesOneThatHasReleasedTheRangeAndIsStillOnTheMap() {
+    seed("k", "v");
+    a.owner().showBackup(b.identity());
+    await(a.owner().beginRelease());
+    a.owner().release();
+    a.stores().reads.shut();
+    CompletableFuture<String> read = client.get("k");
+    world.runFor(Duration.ofMillis(550));
+
+    assertThat(read).isCompletedWithValue("UNAVAILABLE");
+  }
+
+  @Test
   void aReaderThatJoinsAMissAfterTheLeaseLapsedIsNotGivenItsOldResult() {
     seed("k", "old");
     Runnable letReadReturn = a.stores().reads.shut();

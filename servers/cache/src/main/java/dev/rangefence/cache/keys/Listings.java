@@ -66,9 +66,9 @@ final class Listings {
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
     long position = request.prefix().position();
-    if (tenure == null) {
+    if (tenure == null && !shard.misses().watchesUnowned(position)) {
       fetches.bypass(request, reader);
-    } else if (!shard.mayAnswer(tenure, position)) {
+    } else if (tenure == null || !shard.mayAnswer(tenure, position)) {
       shard.misses().list(position, reader, miss -> fetches.bypass(request, miss));
     } else if (found == null) {
       shard.misses().list(position, reader, miss -> fetches.fill(request, miss));

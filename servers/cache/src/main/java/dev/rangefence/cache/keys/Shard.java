@@ -89,9 +89,9 @@ final class Shard {
     Tenure tenure = unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = find(key);
-    if (tenure == null) {
+    if (tenure == null && !misses.watchesUnowned(key.position())) {
       backupReads.read(key, reader);
-    } else if (!mayAnswer(tenure, key.position())) {
+    } else if (tenure == null || !mayAnswer(tenure, key.position())) {
       misses.read(key.position(), reader, miss -> backupReads.read(key, miss));
     } else if (entry != null) {
       entry.countUse();

@@ -4,6 +4,7 @@ import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Trace;
+import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 final class StalledMisses {
   private static final Duration TICK = Duration.ofMillis(100);
   private static final int TICKS_TO_STALL = 5;
+  private static final long LASTING_NANOS = Duration.ofMillis(1500).toNanos();
 
   private abstract class Miss {
     final long position;
@@ -121,6 +123,7 @@ final class StalledMisses {
   private final Ownership ownership;
   private final SequencedSet<Miss> open = new LinkedHashSet<>();
   private int quietTicks;
+  private long stalledNanos;
   private boolean ticking;
 
   StalledMisses(Loop loop, Ownership ownership) {
@@ -137,6 +140,18 @@ final class StalledMisses {
   void list(long position, PageReader reader, Consumer<PageReader> fetch) {
     PageMiss miss = new PageMiss(position, reader);
     watch(miss, () -> fetch.accept(miss));
+  }
+
+  /**
+   * Whether to watch a read at a position that is not served here. Clients still ask here first for
+   * a while after a release or a lease's end. A backup's readers are left to wait out an election.
+   */
+  boolean watchesUnowned(long position) {
+    CacheServer shown = ownership.map().ownerAt(position);
+    CacheServer self = ownership.self();
+    return self == null
+        || (shown != null && shown.name().equals(self.name()))
+        || (isStalled() && loop.clock().nanos() - stalledNanos >= LASTING_NANOS);
   }
 
   private void watch(Miss miss, Runnable fetch) {
@@ -169,6 +184,7 @@ final class StalledMisses {
     ticking = false;
     if (!isStalled()) {
       quietTicks = open.isEmpty() ? 0 : quietTicks + 1;
+      stalledNanos = loop.clock().nanos();
     }
     Miss oldest = open.isEmpty() ? null : open.getFirst();
     if (isStalled() && oldest != null && hasBackup(oldest)) {
