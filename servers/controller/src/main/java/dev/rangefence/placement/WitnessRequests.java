@@ -40,12 +40,6 @@ final class WitnessRequests {
 
   private static final Duration SAVE_PAUSE = Duration.ofMillis(50);
 
-  /**
-   * From the start of one commit to the next, even if somebody waits. While a storage node is down
-   * every write does, and commits back to back would triple the controllers' work.
-   */
-  private static final long MIN_SAVE_GAP_NANOS = Duration.ofMillis(5).toNanos();
-
   private record Asker(String node, int group) {}
 
   private record Asked(long id, long atNanos) {}
@@ -83,7 +77,6 @@ final class WitnessRequests {
 
   private @Nullable Timer pause;
   private long lastHeld;
-  private long submittedNanos;
   private long tickedNanos;
   private long listeningSinceNanos;
 
@@ -233,7 +226,7 @@ final class WitnessRequests {
     if (pause != null) {
       pause.cancel();
       pause = null;
-      loop.schedule(gapLeftNanos(), this::submit);
+      loop.execute(this::submit);
     }
     return save()
         .thenApply(saved ->
@@ -250,10 +243,6 @@ final class WitnessRequests {
     return nextSave;
   }
 
-  private long gapLeftNanos() {
-    return Math.max(0, submittedNanos + MIN_SAVE_GAP_NANOS - loop.clock().nanos());
-  }
-
   private void submit() {
     pause = null;
     saving = saveWanted;
@@ -264,7 +253,6 @@ final class WitnessRequests {
     nextSave = new CompletableFuture<>();
     saveWanted = false;
     awaited = false;
-    submittedNanos = loop.clock().nanos();
     marks.keySet().removeAll(plan.ended);
     commit
         .apply(
@@ -273,7 +261,7 @@ final class WitnessRequests {
                 receipts.keySet().stream().filter(w -> !plan.witnesses.contains(w)).toList(),
                 plan.witnesses.stream().filter(w -> !receipts.containsKey(w)).toList()))
         .thenAccept(saved -> {
-          pause = loop.schedule(awaited ? gapLeftNanos() : SAVE_PAUSE.toNanos(), this::submit);
+          pause = loop.schedule(awaited ? Duration.ZERO : SAVE_PAUSE, this::submit);
           done.complete(saved);
         });
   }
