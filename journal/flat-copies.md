@@ -31,6 +31,10 @@ Counts live in the slots and not in the cells, where a late store by such a read
 | Reads that are local | 86.3% | 87.3% |
 | Young pauses, after the first fifteen | 14 to 22 ms | 2 to 6 ms |
 
+That removed one cause, and not the whole tail. One run of the benchmark as it ships, with 20 s steps, had 125,000 queries/s per core against Valkey's 94,000, and
+at 238,000/s a p99 of 65 ms against 2.3. So we traced ten steps of 3 s at that load. Their p99s were 4 to 14 ms, and 56 ms once, when the JVM threw away
+compiled code of the client's loop. Both sides' cores were full. In each step 5 to 17% of queries were slow at the server, whose compilers were still at work, and the client's pauses were 0.2% of the time.
+
 Values of over 1 KiB keep arrays of their own, so that `getAll` need not copy them. They still lengthen pauses: 15 to 20 ms on `catalog`, and 60 to 100
 on `crowd`. G1 moves each up to fifteen times, so the benchmark's client now runs with `-XX:MaxTenuringThreshold=1`. With virtual
 threads on `catalog`, the last three pauses of a run were then 3 to 4 ms, against 5 to 7.
@@ -104,6 +108,9 @@ The benchmark had one thread for each client, so a query also waited for those b
 
 In three other runs the pool had 0.76, 0.77 and 1.03, and virtual threads had 1.04 to 1.08 in three. The pool restores batching at the server, and does not cure the p99: at
 10,000/s the client's two cores are 80% busy. Parking and waking callers is 30% of the client, and arrays for the values are 8%.
+
+The search for the highest sustained load is harder on the pool than a flood is, probably because a caller with no backlog sleeps twice for each query. One run had
+5,420 queries/s per core against memcached's 7,210, and at 10,000/s a p99 of 9.3 ms against 1.1. We have no such run of `serial` beside it.
 
 We did not let a caller run the loop's turn. Netty binds a socket to one thread, so it needs a transport of our own. Others' callbacks would run under the caller's locks.
 And either a thread watches the sockets between calls, and is woken by the caller's replies too, or recalls wait for a timer, and writers with them.
