@@ -1,1 +1,50 @@
 # A starved machine should cost time, not reads
+
+## The problem
+
+`verify rolling-restart` failed beside a build, with 38,814 keys refused as "far behind" before its first fault. On four of an 8-core virtual machine's cores
+it lost about 200,000. Twelve cold JVMs then have some 70 threads ready to run, each waits ten times as long as it runs, and a quarter of a cache server's time is in the interpreter.
+A hit takes 200 to 600 ms. Several rules took that for an overload of their own making, and made it one. We found them by reading, and by printing each second where slow queries' time went.
+
+| Rule | On a starved machine | Now |
+|---|---|---|
+| Fewer reads get a place while they take over 100 ms | Every read did, so a client fell to 32 keys at a time | Fewer only when they are refused, or queue for a link |
+| An overload is lasting if the line's pace says that a read would wait in vain | That was decided after 500 ms, at a cold server's pace | Only once a read has waited until too little time is left |
+| Any read that waits in vain shows that | One with a timeout of 1 ms got all the others refused | Only one with a usual timeout |
+| A slow server has two requests of 128 keys out, and a new map begins a new request | The window set the pace, and moves filled it with tiny requests | 512 keys, across maps |
+| A server is silent after 140 ms | Reads went to backups, and so to storage | It gets four times its usual wait more, up to 1 s |
+| `MissGate` stays closed while answers take 20 ms | It never opened again | While reads queue for storage |
+| Storage's compilers run at nice 10 | The first compiler got a twentieth of the time that it waited | Only the second does |
+
+## Snapshots that never ended
+
+What then still failed were reads of several much-written keys, after nine rounds and more. A trace of their rounds showed keys changing every half second under a pause.
+Writes were held as they arrived, and then let through together. Conditional ones commit one by one, so the burst outlasted the next pause.
+
+Failed reads in the first 15 s or so of the load, one run each. Runs of one build differ severalfold.
+
+| | 5 cores | 6 cores |
+|---|---|---|
+| The rules above | About 1,900 | About 800 |
+| A pause lasts six commits, up to 1.6 s | About 800 | About 190 |
+| The reader names its term, and pauses from its second round if it is slow | About 400 | 1 |
+| And every pause holds a write just before storage | 35 | 0 |
+| Only slow readers' pauses do | About 1,000, of which 787 in one client's line | 169 keys, in a whole run |
+
+Holding every write before storage starved the writers: `contended` refused 430 writes while it warmed up, where it had refused none. Doing so only for slow readers left 215.
+Not counting held writes against `WriteGate`'s limit left 80, and giving writers a turn as long as their wait left 2. That is what we kept.
+
+## Large writes
+
+200 writers of 16 MiB sent 3.2 GB for the servers to drop, and on six cores 1 to 9 outcomes were unknown. Sending a large write only in the first third of its time did not help.
+A write of over 1 MiB now asks for room first. None has been unknown since, on five cores or six.
+
+A client that stalls may have its link closed, and its next write was then unknown too. It now sends a ping first. `verify surplus` has its stalled readers write again to check that.
+
+## What it costs, and what still fails
+
+- A lasting overload is known only once reads have waited out their timeout. At four times capacity that takes 6 to 9 s, in which answers get ever slower and the client holds the line's keys and values.
+  We found no safe way to tell sooner: whatever the line's pace is now, a cold server's may be ten times that in a few seconds.
+- On four cores the scenarios' load is simply more than a cold cluster can do. With the first compiler alone it took 12 s to catch up.
+- `verify overload --short` on six cores had an outage of 32.6 s. It keeps the cache servers from the controllers until those are ready, which was 27 s, since they took 17 s to start. Service returned 4 s later.
+- `verify guard-loss --short` on six cores took 2.1 and 2.3 s for writes that it allows 2 s.
