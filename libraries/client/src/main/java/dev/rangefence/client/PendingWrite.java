@@ -84,17 +84,6 @@ final class PendingWrite<T> extends Operation<T> {
             : new BatchOutcome.Refused(failure.reason(), failure.detail()));
   }
 
-  /**
-   * Whether it has too little time left to be sent. It may wait for three quarters of its time
-   * while answers are quick, and for half if they are slow or it is large.
-   */
-  private boolean isTooLate(long answerNanos) {
-    long nowNanos = context.clock.nanos();
-    long usualNeedNanos = Math.max((nowNanos - heldSinceNanos) / 3, 3 * answerNanos);
-    return hasWaitedTooLong(heldSinceNanos, nowNanos)
-        && (weightBytes > LARGE_BYTES || deadlineNanos - nowNanos <= usualNeedNanos);
-  }
-
   private void end(BatchOutcome outcome) {
     finish(toResult.apply(outcome));
   }
@@ -136,7 +125,7 @@ final class PendingWrite<T> extends Operation<T> {
     void onTurn() {
       if (connection.address().equals(heldAt)
           && !done()
-          && isTooLate(connection.writes().answerNanos())) {
+          && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt)
           && !done()

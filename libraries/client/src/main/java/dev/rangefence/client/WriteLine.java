@@ -21,9 +21,6 @@ final class WriteLine {
   /** A round trip without a refusal raises the limit by this fraction, and by half a write. */
   private static final int GROWTH_DIVISOR = 16;
 
-  /** Until the server has taken a write, it counts as slow. */
-  private static final long UNKNOWN = Duration.ofDays(1).toNanos();
-
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
     abstract long weightBytes();
@@ -41,7 +38,6 @@ final class WriteLine {
   private final Backoff rests = new Backoff(Duration.ofMillis(10), Duration.ofMillis(640));
   private long limitBytes = OpenOperations.MAX_WEIGHT_BYTES;
   private long openBytes;
-  private long answerNanos = UNKNOWN;
   private boolean resting;
 
   /** A write that ends runs its caller's code, which may begin another. */
@@ -55,11 +51,6 @@ final class WriteLine {
   /** Those that wait, for the link to drop or to hand back. */
   Deque<Attempt> waiting() {
     return waiting;
-  }
-
-  /** How long the slowest of the last few answers took, leaving out refusals for overload. */
-  long answerNanos() {
-    return answerNanos;
   }
 
   /** Takes the next write that may leave, if any may. It counts until it has {@link #ended}. */
@@ -90,8 +81,6 @@ final class WriteLine {
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
-    long tookNanos = write.repliedNanos - write.sentNanos;
-    answerNanos = Math.max(tookNanos, answerNanos == UNKNOWN ? 0 : answerNanos - answerNanos / 4);
     long weight = write.weightBytes();
     long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);

@@ -81,7 +81,6 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
-    shard.writeGate().storageAsked(write.cost());
     Futures.whenDone(
         shard.store().write(write),
         shard.loop(),

@@ -46,7 +46,6 @@ public final class WriteGate {
 
   private final Sender all = new Sender();
   private long limitBytes = MAX_BYTES;
-  private long atStorageBytes;
   private long shrunkNanos;
 
   /** Those with open writes. */
@@ -99,9 +98,7 @@ public final class WriteGate {
     boolean light =
         sender.weightBytes <= limitBytes / (2L * (senders + 1))
             || sender.weightBytes + weight <= all.weightBytes / (senders + 1);
-    // Writes that wait for a hot key or for readers may fill the limit while storage has room.
-    boolean room = all.weightBytes + weight <= limitBytes || atStorageBytes < limitBytes / 4;
-    boolean fits = hasMemoryFor(sender, bytes) && (light || room);
+    boolean fits = hasMemoryFor(sender, bytes) && (light || all.weightBytes + weight <= limitBytes);
     if (fits) {
       count(sender, bytes, weight);
     }
@@ -112,15 +109,10 @@ public final class WriteGate {
     count(sender, -bytes, -Math.min(bytes, MAX_WEIGHT_BYTES));
   }
 
-  synchronized void storageAsked(long bytes) {
-    atStorageBytes += bytes;
-  }
-
   /**
    * Only the wait for storage counts. Writes that queue for one hot key say nothing of the rest.
    */
   synchronized void storageAnswered(long bytes, long sentNanos, long nowNanos) {
-    atStorageBytes -= bytes;
     if (nowNanos - sentNanos <= SLOW_NANOS) {
       limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / GROWTH_DIVISOR);
     } else if (sentNanos - shrunkNanos >= 0) {

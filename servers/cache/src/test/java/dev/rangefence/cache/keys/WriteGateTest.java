@@ -17,7 +17,6 @@ class WriteGateTest {
   private int flood() {
     int entered = 0;
     while (gate.tryEnter(heavy, BYTES)) {
-      gate.storageAsked(BYTES);
       entered++;
     }
     return entered;
@@ -54,7 +53,6 @@ class WriteGateTest {
     rounds(SECOND);
     for (int i = 0; i < 300; i++) {
       assertThat(gate.tryEnter(new WriteGate.Sender(), BYTES)).isTrue();
-      gate.storageAsked(BYTES);
     }
 
     WriteGate.Sender small = new WriteGate.Sender();
@@ -62,17 +60,6 @@ class WriteGateTest {
       assertThat(gate.tryEnter(small, BYTES / 16)).isTrue();
     }
     assertThat(gate.tryEnter(small, BYTES / 8)).isFalse();
-  }
-
-  @Test
-  void writesThatWaitForOtherThingsThanStorageKeepNoneOut() {
-    int atFirst = round(0);
-    rounds(SECOND);
-
-    for (int i = 0; i < atFirst; i++) {
-      assertThat(gate.tryEnter(heavy, BYTES)).isTrue();
-    }
-    assertThat(gate.tryEnter(heavy, BYTES)).isFalse();
   }
 
   @Test
