@@ -16,8 +16,8 @@ read would show another key's bytes.
   each value is a `MemorySegment` whose scope closes when the function returns, so the JDK itself
   refuses any later use.
 
-We took the loan. Misses, also of the process's own keys, go through an ordinary client. That adds a
-loopback round trip to a storage read, and keeps retries and timeouts in one place.
+We took the loan. Other servers' keys go through an ordinary client, which keeps retries and timeouts in one place.
+So did the process's own misses, until it [asked its server directly](linked-routing.md#asking-the-own-server-directly).
 
 ## Where the time goes
 

@@ -51,6 +51,38 @@ threads take half of the CPU. memcached pays for neither a commit nor a wait.
 We expected the thread hops and the second fetch of a changed tag to matter, and neither did. Sharing the thread would also let a slow callback stall the server's
 peers, so both changes were dropped.
 
+## Asking the own server directly
+
+A key of the process's own that was being written went through its client, a socket and its own server, and then became a copy that the next write had to recall. Now `OwnReads` hands it to the
+key's shard. Such an answer says since when it has held, as a hit does, so `Fetched` proves the snapshot by S4: other servers' keys are read first, and each own answer must be older than the read. A newer one starts the read
+again, twice at most. Then, or after 20 to 40 ms with no answer, the client reads all the keys, so retries and backups stay in one place.
+
+50,000 objects at 60,000 queries a second, under the profiler, one run each on a busy host. The later build also has a storage leader that answers about marked keys on a lease, so the gain is not this change's alone.
+
+| | Before | After |
+|---|---|---|
+| Keys read through a socket | 7.5% | 1% |
+| Queries/s per core | 18,300 | 20,400 |
+| Query p50 and p99, ms | 0.14, 47 | 0.10, 22 |
+
+Running the benchmark's application on four event loops in place of 16 threads changed nothing: 2.72 cores against 2.74 at 50,000 a second.
+
+**The aim is still not met.** In one whole run with 8 s steps, linked mode had 19,800 a core at its highest load, against memcached's 23,800, and 17,300 against 12,200 at 30,000 a second. Through the kill no read was stale or failed, five
+writes were not acknowledged, and the longest took 2.4 s.
+
+What stands in the way is storage. One run each, in one sitting:
+
+| | Queries/s | Per core | Storage's cores, of 4 |
+|---|---|---|---|
+| memcached, flooded | 99,800 | 28,300 | |
+| Linked, no writes, flooded, with moves | 509,000 | 127,000 | 0.5 |
+| The same at a fixed load | 50,000 | 31,600 | 0.4 |
+| With writes, at that load | 50,000 | 18,400 | 3.2 |
+| With writes, flooded (378 operations failed) | 85,400 | 33,000 | 3.2 |
+
+Flooded and with no writes, it has 4.5 times memcached's rate, in 8 µs a query of which the check of the values takes about half. But the workload's durable writes grow with its reads, and fill storage's cores at a sixth of that load.
+At such a load the application's threads sleep between queries, and that alone makes a query cost four times as much.
+
 ## Reads in steps
 
 `snapshot` sent every step over the network. It now first runs on local hits that are older than the run, which is rule S3 and nothing new. The first step that needs more
