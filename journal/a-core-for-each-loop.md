@@ -17,7 +17,7 @@ half busy. The host was very busy, and its speed changed twofold within minutes,
 | The benchmark's own process had a core | 0.06 | 0 | 0 |
 | The kernel's memory monitor had | 0.50 | 0.17 | 0.52; 0.81 |
 | A loop was busy throughout, often with the backlog of one of those | 0.33 | 0.63 | 0.41; 0.78 |
-| The clients: their collector, compiler or loops | 0.19 | 0.55 | 0.21; 0.25 |
+| The clients: their collector, compiler or loops | 0.21 | 0.60 | 0.21; 0.27 |
 | A miss, or a range between owners | 0.04 | 0.12 | 0.14; 0.08 |
 | The slowest 3% began at, ms | 2.0 | 0.6 | 2.2; 1.9 |
 

@@ -80,6 +80,22 @@ A warm-up of 60 s at three times the load left the compiler idle, and the cost o
 4.6 ms in its last three rounds, and 1.7 to 2.0 and 10 to 12 ms in its first two. So we take what is left for queueing on the four shared cores, which more entries make worse. Moves, which
 share those cores, may have paid for that. We did not measure on a quiet machine with cores to spare.
 
+## A second look
+
+Later we laid the slowest 3% of writes over every sync and every long task in storage. In nine of ten, no single step had taken 40% of the time: they had queued for a core at each of them.
+So JRaft's three threads, and the controllers' loops, now get short slices as storage's loops do. We could not tell that gain from the host's noise.
+
+Fewer entries in flight for each group make entries larger just when cores are short. Taking turns of a second within each of two runs, on a host so busy that storage could hardly keep up:
+
+| Entries in flight | Write p50, ms | p90 | p99 |
+|---|---|---|---|
+| 64 | 5.5; 26 | 18; 87 | 34; 735 |
+| 3 | 5.7; 24 | 15; 52 | 31; 94 |
+| 2 | 5.5; 20 | 16; 45 | 30; 89 |
+| 1 | 6.4; 17 | 17; 42 | 42; 94 |
+
+The second run had one stall of a second, which fell on the first row. We kept 64: a low limit helps only a machine that is starved, and between distant replicas it would add part of a round trip to most writes.
+
 ## Not built
 
 - **Fewer hand-offs inside JRaft.** Its intake, log and apply threads are made by `NodeImpl` itself, and can only be bypassed by reflection. Each is worth about 50 µs.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A range of `catalog` has 2 MB, which went in 24 pages back to back. That raised both loops' load from a half to over four fifths for 12 ms, eight times a second.
+A range of `catalog` has 2 MB, which went in 24 pages back to back. By our estimate that raised both loops' load from a half to four fifths for 12 ms, eight times a second.
 In those 12 ms the p90 of queries was 1.2 to 1.8 ms, against 0.43 outside them.
 
 When two of six servers joined a loaded cluster, the opposite went wrong. Ranges moved as soon as their copies had *begun*, eight at once, so the newcomers
