@@ -51,6 +51,36 @@ The collector never goes into `SCHED_IDLE`, since every thread would wait for it
 
 The benchmark's own process, which asks for the moves, now runs on storage's cores. It is idle while a peer is measured.
 
+## Results
+
+`bench catalog --objects 50000 --rate 16000 --warm-up 35s --duration 20s`, three rounds in turn. The host stayed slow: the same machines had given memcached 0.8 ms and a write 1.1 ms at the median.
+"Switched off" is the same build under `nice -n 1`, which turns both rules off.
+
+| | Query p50, ms | Query p99 | Slow at a server, % | Write p50 | Write p99 | Move p50 | Move p99 |
+|---|---|---|---|---|---|---|---|
+| Switched off | 0.28; 0.20; 0.29 | 8.5; 4.5; 68 | 17; 8.9; 17 | 6.3; 2.3; 7.0 | 48; 14; 72 | 19; 10; 20 | 70; 22; 67 |
+| **As built** | 0.24; 0.23; 0.17 | 5.4; 4.8; 3.9 | 4.8; 5.1; 2.5 | 5.1; 3.9; 2.6 | 36; 35; 15 | 21; 17; 14 | 77; 52; 34 |
+| With no moves | 0.23; 0.17; 0.18 | 4.7; 2.1; 2.9 | 4.3; 1.6; 2.0 | 4.0; 2.5; 3.2 | 34; 11; 21 | | |
+| Without privilege, one run with 65 s of warm-up | 0.22 | 3.2 | 5.6 | 3.1 | 17 | 11 | 41 |
+| memcached | 0.35; 0.29; 0.23 | 2.5; 2.1; 1.1 | | | | | |
+
+A third as many queries are slow at a server. **The aims for the p99 of queries, writes and moves are all missed,** and moves still add 16 to 130% to the first.
+A move took four to five writes' time, against three to four with the rules off. We suspect the lower rank of the lease's thread, and did not test that apart.
+
+### The prototype beside it
+
+The bare prototype, with write-through and acknowledged recalls but no disk, on the same machine. The second column adds the one rule that we hold responsible: three durable copies
+on the same machine, as `bench storage --writes-per-second 1300` on the other four cores. Three steps of 5 s each, in turn.
+
+| Query p99, ms | Alone | Beside storage |
+|---|---|---|
+| memcached | 15; 1.6; 1.1 | 7.2; 4.2; 2.2 |
+| Prototype | 2.1; 0.87; 0.44 | 3.4; 1.4; 0.77 |
+
+Alone, the prototype has about half of memcached's p99. Beside storage it has about all of the p99 that memcached has alone, although no query of its touches storage. The largest class that is left in our own traces
+fits that: the machine's memory monitor cannot be interrupted, and took 3 ms a second on the idle machine, 12 under memcached, and 20 to 31 under a whole cluster.
+This explains the step from a half to par, but not why we are still two to three times above it. The prototype moves no ranges, and its servers use a quarter less CPU.
+
 ## What went wrong
 
 - The first rule lowered the compilers once they had been calm for 10 s. A bulk load is calm, and the reads that followed it starved them.
