@@ -32,19 +32,41 @@ Failed reads in the first 15 s or so of the load, one run each. Runs of one buil
 | Only slow readers' pauses do | About 1,000, of which 787 in one client's line | 169 keys, in a whole run |
 
 Holding every write before storage starved the writers: `contended` refused 430 writes while it warmed up, where it had refused none. Doing so only for slow readers left 215.
-Not counting held writes against `WriteGate`'s limit left 80, and giving writers a turn as long as their wait left 2. That is what we kept.
+Opening `WriteGate` while little was at storage left 80, and giving writers a turn as long as their wait left 2. We kept the turn, and took the open gate out again (23636a8d):
+beside a bulk load a light client's writes took 1.2 to 2.3 s with it, and 0.2 s without. `contended` was not run after that.
 
 ## Large writes
 
 200 writers of 16 MiB sent 3.2 GB for the servers to drop, and on six cores 1 to 9 outcomes were unknown. Sending a large write only in the first third of its time did not help.
-A write of over 1 MiB now asks for room first. None has been unknown since, on five cores or six.
+A write of over 1 MiB now asks for room first. None of those has been unknown in four runs since, on five to eight cores.
 
 A client that stalls may have its link closed, and its next write was then unknown too. It now sends a ping first. `verify surplus` has its stalled readers write again to check that.
+That check still failed in one of three starved runs: one write of 200 met a reset while it was being sent. We suspect that the server closed the link for a large reply that lay unread.
+
+## Bulk loads
+
+The benchmark gives a write 5 s, so the client refuses it after 2.5 s of waiting. With 2,000 writes open at cold storage the mean wait is already a second.
+A refused write now goes next, and a link's window no longer halves. Neither ended the refusals: about 600 for `crowd`, and 2,800 to 3,500 for `contended`.
+
+Letting a write wait for three quarters of its time left 800 and 620 to 1,800, but also 5 unknown outcomes at four times capacity, so it went (23636a8d).
+With that rule and the client's default of 10 s, neither load had a refusal, and 250 of `contended`'s 60,000 writes took over 5 s. A full share of CPU for storage's second compiler changed little.
+
+## Misses at four times capacity
+
+`verify surplus --episode misses`, one run each, before the changes to pauses. Capacity is the better of two floods of 256 open reads, which understates it.
+
+| | Answered, of capacity | Refused after, p50 and p99 |
+|---|---|---|
+| All processes on 8 cores | 104% | 25 ms, 1.8 s |
+| Cache servers on 2 cores, clients on 3, the rest on 3 | 124% | 21 ms, 1.4 s |
+
+Refusing did not show among a cache server's top frames. The measured time begins 7.5 s into the overload, so we take the p99 for the end of its onset, below. No longer run has confirmed that.
 
 ## What it costs, and what still fails
 
 - A lasting overload is known only once reads have waited out their timeout. At four times capacity that takes 6 to 9 s, in which answers get ever slower and the client holds the line's keys and values.
   We found no safe way to tell sooner: whatever the line's pace is now, a cold server's may be ten times that in a few seconds.
 - On four cores the scenarios' load is simply more than a cold cluster can do. With the first compiler alone it took 12 s to catch up.
+- `verify rolling-restart --short` still lost 169 keys on six cores, and 324 on eight beside twelve busy loops for 15 s. Those reads ran out of time, and none was refused.
 - `verify overload --short` on six cores had an outage of 32.6 s. It keeps the cache servers from the controllers until those are ready, which was 27 s, since they took 17 s to start. Service returned 4 s later.
 - `verify guard-loss --short` on six cores took 2.1 and 2.3 s for writes that it allows 2 s.

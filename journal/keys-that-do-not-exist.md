@@ -64,3 +64,6 @@ memory, so some misses are of keys that exist. About half of the reads that reac
 | 6 million | 246 MB | before | 0.041 | 0.785 | 455 MB |
 | 6 million | 246 MB | after | 0.014 | 0.925 | 555 MB |
 | 20 million | 1 GiB | after | 0.010 | 0.932 | 1.8 GB |
+
+In a later run with 20 million keys, each server filled 1,049 MB of its 1,074. First reads of 10,000 absent keys added about 500 storage reads to the load's own 7,750, which is within the noise.
+Moves lost cold entries, though: the servers held 14.3 million, and 11.7 million 31 s later, with no eviction.

@@ -54,6 +54,8 @@ hold that reliably. In the third row the crowd's two threads are overloaded as w
 
 ## On a starved machine
 
+The rules for places and for a lasting overload have [changed since](a-starved-machine.md).
+
 `verify overload --short`, with every process on three cores, had 0, 143 and 17 timeouts in three runs, beside 15,000 to 116,000 refusals. The last run failed
 promise 4 all the same, with 31 s: the controllers took 16 s to start, and the scenario keeps the cache servers from them until they have.
 
