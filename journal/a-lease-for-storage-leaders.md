@@ -34,6 +34,17 @@ A commit renews it as well as a barrier does, so a group that is being written s
 The p99 over all turns did not improve, since a few stalls that strike every query decide it. Quicker questions are shared less, so there were 60% more of them.
 They cost the cache servers 5% more CPU, and storage 4% less.
 
+With everything else that was built meanwhile, `bench hot-key --objects 15000 --rate 16000 --warm-up 30s --duration 15s` gave that key these read p99s, in ms.
+A preloaded library made each sync slower, and writes then took 50 ms at the median.
+
+| | a955ac1f, one run | After, two runs |
+|---|---|---|
+| The disk as it is | 2.9 | 1.5; 1.8 |
+| Every sync 20 ms longer | 7.9 | 3.0; 2.3 |
+
+So the aim of 2 ms is met beside a quick disk, and missed beside a slow one. The key is then always marked, and there is a question for every second read.
+[The prototype with a quorum's question alone](reads-that-overlap-writes.md#figures) had 1.9 ms there. We did not try it with the lease.
+
 ## How it is checked
 
 The model `leader-lease` fails if the term counts from the reply, or the wait from the candidacy. The simulation got a fault that cuts a storage node from its peers

@@ -79,6 +79,25 @@ This is a real trade: writers pay, though only for keys that keep spoiling reads
 
 A writer that waits for each write gains nothing from a burst, and would be held to eight writes a second. So a small burst ends them for 2 s.
 
+## Where that left us
+
+*Before* is a955ac1f, and *after* has all that was built since, not only the above. No read of ours was stale. The three systems stood side by side and took three turns each, flooded at the benchmark's own depth:
+
+| | memcached | Before | After |
+|---|---|---|---|
+| `contended`, flooded: queries/s per core | 12,050; 13,620; 13,160 | 9,040; 8,960; 9,850 | 10,560; 10,240; 10,320 |
+| At 16,000/s: query p99, ms | 7.8; 4.2; 8.5 | 55; 79; 52 | 18; 15; 37 |
+| The same: write p99, ms | 3.7 | 62 | 122 |
+| `tables`, flooded: queries/s per core | 33,900; 39,400; 34,900 | 34,800; 33,700; 37,100 | 34,700; 30,700; 42,400 |
+| At 30,000/s: query p99, ms | 0.99; 0.47; 0.40 | 3.1; 4.8; 1.8 | 2.5; 1.8; 1.0 |
+
+`bench contended --against memcached --runs 1 --objects 60000 --duration 10s --common-load 10000`, once each and 90 minutes apart, gave 0.67 times memcached's rate per core before and 0.77 after.
+The highest load rose from 16,600 to 28,200 queries/s, and memcached's from 30,600 to 39,000, so the host was quieter too. The p99 at 10,000/s was 36 ms against its 4.6, and then 3.9 against 7.9.
+That load is well below the default common load, at which we did not measure.
+
+So both rates miss 1.2 times. On `tables` the rules are not to blame: the prototype with write-through and recalls has 1.9 times memcached's rate there, and a p99 of 0.37 ms against 0.52.
+It has no snapshots, and its storage does nothing. Our flooded writes took 1.7 s at p99, so storage may be what limits us. We did not find out.
+
 ## Not built
 
 | Option | Why not |
