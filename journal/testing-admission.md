@@ -70,3 +70,10 @@ It looks for planted bugs depth first unless it is to print them: one took 119 s
 **Still open.** A twin that runs while a second disk of three is rolled back loses a write, even with perfect witnesses. The model
 has no joint configurations, no five voters and one witness that never forgets; only the real test has the first two. It takes a claimant's
 look at its peers and the witnesses' answer as one step.
+
+## A leader's word was not enough
+
+A node that starts on an empty folder by mistake must not show its boot unless the group can go on without its real disk. It took the leader's word for that, and the leader counted any peer
+that it had heard within 1.5 s. So if the third voter had just died, the mistake displaced the real disk, and the group waited for the third voter. Nothing was lost, but an outage grew.
+A test on real sockets failed that way in 2 of about 25 runs on busy machines. We first blamed a health report that came before the disk's mark, which was a fault too, but not this one.
+Now the leader commits an entry before the boot is shown, and `AdmissionTest` has the case in simulated time.

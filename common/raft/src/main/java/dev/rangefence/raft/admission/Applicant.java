@@ -166,21 +166,31 @@ final class Applicant {
         : Optional.empty();
   }
 
-  /** A boot that is shown in vain makes the disk that it displaces look outdated, so it waits. */
+  /**
+   * A boot that is shown in vain makes the disk that it displaces look outdated. So the leader must
+   * first commit without this replica: a peer that it has just heard may be dead by now.
+   */
   private void enterThrough(Report leader, RollCall roll, Runnable otherwise) {
     if (!roll.canCommitWithoutThisReplica(leader)) {
       otherwise.run();
     } else if (!booted || roster.isSuperseded()) {
-      boot(roll.highestTerm(), () -> enterThrough(leader, roll, otherwise));
+      askForProof(
+          leader,
+          _ -> boot(roll.highestTerm(), () -> enterThrough(leader, roll, otherwise)),
+          otherwise);
     } else {
-      then(
-          inquirer.ask(leader.from().address(), new Prove(), false),
-          answer ->
-              answer
-                  .filter(report -> report.lineage() == roster.lineage())
-                  .map(Report::proof)
-                  .ifPresentOrElse(this::takeProof, otherwise));
+      askForProof(leader, this::takeProof, otherwise);
     }
+  }
+
+  private void askForProof(Report leader, Consumer<LogPosition> proven, Runnable otherwise) {
+    then(
+        inquirer.ask(leader.from().address(), new Prove(), false),
+        answer ->
+            answer
+                .filter(report -> report.lineage() == roster.lineage())
+                .map(Report::proof)
+                .ifPresentOrElse(proven, otherwise));
   }
 
   private void takeProof(LogPosition proof) {

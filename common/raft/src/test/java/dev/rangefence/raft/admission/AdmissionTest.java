@@ -393,6 +393,26 @@ class AdmissionTest {
     assertThat(node(0).leader).isEqualTo("node-0");
   }
 
+  @Test
+  void anEmptyDiskDisplacesNoRealOneOnTheWordOfALeaderThatCannotCommit() {
+    found(3);
+    Disk real = node(1).disk;
+    node(1).kill();
+    settle();
+    node(2).kill(); // The leader has only just heard it.
+    node(1).wipe();
+    node(1).start();
+    settle();
+
+    node(1).kill();
+    node(1).disk = real;
+    node(0).leader = null;
+    node(1).start();
+    settle();
+    settle();
+    assertThat(node(1).follows()).isTrue();
+  }
+
   private void create(int size) {
     founders =
         IntStream.range(0, size).mapToObj(i -> new Node("node-" + i, "host-" + i).member).toList();
