@@ -19,7 +19,7 @@ We built the fourth. Its price: a server that freezes within 20 s of another's t
 
 - A paused server was expired while PostgreSQL was being examined, and took with it the only knowledge of a lost commit. The leader now does not hurry then.
 - We first allowed one sign of trouble for each eight servers. When 997 servers started on 8 cores, 8 leases were expired in a hurry, and 77 more after the full 6 s. Later 4 live
-  servers lost theirs while taking over from 100 dead ones. It is now one for each 32, and every takeover counts as a sign. We did not repeat that run.
+  servers lost theirs while taking over from 100 dead ones. It is now one for each 32, and every takeover counts as a sign. A repeat on 8 cores and 32 GB grew to 1,000 servers in under 280 s, but ran out of memory after the controllers' failover, and gave no verdict.
 - In that run the leading controller was killed too. No lease lapsed: the closest had 523 ms left, so its term had ended and storage's word carried it.
 
 ## Who inherits
@@ -47,6 +47,17 @@ So a kill still costs more than the doubling that we aimed at. We did not measur
 - **Small batches.** With five kills in one run, the p99 rose 3.6 and 3.7 times with batches 1 ms apart, and 2.1 and 1.5 times with 5 ms and more keys a turn. The first kill is left out.
 - **Cold code and shared cores.** That first kill cost 7.6 times, and in another run 4.2 times against 1.7 for the second. Storage goes from 2 cores to over 3 and the machine has none to spare;
   a cache that holds all the data has hardly run storage's code for reads. A trickle of needless reads would keep it compiled. We left that out, since a cluster with misses has them anyway.
+
+A later build was traced in the same way, once each. It is no better, and its first row is much worse than any above. The machine and the build had both changed, and we did not find which is to blame.
+
+| Fault, queries/s | Other ranges' p99 before and through, ms | Busy cores of 8, before and in the next 4 s | Of those, compilers | Longest write, s |
+|---|---|---|---|---|
+| Kill, 14,600 (70%) | 40, 1,700 | 7.1, 7.6 | 0.6, 1.3 | 3.0 |
+| Pause, 14,600 | 26, 87 | 6.8, 7.3 | 0.7, 1.0 | 2.2 |
+| Kill, 5,800 | 1.4, 11 | 4.2, 6.1 | under 0.1, 0.4 | 2.7 |
+
+No query failed. The last row shows what is the product's: for the 2.5 s of the takeover, the reads through backups cost the survivors 0.8 of a core and storage 0.8 more, even at that light load.
+At 70% this machine has less than that to spare. Clients that keep using the dead owner's copies, or heirs that serve sooner, would cut it; we built neither.
 
 ## 50,000 ranges at once
 

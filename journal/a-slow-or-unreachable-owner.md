@@ -59,4 +59,5 @@ An owner that lost only storage held its misses for up to 9 s: each waited out t
 | **The owner refuses its misses once none has been answered for half a second** | Built (`StalledMisses`). If storage itself is down, the reads only wait at the backup instead |
 
 The first version watched only ranges that the server still served. On real processes most reads then took 0.5 s at worst, but those that came between the release, or the lease's end, and the
-next map still took 4.5 s. That was also the 4.7 s which an audit had seen and nobody had explained.
+next map still took 4.5 s. That was also the 4.7 s which an audit had seen and nobody had explained. A fifth of the reads in that
+gap still hung, until a server that has been stalled for 2 s also refused as a backup. We did not find what led them there. The longest read of `verify owner-crash` is now 0.57 s.

@@ -57,8 +57,26 @@ Every run that we made, each with 500 moves a minute. No read was stale, and no 
 
 Three elections are too few to show how rare a split has become.
 
+## What a kill costs the hits
+
+We later traced four kills and a restart in one cluster, by the quarter second: `catalog --objects 50000` at 16,200 queries/s. That was 70% of the load at which a noisy search ended,
+and nearer half of what its trials carried.
+
+| Fault | Query p99 before and through, ms | Longest write, ms | Controllers' cores before and after |
+|---|---|---|---|
+| Kill | 11.0, 4.2; 4.1, 4.8 | 729; 498 | 0.3 to 0.4, 1.0 |
+| Kill, with the controllers' commits 5 ms apart | 5.6, 3.9; 4.4, 4.2 | 422; 334 | 0.3, 0.6 to 0.8 |
+| Restart | 4.3, 4.2 | 618 | |
+
+So with cores to spare the hits are untouched, but for the first 1.5 s after a kill, whose p99 is 7 to 15 ms. At 25,000 queries/s the same fault took the p99 from 41 to 96 ms, and from 22 to 58. Nearly all
+of those slow queries stood in a client's or a server's queue, on a machine with under two idle cores. Three costs are the product's:
+
+- While a voter is down, each write waits for a commit of the controllers (G11), which triples their CPU. Spacing those commits (5b776ade) saved a third of it and changed no p99, so it was reverted.
+- The first reset connection throws away about 20 compiled methods in each cache server, Netty's read loop among them.
+- Storage's new leaders compile for several seconds, with up to a core.
+
 ## Not cured
 
 - Queries slow down through a kill. In one run that was traced, 0.6% of queries waited for a write or a move, and 5% stood in the clients' queues for 68 ms on average,
-  with clients and cache servers on cores that were already three quarters busy. We suspect the compiler, which meets new paths then, but did not show it.
+  with clients and cache servers on cores that were already three quarters busy.
 - A write whose range moves while its leader is away ends as unknown (C6). That was probably the one write that failed in three of these runs.
