@@ -38,6 +38,13 @@ Hence a release became a promise for 1.5 s, and a fence that is in within 1.2 s 
 Ordinary seeds seldom reach a fallback: of five planted bugs, 160 of them caught one. Negative seeds now cut the controllers off in mid-move a dozen times each, and catch two of four in 100.
 The other rules have stories in `FallbackTest`, and the model catches seven bugs.
 
+## Results
+
+The final rules passed 20,000 new seeds, 6,000 of them negative. `verify controller-outage` kills the controllers on either side of a release, and none of 278,000 operations failed.
+
+One run of `bench tables --fault kill-controllers` on an 8-core virtual machine, at 46,900 queries/s (70%), failed no query but refused 3 writes, and its p99 went from 5.6 to 27 ms. The refusals came
+20 to 30 s into the outage, in a spell in which all queries were slow, so no move was to blame. We suspect a lease that lapsed because storage was late, but did not keep the logs.
+
 ## What is left
 
 - Writes to the range wait about 2 s, or 3.5 s if A never heard the request, and it starts cold.
