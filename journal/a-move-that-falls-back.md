@@ -32,6 +32,8 @@ Hence a release became a promise for 1.5 s, and a fence that is in within 1.2 s 
 - **An early guard offered after a grant.** Spin found this in 14 steps: B is granted the range under a fresh token, has yet to install it, and offers the early guard. Both then serve. 5,000 seeds had not found it.
 - **The lent token comes back as A's own.** On real processes, B's guard fenced one of A's writes, A asked for a fresh token, and got the reserved one, which it could not install. It then knew
   nothing of the guard that B's offer named. A range now remembers its last guard across fresh tokens.
+- **Two moves to one target.** B remembered only its latest early guard. With a second move open, its offer for the first range named its own unused guard, and A refused it for as long as the controllers
+  were away. The independent audit found this on real processes, with 30 moves open. B now remembers the last 64.
 - **A reader that is paused between its two checks.** C1 takes a lease that is valid now as proof that the tenure was good a moment ago. A renewal proves nothing of a fallback, so its end
   voids the lease as lookups under way see it (`RevocableLease`). We found this by reading. The simulation has one thread, and cannot.
 

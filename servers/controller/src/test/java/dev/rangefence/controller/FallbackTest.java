@@ -47,6 +47,35 @@ class FallbackTest extends Story {
 
   /** The fresh token that A gets for its fenced write is the one that B has installed. */
   @Test
+  void aTargetThatFencesASecondRangeEarlyStillGivesTheFirstBack() {
+    long other =
+        Interval.ALL.divide(64).stream()
+            .map(Interval::middle)
+            .filter(c::serves)
+            .findFirst()
+            .orElseThrow();
+    var wires = cluster.world.wires();
+    wires.holdAt("*", "*", LeaseMessage.FencedEarly.class::isInstance);
+    cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(0.03));
+    cluster.admin.move(other, b.name());
+    cluster.runFor(seconds(0.02));
+    wires.hold("controller-*", b.name());
+    cluster.runFor(seconds(0.15));
+    wires.releaseTraps();
+    cluster.runFor(seconds(0.02));
+    wires.hold(b.name(), "controller-*");
+    wires.release("controller-*", b.name());
+    cluster.runFor(seconds(0.05));
+
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    cluster.runFor(seconds(4));
+
+    assertThat(cluster.takesWrites(POSITION)).isTrue();
+    assertThat(cluster.takesWrites(other)).isTrue();
+  }
+
+  @Test
   void anOwnerWhoseFreshTokenIsTheLentOneFallsBackUnderIt() {
     Token before = cluster.storage.guard(POSITION);
     moveUntil(LeaseMessage.Release.class);

@@ -8,6 +8,8 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ final class EarlyFence implements GuardInstaller.Listener {
   /** By then the controllers have long gone on without it. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  /** Several times the moves that one server is the target of at once. */
+  private static final int MAX_EARLIER = 64;
+
   private final Loop loop;
   private final GuardInstaller installer;
   private final Consumer<Claim> report;
@@ -28,6 +33,9 @@ final class EarlyFence implements GuardInstaller.Listener {
   private @Nullable Interval ungranted;
   private Token replaced = Token.NONE;
 
+  /** What earlier guards replaced, while their ranges' own installs may still be out. */
+  private final SequencedMap<Claim, Token> earlier = new LinkedHashMap<>();
+
   EarlyFence(Loop loop, Store store, Consumer<Claim> report) {
     this.loop = loop;
     this.installer = new GuardInstaller(loop, store, this);
@@ -35,7 +43,13 @@ final class EarlyFence implements GuardInstaller.Listener {
   }
 
   void install(Claim claim, HolderId holder) {
-    forget();
+    if (standing != null) {
+      earlier.put(standing, replaced);
+    }
+    if (earlier.size() > MAX_EARLIER) {
+      earlier.pollFirstEntry();
+    }
+    dropLatest();
     ungranted = claim.interval();
     install = installer.install(claim, holder);
     loop.schedule(PATIENCE, install::cancel);
@@ -48,6 +62,16 @@ final class EarlyFence implements GuardInstaller.Listener {
     }
     standing = null;
     return replaced;
+  }
+
+  /**
+   * The guard that {@code installed} replaced, looking through an early one that came to nothing.
+   */
+  Token guardBefore(Claim installed, Token displaced) {
+    Claim early = new Claim(installed.interval(), displaced);
+    Token before = early.equals(standing) ? take(early) : earlier.remove(early);
+    earlier.remove(installed);
+    return before == null ? displaced : before;
   }
 
   void onGranted(Interval interval) {
@@ -66,6 +90,11 @@ final class EarlyFence implements GuardInstaller.Listener {
 
   /** For when the guard, in or on its way, may be another lease's or another history's. */
   void forget() {
+    earlier.clear();
+    dropLatest();
+  }
+
+  private void dropLatest() {
     if (install != null) {
       install.cancel();
     }

@@ -287,9 +287,7 @@ final class Holdings implements GuardInstaller.Listener {
       range.guardIn = true;
       range.wasGuarded = true;
       range.lastGuard = claim.token();
-      // An early fence that came to nothing may lie between the old owner's guard and this one.
-      Token beforeEarly = earlyFence.take(new Claim(claim.interval(), replaced));
-      range.replaced = beforeEarly == null ? replaced : beforeEarly;
+      range.replaced = earlyFence.guardBefore(claim, replaced);
       confirm(range);
       dataPath.get().installed(claim.interval(), replaced);
       serveIfFenced(range);
