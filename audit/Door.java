@@ -5,6 +5,12 @@ import java.util.Map;
 /** A way into the cluster. A value is known by its name, which no other write uses. */
 interface Door {
   String NONE = "-";
+
+  /** The last letter of the name of a value of over 1 KiB, and of one of over 1 MiB. */
+  String MEDIUM = "M";
+
+  String LARGE = "L";
+
   Seen ABSENT = new Seen(NONE, "0");
   Seen DAMAGED = new Seen("damaged", NONE);
 
@@ -34,8 +40,13 @@ interface Door {
 
   Outcome write(Write write) throws IOException;
 
-  /** From a few bytes to about 20 KB, all of which follow from the name. */
+  /** Every byte follows from the name. Most values are small, and some have about 20 KB. */
   static String valueOf(String name) {
+    if (name.endsWith(MEDIUM) || name.endsWith(LARGE)) {
+      int least = name.endsWith(LARGE) ? 1 << 20 : 1 << 10;
+      int bytes = least + Math.floorMod(name.hashCode() * 7919, name.endsWith(LARGE) ? 1 << 18 : 1 << 15);
+      return (name + " ").repeat(bytes / (name.length() + 1) + 1);
+    }
     return (name + " ").repeat(name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
   }
 

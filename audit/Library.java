@@ -45,7 +45,7 @@ record Library(RangefenceClient client) implements Door {
   }
 
   /** A key that is shown twice without being withdrawn counts as damaged. */
-  private static class Reader implements ValueReader {
+  static class Reader implements ValueReader {
     final Seen[] answers;
 
     Reader(int keys) {
@@ -60,6 +60,11 @@ record Library(RangefenceClient client) implements Door {
     @Override
     public void missing(int index) {
       take(index, ABSENT);
+    }
+
+    /** A key that was not shown counts as damaged. */
+    List<Seen> shown() {
+      return Arrays.stream(answers).map(seen -> seen == null ? DAMAGED : seen).toList();
     }
 
     private void take(int index, Seen seen) {
@@ -77,9 +82,13 @@ record Library(RangefenceClient client) implements Door {
       Caller.count("values withdrawn from a provisional reader", 1);
       answers[index] = null;
     }
+
+    @Override
+    public void coming(int index, int length) {
+      Caller.count("large values that were announced", 1);
+    }
   }
 
-  /** A key that is not shown counts as damaged. */
   private List<Seen> readInPlace(List<Key> keys) {
     Reader reader = Load.random(2) == 0 ? new Reader(keys.size()) : new EagerReader(keys.size());
     try {
@@ -88,7 +97,7 @@ record Library(RangefenceClient client) implements Door {
       throw e.getCause() instanceof ReadException failed ? failed : e;
     }
     Caller.count("keys read in place", keys.size());
-    return Arrays.stream(reader.answers).map(seen -> seen == null ? DAMAGED : seen).toList();
+    return reader.shown();
   }
 
   @Override
@@ -173,7 +182,11 @@ record Library(RangefenceClient client) implements Door {
           default -> Condition.always();
         };
     Bytes value = write.name().equals(NONE) ? null : Bytes.utf8(Door.valueOf(write.name()));
-    return switch (client.write(Key.of(write.key()), value, condition).join()) {
+    return outcome(client.write(Key.of(write.key()), value, condition).join());
+  }
+
+  static Outcome outcome(WriteOutcome outcome) {
+    return switch (outcome) {
       case WriteOutcome.Committed(Version version) -> new Outcome("ok", version.toString());
       case WriteOutcome.Conflict _ -> new Outcome("conflict", NONE);
       case WriteOutcome.Refused _ -> new Outcome("refused", NONE);

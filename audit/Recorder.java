@@ -60,9 +60,13 @@ public final class Recorder {
       case "pipeline" -> Pipelines.writes(caller, "{stall}long", 10_000);
       case "holder" -> load.repeat(2, 15, () -> read("mostly", 0, 12));
       case "shortcuts" -> new Shortcuts(caller, address).start(load);
+      case "sharers" -> new Sharers(caller, address).start(load);
+      case "storm" -> new Storms(caller, address).start(load);
+      case "surge" -> Storms.surge(caller, address);
       default -> startLoad();
     }
-    while (!name.equals("pipeline") && !Files.exists(folder.resolve("stop"))) {
+    Path stop = folder.resolve(name.equals("storm") ? "calm" : "stop");
+    while (!name.equals("pipeline") && !name.equals("surge") && !Files.exists(stop)) {
       Thread.sleep(100);
       if (servedSinceNanos.size() == 2 * PROBES) {
         long oldest = servedSinceNanos.values().stream().min(Long::compare).orElseThrow();
@@ -112,10 +116,25 @@ public final class Recorder {
     load.repeat(1, 30, () -> new Thread(this::writeOnce).start());
     load.repeat(1, 400, () -> caller.read(doubtful.stream().limit(1024).toList()));
     new Instants(caller).start(load);
+    if (Boolean.getBoolean("large")) {
+      startLargeValues();
+    }
     if (caller.door() instanceof Redis) {
       load.repeat(1, 2000, () -> Pipelines.writes(caller, "piped" + caller.fresh(), 50));
       load.repeat(2, 500, () -> Pipelines.mixed(caller.as("ordered", caller.door())));
     }
+  }
+
+  private void startLargeValues() {
+    load.repeat(1, 150, () -> caller.put(someMediumKey(), caller.fresh() + Door.MEDIUM));
+    load.repeat(1, 25, () -> caller.read(List.of(someMediumKey(), someMediumKey())));
+    load.repeat(1, 2000, () -> caller.put("large:" + Load.random(2), caller.fresh() + Door.LARGE));
+    load.repeat(1, 200, () -> read("large", Load.random(2), 1));
+    load.repeat(1, 400, () -> caller.read(List.of("large:0", "hot:0", "large:1", "large:0")));
+  }
+
+  private static String someMediumKey() {
+    return "medium:" + Load.random(Load.random(2) == 0 ? 4 : 64);
   }
 
   private void read(String family, long first, int count) {

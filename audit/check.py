@@ -16,6 +16,8 @@ WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a
         "reads held back until a later write had passed", "copies that a backup confirmed",
         "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
         "values withdrawn from a provisional reader", "functions that were run again")
+WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes that left in bursts",
+                     "writes refused in a surge")
 Event = namedtuple("Event", "what start end detail")
 
 
@@ -231,6 +233,12 @@ def rejoined(_, events):
     return f"after silences of {', '.join(lost)} s", [] if lost else ["not exercised"]
 
 
+def fell_back(_, events):
+    """Moves: an old owner did take ranges back when the controllers died"""
+    taken = [event.detail for event in named(events, "fallback")]
+    return f"{' and '.join(taken)} ranges", [] if any(map(int, taken)) else ["not exercised"]
+
+
 def gateway_up(ops, events):
     """The gateway's operations, but for those around the time when it was killed, or cut short by its restart."""
     blackouts, restarts = named(events, "blackout"), named(events, "gateway-restart")
@@ -303,8 +311,9 @@ def exercised(_, events):
     counts = Counter()
     for event in named(events, "count"):
         counts[event.detail[0]] += int(event.detail[1])
-    return ("\n       ".join(f"{counts[way]} {way}" for way in WAYS),
-            [f"no {way}" for way in WAYS if not counts[way]])
+    ways = WAYS if named(events, "short") else WAYS + WAYS_OF_FULL_RUNS
+    return ("\n       ".join(f"{counts[way]} {way}" for way in ways),
+            [f"no {way}" for way in ways if not counts[way]])
 
 
 def inherited(_, events):
@@ -328,8 +337,8 @@ def exit_codes(_, events):
 CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
           older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
-          without_controllers, rejoined, backups_of_one_instant, restored, inherited, exercised)
-NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, restored)
+          without_controllers, rejoined, fell_back, backups_of_one_instant, restored, inherited, exercised)
+NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, fell_back, restored)
 
 
 def rows(path):

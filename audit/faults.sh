@@ -244,6 +244,91 @@ lose_lease() {
   must sharder on
 }
 
+fallbacks_of() { grep -c 'as no controller finishes its move' "$work/cluster/$1/log" || true; }
+
+# Slow links stretch each move, so that the controllers die with several half done.
+kill_controllers_under_churn() {
+  must fault delay cache controller 150ms
+  must fault delay controller cache 150ms
+  rf churn --moves-per-minute 3000 --for 6s >"$record/churn.log" 2>&1 &
+  churn=$!
+  sleep 4
+  at_once kill controller-{1,2,3} "$@"
+}
+
+# abandon_moves WORDS FAULT. FAULT strikes the server that took most ranges back, as the controllers return.
+abandon_moves() {
+  local began churn node taken most=0 owner=cache-1
+  local -A before
+  say "all controllers die in the middle of moves, and an old owner is $1 as they return"
+  for node in cache-{1,2,3}; do
+    before[$node]=$(fallbacks_of "$node")
+  done
+  kill_controllers_under_churn
+  began=$(now)
+  event fault "$began" "controllers killed during moves"
+  await_service
+  event repair "$(now)"
+  sleep 4
+  for node in cache-{1,2,3}; do
+    taken=$(($(fallbacks_of "$node") - before[$node]))
+    if ((taken > most)); then
+      most=$taken owner=$node
+    fi
+  done
+  event fallback "$began" "$most"
+  must fault heal
+  must fault start controller-1
+  "$2" "$owner"
+  note="with an old owner $1" outage fault start controller-2
+  must fault heal
+  must fault resume "$owner"
+  must cluster up
+  wait "$churn" || true
+}
+
+# The server is the old owner of some of these moves, and the target of others.
+abandon_moves_and_kill() {
+  local churn
+  say "all controllers die in the middle of moves, and so does $1"
+  kill_controllers_under_churn "$1"
+  sleep 6
+  must fault heal
+  must fault start controller-1
+  note="after abandoned moves, without $1" outage fault start controller-2
+  must cluster up
+  wait "$churn" || true
+}
+
+# Each storage node takes its turn, so every group loses its leader in both ways.
+storm() {
+  local node
+  say "reads meet writes all the time, while ranges move and storage's leaders fail"
+  recorder storm "$caches"
+  sleep 10
+  rf churn --moves-per-minute 500 --for 30s >"$record/churn.log" 2>&1 &
+  local churn=$!
+  if [[ $store == replicated ]]; then
+    for node in storage-{1,2,3}; do
+      outage fault cut "$node" storage --both
+      must fault heal
+      sleep 2
+      outage fault pause "$node"
+      must fault resume "$node"
+      sleep 2
+    done
+  fi
+  wait "$churn" || say "churn reported failed moves: $(tail -n 1 "$record/churn.log")"
+  touch "$record/calm"
+  finish_recorder storm
+}
+
+surge() {
+  say "a client sends more writes than can commit in time"
+  recorder surge "$caches"
+  finish_recorder surge
+}
+
 # Leaves a majority of ROLE-2, on an old copy of its disk, and ROLE-3, which has missed some commits.
 restore_old_disk() {
   local role=$1 data=$work/cluster/$1-2/data began

@@ -204,7 +204,7 @@ class PlantedViolations(unittest.TestCase):
         self.catches(check.leases_given_back, [prompt] * 9 + [late], [prompt, late])
 
     def test_way_not_taken(self):
-        counts = [event("count", 0, (way, "1")) for way in check.WAYS]
+        counts = [event("count", 0, (way, "1")) for way in check.WAYS + check.WAYS_OF_FULL_RUNS]
         self.assertFalse(check.exercised([], counts)[1])
         self.assertTrue(check.exercised([], counts[1:])[1])
 

@@ -1,0 +1,70 @@
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+
+/** Load that is too heavy to last for a whole run. */
+final class Storms {
+  private static final int KEYS = 48;
+  private static final int BURST_PERIOD_MILLIS = 128;
+  private static final int SURGE_WRITES = 40_000;
+
+  /** Recent commits, by the quarter of the bursts' period in which they were answered. */
+  private final AtomicIntegerArray quarters = new AtomicIntegerArray(4);
+
+  private final Caller caller;
+
+  Storms(Caller caller, String seeds) {
+    this.caller =
+        caller.as(
+            caller.name(), new Library(RangefenceClient.builder(seeds).copies(Copies.NONE).build()));
+  }
+
+  /** Each key is written without a pause, so that most reads need several rounds. */
+  void start(Load load) {
+    for (String key : Load.keys("storm", 0, KEYS)) {
+      load.repeat(1, 1, () -> write(key));
+    }
+    load.repeat(64, 4, () -> caller.read(Load.keys("storm", Load.random(KEYS - 5), 6)));
+    load.repeat(1, 1000, this::countBursts);
+  }
+
+  private void write(String key) {
+    if (caller.put(key).equals("ok")) {
+      quarters.incrementAndGet((int) (System.currentTimeMillis() % BURST_PERIOD_MILLIS / 32));
+    }
+  }
+
+  private void countBursts() {
+    int first = quarters.getAndSet(0, 0);
+    int others = quarters.getAndSet(1, 0) + quarters.getAndSet(2, 0) + quarters.getAndSet(3, 0);
+    Caller.count("writes that left in bursts", first > 4 * KEYS && first > others ? first : 0);
+  }
+
+  /** Sends more writes at once than can commit in time, each to a key of its own. */
+  static void surge(Caller caller, String seeds) {
+    try (var client = RangefenceClient.builder(seeds).writeTimeout(Duration.ofMillis(300)).build()) {
+      client.ready().join();
+      List<CompletableFuture<?>> writes = new ArrayList<>();
+      for (String key : Load.keys("surge", 0, SURGE_WRITES)) {
+        String name = caller.fresh();
+        long start = System.nanoTime();
+        writes.add(
+            client
+                .write(Key.of(key), Bytes.utf8(Door.valueOf(name)), Condition.always())
+                .thenApply(Library::outcome)
+                .thenAccept(outcome -> {
+                  caller.note("write", key, name, "any", start, System.nanoTime(), outcome);
+                  Caller.count("writes refused in a surge", outcome.word().equals("refused") ? 1 : 0);
+                }));
+      }
+      writes.forEach(CompletableFuture::join);
+    }
+  }
+}
