@@ -16,8 +16,7 @@ WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a
         "reads held back until a later write had passed", "copies that a backup confirmed",
         "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
         "values withdrawn from a provisional reader", "functions that were run again")
-WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes that left in bursts",
-                     "writes refused in a surge")
+WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes refused in a surge")
 Event = namedtuple("Event", "what start end detail")
 
 
@@ -100,6 +99,16 @@ def one_instant(ops, _):
     lifetimes = instants.lifetimes(ops)
     return by_door((read[0] for read in reads),
                    [read for read in reads if instants.spans_two_instants(read, lifetimes)])
+
+
+def in_bursts(ops, events):
+    """Promise 5: reads are of one instant while contended writes leave in bursts"""
+    reads = [read for read in whole_reads(ops) if read[0].door == "storm"]
+    lifetimes = instants.lifetimes(ops)
+    bunched = counted(events)["writes that left in bursts"]
+    return (f"{len(reads)} reads, {bunched} writes in bursts",
+            [read for read in reads if instants.spans_two_instants(read, lifetimes)]
+            + ([] if bunched else ["not exercised"]))
 
 
 def backups_of_one_instant(ops, _):
@@ -306,11 +315,16 @@ def leases_given_back(ops, _):
     return figure, [] if 5 * late < len(waits) else [figure]
 
 
-def exercised(_, events):
-    """The load took each way of answering a read"""
+def counted(events):
     counts = Counter()
     for event in named(events, "count"):
         counts[event.detail[0]] += int(event.detail[1])
+    return counts
+
+
+def exercised(_, events):
+    """The load took each way of answering a read"""
+    counts = counted(events)
     ways = WAYS if named(events, "short") else WAYS + WAYS_OF_FULL_RUNS
     return ("\n       ".join(f"{counts[way]} {way}" for way in ways),
             [f"no {way}" for way in ways if not counts[way]])
@@ -338,6 +352,7 @@ CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batche
           older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
           without_controllers, rejoined, fell_back, backups_of_one_instant, restored, inherited, exercised)
+CHECKS_OF_BURSTS = (linearizable, applied_once, versions_differ, in_bursts)
 NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, fell_back, restored)
 
 
@@ -388,7 +403,7 @@ def main(folder):
     for (door, kind), group in sorted(grouped(ops, lambda op: (op.door, op.kind)).items()):
         print(f"  {door} {kind}:", dict(Counter(op.outcome for op in group).most_common()))
     failed = False
-    for check in CHECKS:
+    for check in CHECKS_OF_BURSTS if named(events, "bursts") else CHECKS:
         if check in NOT_IN_SHORT_RUNS and named(events, "short"):
             continue
         figures, faults = check(ops, events)
