@@ -61,7 +61,9 @@ public final class Recorder {
       case "holder" -> load.repeat(2, 15, () -> read("mostly", 0, 12));
       case "shortcuts" -> new Shortcuts(caller, address).start(load);
       case "sharers" -> new Sharers(caller, address).start(load);
-      case "storm" -> new Storms(caller, address).start(load);
+      case "storm" -> new Storms(caller, address).start(load, 1);
+      // A server keeps up bursts only if each gathers 32 writes.
+      case "bursts" -> new Storms(caller, address).start(load, 4);
       case "surge" -> Storms.surge(caller, address);
       default -> startLoad();
     }

@@ -27,9 +27,9 @@ final class Storms {
   }
 
   /** Each key is written without a pause, so that most reads need several rounds. */
-  void start(Load load) {
+  void start(Load load, int writersPerKey) {
     for (String key : Load.keys("storm", 0, KEYS)) {
-      load.repeat(1, 1, () -> write(key));
+      load.repeat(writersPerKey, 1, () -> write(key));
     }
     load.repeat(64, 4, () -> caller.read(Load.keys("storm", Load.random(KEYS - 5), 6)));
     load.repeat(1, 1000, this::countBursts);

@@ -103,7 +103,7 @@ def one_instant(ops, _):
 
 def in_bursts(ops, events):
     """Promise 5: reads are of one instant while contended writes leave in bursts"""
-    reads = [read for read in whole_reads(ops) if read[0].door == "storm"]
+    reads = [read for read in whole_reads(ops) if read[0].door == "bursts"]
     lifetimes = instants.lifetimes(ops)
     bunched = counted(events)["writes that left in bursts"]
     return (f"{len(reads)} reads, {bunched} writes in bursts",
