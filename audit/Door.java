@@ -44,7 +44,8 @@ interface Door {
   static String valueOf(String name) {
     if (name.endsWith(MEDIUM) || name.endsWith(LARGE)) {
       int least = name.endsWith(LARGE) ? 1 << 20 : 1 << 10;
-      int bytes = least + Math.floorMod(name.hashCode() * 7919, name.endsWith(LARGE) ? 1 << 18 : 1 << 15);
+      int bytes =
+          least + Math.floorMod(name.hashCode() * 7919, name.endsWith(LARGE) ? 1 << 18 : 1 << 15);
       return (name + " ").repeat(bytes / (name.length() + 1) + 1);
     }
     return (name + " ").repeat(name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));

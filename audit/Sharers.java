@@ -45,7 +45,8 @@ final class Sharers {
     // Only a roomy client has space for spare arrays of over 1 MiB.
     callers.add(
         caller.as(
-            "roomy", new Library(RangefenceClient.builder(seeds).copies(Copies.REVALIDATE).build())));
+            "roomy",
+            new Library(RangefenceClient.builder(seeds).copies(Copies.REVALIDATE).build())));
   }
 
   void start(Load load) {

@@ -23,7 +23,8 @@ final class Storms {
   Storms(Caller caller, String seeds) {
     this.caller =
         caller.as(
-            caller.name(), new Library(RangefenceClient.builder(seeds).copies(Copies.NONE).build()));
+            caller.name(),
+            new Library(RangefenceClient.builder(seeds).copies(Copies.NONE).build()));
   }
 
   /** Each key is written without a pause, so that most reads need several rounds. */
@@ -49,7 +50,8 @@ final class Storms {
 
   /** Sends more writes at once than can commit in time, each to a key of its own. */
   static void surge(Caller caller, String seeds) {
-    try (var client = RangefenceClient.builder(seeds).writeTimeout(Duration.ofMillis(300)).build()) {
+    try (var client =
+        RangefenceClient.builder(seeds).writeTimeout(Duration.ofMillis(300)).build()) {
       client.ready().join();
       List<CompletableFuture<?>> writes = new ArrayList<>();
       for (String key : Load.keys("surge", 0, SURGE_WRITES)) {
@@ -61,7 +63,8 @@ final class Storms {
                 .thenApply(Library::outcome)
                 .thenAccept(outcome -> {
                   caller.note("write", key, name, "any", start, System.nanoTime(), outcome);
-                  Caller.count("writes refused in a surge", outcome.word().equals("refused") ? 1 : 0);
+                  Caller.count(
+                      "writes refused in a surge", outcome.word().equals("refused") ? 1 : 0);
                 }));
       }
       writes.forEach(CompletableFuture::join);
