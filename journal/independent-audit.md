@@ -6,6 +6,38 @@
 A blind spot there would hide a bug from both. So [audit/](../audit/README.md) was written from the documents, shares no
 code with them, and searches for an order by values alone. All judgements below are model-labelled.
 
+## Moves that fall back, leaders' leases, and flat copies
+
+The audit had no value over 20 KB, no `readEach`, no clients that share copies, no overload, no storage leader cut from its peers, and it stopped all moves before it killed the controllers.
+Full runs now have each. No bug was planted in the system to prove these additions.
+
+**A range did not fall back.** In one of the first two tries, at e6b3871f, one range refused all writes for 62 s, until the controllers were back. The promise was 4 s. No node but the controllers had failed.
+A story then gave the same stall every time: the target remembered only its latest early guard, so after a second move it offered its guard in exchange for one that the old owner had never had.
+That is fixed in 09db90e7, and the story is in `FallbackTest`. The record cannot prove that this was the cause on real processes. Three other cases were known, and were missing from the promise, which now names them.
+
+**The audit's own mistakes.** Its ports lay in these machines' ephemeral range, and two trials ended when a node could not listen again. Beside the other load, the contended keys are read too seldom to cause bursts (S7),
+so those have a run of their own. Its first form had 16 writers for each server, where a burst must gather 32, and failed as "not exercised" after 1,943,919 operations with no wrong answer.
+
+Where a row says that the old form fails, we ran it at e6b3871f. The other rows come from reading.
+
+| Change to a test since a955ac1f | Judgement |
+|---|---|
+| `TakeoverTest.mostOfADeadOwnersRangesGoToTheirBackups` asks who serves, and no longer what a server's map shows | Weaker, and the old form fails. All 21 ranges are served at 2.58 s, but the map shows 10 at the limit of 2.8 s, and all at 2.88 s. It is stricter in requiring that they are served |
+| `RetryWindowTest`: three cases give an overload 7 s to settle, for 5 or 6 s, and the fake server sheds | Loosened with the design, and the old times fail. Reads now wait out nearly their whole timeout before the surplus is refused promptly. The limits after that are the same |
+| Raft's `SnapshotTest.aSmallStateKeepsAShortLog` waits for a snapshot after each 3 MB | Weaker: it no longer bounds the log under a writer that does not wait. It is stricter on how often snapshots come |
+| The client's `ReadLeasesTest` recalls a changing key once, for 20 times | Weaker on cost, and the old form fails, as the key regains its lease later. Its checks of freshness are the same |
+| `OperationsIT` allows a line about failed writes in a sound node's health | Slightly weaker, also before its first fault. Any other line still fails it |
+| `AlertsIT` waits for `status` to name a group without a leader | Weaker on time, which nothing promised. It asks for more words, and of the status page too |
+| `ArchitectureTest` lets `ObservedClient` read the clock | Weaker by one class, which only times calls for a listener |
+| `HandoverTest`: a silent donor's copy ends within 1 s, for 10 ms | It follows the design, and now shows directly that neither the move nor a read waits for it. A move that is in no hurry does wait |
+| The gateway's `MemoryTest` loses its case of large values fetched a few at a time | The mechanism is gone. Two cases test its successor |
+| `Failover`, `Steps.expectExplains` ignore the line about failed writes | As strict. Without that, the new line would pass for the explanation that they require |
+| `BackupIT` fills its ring before the first backup | As strict. The test was wrong to count on that race |
+| `LocalReadsTest` fetches only the foreign key again | As strict. It still forbids the torn pair |
+| `Nemesis` has two more faults; `PlantedBugsTest` three more bugs | Each old fault comes a little less often. The old bugs keep their seeds and limits |
+| The controllers' `HistoryTest` adds the four seeds that had failed; `thousand-servers` has a floor for a server with a hot key; `verify surplus` writes after the stall; `SnapshotsIT` needs a tear of its control in both races | Stricter. Each answers a weakness named in the next section. `SnapshotsIT` may race for 30 s more to get its tear, with every reader still judged |
+| `controller-outage`, `owner-crash`, `SecurityIT`, `BenchIT`, `CopyTableTest`, `ClientRacesTest`, `KeySetRacesTest`, `LeaseRacesTest`, `AdmissionTest`, the Spin models, test rigs | As strict, or stricter. The two scenarios' new faults are in their full forms only |
+
 ## Short leases, leases from storage, and backups
 
 The audit had no controller outage under a surviving owner, no owner that rejoined, and no backup. It now has each. To see that the new faults
