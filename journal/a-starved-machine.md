@@ -70,3 +70,9 @@ Refusing did not show among a cache server's top frames. The measured time begin
 - `verify rolling-restart --short` still lost 169 keys on six cores, and 324 on eight beside twelve busy loops for 15 s. Those reads ran out of time, and none was refused.
 - `verify overload --short` on six cores had an outage of 32.6 s. It keeps the cache servers from the controllers until those are ready, which was 27 s, since they took 17 s to start. Service returned 4 s later.
 - `verify guard-loss --short` on six cores took 2.1 and 2.3 s for writes that it allows 2 s.
+
+## Two hundred readers of 16 MiB on a slow machine
+
+On one 8-core virtual machine, `surplus --short` failed its first check in 3 of 4 runs at 956d1b9a, and in 2 of 2 at a955ac1f. It passes on 32 cores.
+Servers close links that have read nothing for half a second while their reply memory is short, and 200 clients on two threads can be that slow without being stalled. Their reads then end as `UNAVAILABLE` or `TIMEOUT`,
+where the check requires an answer or `OVERLOADED`. We tried keeping an earlier refusal as the reason. That only renames some of the failures, so we did not keep it. The cure must stop cutting off readers that are merely slow.

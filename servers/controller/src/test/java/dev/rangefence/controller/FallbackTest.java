@@ -45,7 +45,6 @@ class FallbackTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(version.token());
   }
 
-  /** The fresh token that A gets for its fenced write is the one that B has installed. */
   @Test
   void aTargetThatFencesASecondRangeEarlyStillGivesTheFirstBack() {
     long other =
@@ -75,6 +74,7 @@ class FallbackTest extends Story {
     assertThat(cluster.takesWrites(other)).isTrue();
   }
 
+  /** The fresh token that A gets for its fenced write is the one that B has installed. */
   @Test
   void anOwnerWhoseFreshTokenIsTheLentOneFallsBackUnderIt() {
     Token before = cluster.storage.guard(POSITION);
