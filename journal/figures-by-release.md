@@ -5,7 +5,133 @@ change can be told from noise. The baseline is commit d693291.
 
 ## Release 0.2.0
 
-Commit `8c0df3e8`, with the method of [performance.md](../docs/performance.md). Each cell has all three runs, in order. No read was stale.
+Commit `2a8e82f7`, with the method of [performance.md](../docs/performance.md). Each cell has all runs, in order, and none was left out. No read was stale or wrong.
+The release has two later fixes, to a move's fallback and to a replica's admission, and was not timed again.
+
+| Queries/s per core | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 8,580; 9,720; 11,500 | 6,080; 6,470; 8,240 | 7,280; 6,800; 9,290 |
+| `permissions` | 94,100; 93,600; 105,000 | 86,400; 103,000; 105,000 | 31,900; 33,600; 23,200 |
+| `tables` | 21,900; 14,900; 22,400 | 18,800; 18,600; 22,000 | 19,200; 14,600; 29,600 |
+| `crowd` | 23,500; 21,400; 37,500 | 12,000; 11,900; 29,500 | 13,500; 15,200; 16,200 |
+| `contended` | 4,980; 3,790; 4,210 | 5,760; 4,780; 5,120 | 6,250; 5,030; 6,090 |
+| `catalog`, blocking | 5,980; 5,100; 7,590 | 6,700; 6,710; 5,820 | 6,440; 7,590; 7,540 |
+| `catalog`, gateway | 3,850; 3,910; 3,960 | 5,380; 5,270; 5,340 | 6,570; 6,940; 5,560 |
+
+| Queries/s per core at the common load | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 5,980; 6,290; 7,370 | 5,510; 5,210; 6,900 | 5,590; 6,280; 8,290 |
+| `permissions` | 58,800; 70,700; 72,000 | 60,200; 72,500; 74,100 | 37,300; 31,000; 10,700 |
+| `tables` | 14,800; 14,900; 18,500 | 13,700; 13,700; 16,200 | 14,800; 14,700; 19,300 |
+| `crowd` | 10,500; 9,900; 19,500 | 9,810; 9,200; 22,100 | 10,600; 10,500; 22,000 |
+| `contended` | 4,560; 3,910; 4,130 | 4,910; 3,880; 4,420 | 5,260; 4,230; 5,420 |
+| `catalog`, blocking | 5,350; 5,430; 5,230 | 5,280; 5,520; 5,650 | 5,900; 5,370; 6,370 |
+| `catalog`, gateway | 3,450; 3,470; 3,310 | 4,720; 4,520; 4,370 | 5,840; 4,850; 5,150 |
+
+| Query p99 at the common load, ms | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 2.1; 2.1; 2.4 | 3.0; 13; 4.4 | 2.3; 1.0; 0.71 |
+| `permissions` | 5.2; 7.5; 3.0 | 1.5; 2.8; 1.4 | overloaded |
+| `tables` | 3.7; 7.3; 3.4 | 5.3; 8.3; 2.1 | 1.7; 403; 0.63 |
+| `crowd` | 5.3; 3.9; 44 | 11; 18; 1,020 | 4.9; 5.7; 73 |
+| `contended` | 22; 1,280; 43 | 15; 38; 23 | 4.9; 5.6; 2.0 |
+| `catalog`, blocking | 47; 20; 13 | 14; 6.7; 4.3 | 1.7; 2.1; 0.84 |
+| `catalog`, gateway | 87; 29; 48 | 8.7; 77; 7.9 | 1.8; 1.8; 1.7 |
+
+| Rangefence | Highest load, queries/s | Common load | Write p50, ms | Write p99, ms | Move p99, ms | Failed in set-up |
+|---|---|---|---|---|---|---|
+| `catalog` | 27,600; 33,800; 39,500 | 12,300; 14,300; 18,000 | 2.4; 2.5; 2.8 | 12; 13; 15 | 22; 27; 28 | 0; 0; 0 |
+| `permissions` | 335,000; 335,000; 382,000 | 220,000; 269,000; 267,000 | 4.4; 4.4; 2.7 | 23; 27; 15 | 35; 37; 39 | 0; 0; 0 |
+| `tables` | 79,000; 50,200; 74,000 | 47,300; 46,700; 54,200 | 3.5; 4.2; 2.0 | 20; 29; 15 | 31; 36; 24 | 0; 0; 0 |
+| `crowd` | 86,100; 79,600; 139,000 | 26,200; 25,600; 70,600 | 1.8; 2.0; 2.5 | 8.3; 7.5; 45 | 16; 18; 34 | 9; 15; 0 |
+| `contended` | 15,000; 11,600; 12,800 | 12,800; 11,600; 11,700 | 3.4; 4.5; 4.0 | 68; 1,380; 109 | 40; 172; 45 | 874; 2,790; 1,637 |
+| `catalog`, blocking | 18,200; 14,900; 23,200 | 15,200; 13,500; 12,900 | 9.3; 4.4; 3.1 | 54; 40; 19 | 53; 46; 27 | 0; 0; 0 |
+| `catalog`, gateway | 13,100; 13,600; 13,500 | 12,100; 11,700; 11,200 | 13; 7.8; 7.2 | 103; 71; 58 | 72; 72; 40 | 0; 0; 0 |
+
+- In the second run of `contended`, Rangefence sustained 11,600 queries/s for one minute and not for a later one. It shed writes, and 43 operations failed.
+- In seven runs a peer's search ended on a load that it did not sustain, and that rate stands: Valkey's first and third beside blocking calls and its third on `crowd`, where 758 operations failed;
+  memcached's second on `tables` and beside blocking calls, and its second and third beside the gateway. memcached failed 186 and 261 operations while `crowd` was set up.
+- In the third run of `crowd` the machine was far faster during Valkey's turn, which set a common load above the highest that memcached sustained.
+
+### Against the targets
+
+Ratios are of medians, to the best peer.
+
+| Case | Rate per core | Target | Query p99, ours and the best peer's, ms | Target |
+|---|---|---|---|---|
+| `catalog` | 1.33x; 1.00x at the common load | 2x; 1.25x: missed | 2.1 and 1.0 | half: missed |
+| `permissions` | 0.92x | 2x: missed | 5.2 and 1.5 | no worse: missed |
+| `tables` | 1.14x | 1.2x: missed | 3.7 and 1.7 | plus 1 ms: missed |
+| `crowd` | 1.54x | 1.2x: met | 5.3 and 5.7 | plus 1 ms: met |
+| `contended` | 0.69x | 1.2x: missed | 43 and 4.9 | plus 1 ms: missed |
+| `catalog`, blocking | 0.79x | 1.3x: missed | 20 and 1.7 | no worse: missed |
+| `catalog`, gateway | 0.59x | 1x: missed | 48 and 1.8 | 1.5x: missed |
+
+The aims for the hot key (2 ms), a write (1.5 ms, and 5 at p99), a move (10 ms), moves' effect on the query p99 (20%) and TLS (20%) are all missed, by the medians.
+The small cache's aim is relative to a storage read's p99, which the benchmark does not report. [a-miss-without-a-quorum.md](a-miss-without-a-quorum.md) timed both on an earlier commit.
+
+### Why most ratios are below those of 8c0df3e8
+
+We do not know. That commit had 1.55 times the best peer on `catalog` and 1.38 on `permissions`, and its figures are [below](#an-earlier-commit-of-020). The peers have not changed,
+and now had about half to two thirds of their rates of then, so the hosts were slower. Our test with over 200 further virtual machines ran during the first two rounds of runs, perhaps on the same hosts.
+We did not run the two commits in turn, so these figures neither show nor rule out a loss. Against 3da36f2, that commit gained 13% and this one 11%.
+[a-flat-server.md](a-flat-server.md) ran the code before and after most of these changes side by side: level on `catalog`, and a fifth faster on `permissions`.
+
+### What changed in the benchmark
+
+These changes came after a955ac1f. The workloads, the checker and the peers' settings are the same.
+
+| Change | Whom it affects |
+|---|---|
+| The client's JVM has `-XX:MaxTenuringThreshold=1` | Rangefence alone. An application gets this only by setting it |
+| The queries that are due start in one `readEach` | Rangefence. The peers were already read in batches |
+| The `bench` process keeps off the measured cores | All, but mostly Rangefence, whose moves it asks for |
+| A gateway may use all four measured cores, not only the clients' two | The gateway's row, which now carries the common load. Its CPU counts as before |
+| `--interface blocking` has a pool of 256 callers, in place of one for each client | That row, which cannot be compared with the earlier one. The old form is `serial` |
+
+The cache servers' lower inlining limits and their choice of cores are the product's own defaults. The benchmarks of 3da36f2 and d693291 have none of these changes, and pick other cores.
+
+### Against 3da36f2 and the baseline
+
+`bench catalog --objects 40000 --duration 15s --common-load 16000`. Each pair ran in turn, on a machine with 32 cores. Nothing failed.
+
+| Commit | Queries/s per core | ... at the common load | Query p99, ms | Write p50, ms | Write p99, ms | Move p99, ms |
+|---|---|---|---|---|---|---|
+| 3da36f2 | 8,610; 9,380; 7,440 | 6,210; 6,180; 6,370 | 7.9; 5.7; 3.1 | 4.3; 4.3; 4.1 | 21; 18; 10 | 24; 27; 20 |
+| 2a8e82f7, beside it | 8,010; 10,800; 9,530 | 5,870; 6,330; 6,710 | 88; 2.6; 0.66 | 2.1; 1.9; 1.8 | 63; 6.2; 5.5 | 54; 16; 17 |
+| d693291 | 5,850; 6,750; 6,880 | 5,890; 5,790; 5,640 | 5.3; 13; 12 | 2.7; 4.0; 3.8 | 25; 266; 43 | 36; 289; 73 |
+| 2a8e82f7, beside it | 10,400; 10,300; 11,300 | 6,130; 6,130; 6,530 | 1.6; 1.6; 0.89 | 2.1; 2.1; 1.8 | 5.6; 10; 5.0 | 21; 16; 14 |
+
+The rate is 1.11 times that of 3da36f2, with ranges that overlap, and 1.54 times the baseline's. The median write takes half the time. The first run's p99 of 88 ms is unexplained.
+
+### The shorter runs
+
+Commands are in [performance.md](../docs/performance.md#hot-keys-moves-a-small-cache-and-tls). Rows with the same letter shared a machine with 8 cores, and took turns.
+A preloaded library slowed each `fsync` and `fdatasync`, from the middle of the warm-up. A row with fewer than three runs ran out of time. The third search with TLS ended on a load that was not sustained.
+
+| At a fixed load | The hot key's p99, ms | Query p99, ms | Write p50, ms | Write p99, ms | Move p99, ms |
+|---|---|---|---|---|---|
+| `hot-key` (a) | 2.3; 2.1; 3.4 | 2.2; 2.0; 3.2 | 2.1; 2.1; 2.5 | 8.4; 7.4; 17 | 20; 20; 30 |
+| ... with slow syncs (a) | 1.8; 3.3; 3.8 | 1.9; 3.2; 3.9 | 49; 48; 50 | 83; 84; 85 | 112; 105; 137 |
+| ... with slow syncs (b) | 3.6; 4.6; 6.0 | 3.6; 4.4; 5.7 | 49; 49; 49 | 85; 86; 86 | 142; 114; 131 |
+| `catalog` (c) |  | 3.6; 3.3; 3.3 | 2.8; 2.5; 2.4 | 18; 18; 23 | 44; 41; 41 |
+| ... without moves (c) |  | 3.1; 2.3; 1.5 | 3.2; 2.4; 2.0 | 21; 15; 14 |  |
+| `catalog` (d) |  | 4.2; 2.8 | 3.1; 2.3 | 22; 22 | 42; 45 |
+| ... without moves (d) |  | 1.4; 3.2 | 1.9; 1.5 | 9.0; 15 |  |
+| A third of the data (e) |  | 3.6; 3.8; 3.8 | 2.0; 2.1; 1.9 | 6.7; 8.3; 6.8 | 22; 25; 24 |
+| A third of the data (f) |  | 30; 14; 14 | 4.6; 5.0; 4.8 | 41; 33; 35 | 94; 78; 74 |
+
+| With a search, and then at 16,000 | Queries/s per core | ... at the common load | Query p99, ms | Write p50, ms | Write p99, ms | Move p99, ms |
+|---|---|---|---|---|---|---|
+| `catalog` (g) | 8,730; 9,550; 9,540 | 6,800; 6,850; 7,150 | 7.1; 1.9; 1.2 | 2.3; 2.6; 1.7 | 17; 14; 7.0 | 40; 31; 23 |
+| ... with TLS (g) | 6,230; 6,550; 7,710 | 5,090; 5,690; 5,010 | 13; 4.6; 199 | 5.2; 3.2; 4.5 | 28; 15; 59 | 46; 36; 61 |
+| ... without moves, afterwards (g) | 10,500; 9,430 | 7,210; 6,850 | 3.0; 3.7 | 2.2; 3.4 | 9.5; 19 |  |
+| `--interface serial`, 100,000 objects (h) | 7,370; 6,450 | 6,130; 6,080 | 8.3; 10 | 3.1; 3.4 | 22; 24 | 37; 47 |
+| memcached beside it (h) | 6,040; 10,000 | 6,300; 7,200 | 1.6; 1.1 | 0.23; 0.18 | 1.4; 1.0 |  |
+
+## An earlier commit of 0.2.0
+
+Commit `8c0df3e8`, with the same method as above. Each cell has all three runs, in order. No read was stale.
 
 | Queries/s per core | Rangefence | Valkey | memcached |
 |---|---|---|---|
