@@ -11,6 +11,22 @@ code with them, and searches for an order by values alone. All judgements below 
 The audit had no value over 20 KB, no `readEach`, no clients that share copies, no overload, no storage leader cut from its peers, and it stopped all moves before it killed the controllers.
 Full runs now have each. No bug was planted in the system to prove these additions.
 
+Each run had an 8-core virtual machine at a load average of about 30, and began on data of 3da36f2. Times include starting a command, which took 2 to 4 s on such a machine, so they confirm only the limit of 30 s.
+
+| At 09db90e7 | Replicated | PostgreSQL |
+|---|---|---|
+| Operations; reads of several keys; batches | 16,486,834; 872,485; 68,273 | 11,691,499; 702,712; 63,679 |
+| Wrong answers; keys of the earlier release lost | 0; 0 | 0; 0 |
+| Operations while all controllers were down and nothing moved; failures | 493,436; 0 | 463,113; 0 |
+| Controllers killed during moves, twice: ranges that one server took back; the probes write again after | 14 and 13; 1.8 and 2.0 s | 12 and 12; 2.3 and 2.0 s |
+| Backups of one instant; keys restored | 6 of 6; 161,281 | not checked |
+| The longest outage; the gateway's slowest answer | 21.3; 1.78 s | 21.7; 1.78 s |
+| A surge of 40,000 writes with a timeout of 300 ms: committed; refused; unknown | 20,285; 3,503; 16,212 | 31,464; 1,725; 6,811 |
+
+Both passed. So did a short run, of 871,225 operations, and two of `--bursts` on new clusters, of 3,205,889 and 4,900,388, in which 32,216 and 82,725 writes left in bursts.
+Two full runs at 2a8e82f7 were stopped half way for the fix below, and were not judged. Only 32 probe keys show whether ranges resume, so a range that stays out can pass unseen.
+The surge left more writes unknown than it refused. That breaks no promise, but overload is meant to give definite refusals. We did not try the default timeout.
+
 **A range did not fall back.** In one of the first two tries, at e6b3871f, one range refused all writes for 62 s, until the controllers were back. The promise was 4 s. No node but the controllers had failed.
 A story then gave the same stall every time: the target remembered only its latest early guard, so after a second move it offered its guard in exchange for one that the old owner had never had.
 That is fixed in 09db90e7, and the story is in `FallbackTest`. The record cannot prove that this was the cause on real processes. Three other cases were known, and were missing from the promise, which now names them.
