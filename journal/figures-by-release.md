@@ -77,6 +77,20 @@ and now had about half to two thirds of their rates of then, so the hosts were s
 We did not run the two commits in turn, so these figures neither show nor rule out a loss. Against 3da36f2, that commit gained 13% and this one 11%.
 [a-flat-server.md](a-flat-server.md) ran the code before and after most of these changes side by side: level on `catalog`, and a fifth faster on `permissions`.
 
+### Did the flat paths make it slower?
+
+The ratios to the peers were lower at 2a8e82f7 than at 8c0df3e8, but the hosts were busier too. So a955ac1f, which is from before those paths, ran in turn with 2a8e82f7: three pairs on each of three machines
+for each workload, with `--duration 8s --warm-up 25s`. Each ran its own benchmark, and nothing was stale. A bar separates the machines.
+
+| | Thousand queries/s per core | Median | Query p99, ms | Median |
+|---|---|---|---|---|
+| `catalog --objects 60000 --common-load 16000`, before | 10.1; 11.5; 12.9 \| 13.0; 11.4; 10.0 \| 9.5; 11.1; 9.1 | 11.1 | 3.7; 3.7; 3.6 \| 1.6; 3.2; 1.6 \| 2.7; 4.1; 23 | 3.6 |
+| ... after | 12.3; 11.3; 13.3 \| 12.3; 11.9; 15.7 \| 10.0; 9.1; 9.7 | 11.9 | 32; 1.8; 2.2 \| 1.3; 2.1; 0.8 \| 1.3; 3.3; 2.6 | 2.1 |
+| `permissions --objects 1000000 --common-load 150000`, before | 137; 144; 213 \| 109; 101; 106 \| 112; 113; 113 | 113 | 5.6; 3.6; 4.1 \| 10; 16; 5.4 \| 3.4; 5.5; 5.5 | 5.5 |
+| ... after | 163; 144; 187 \| 103; 84; 105 \| 108; 122; 92 | 108 | 1.8; 2.4; 1.0 \| 28; 3.0; 4.9 \| 2.2; 2.4; 1.8 | 2.4 |
+
+The rates are the same within the noise, so the lower ratios are most likely the hosts'. The p99 is lower in 16 pairs of 18, and far worse in two. The older commit failed 3,099 and 5,649 operations in two runs of `permissions`.
+
 ### What changed in the benchmark
 
 These changes came after a955ac1f. The workloads, the checker and the peers' settings are the same.
