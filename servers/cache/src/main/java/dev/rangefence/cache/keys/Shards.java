@@ -5,7 +5,6 @@ import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.MemoryBudget;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -13,11 +12,8 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.Trace;
 import dev.rangefence.protocol.Transaction;
-import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +43,7 @@ public final class Shards {
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
   private final MissGate gate;
+  private final AnswerFilter leavingGate = new LeavingGate();
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
   private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
@@ -77,30 +74,7 @@ public final class Shards {
 
   /** Answers with a state of the key that is current at some moment after this call. */
   public void read(Key key, Reader reader) {
-    Reader counted =
-        new Reader() {
-          @Override
-          public Version held() {
-            return reader.held();
-          }
-
-          @Override
-          public void waitsFor(Trace.Wait wait) {
-            reader.waitsFor(wait);
-          }
-
-          @Override
-          public void found(Stored stored, long sinceNanos) {
-            gate.leave();
-            reader.found(stored, sinceNanos);
-          }
-
-          @Override
-          public void declined(Decline why) {
-            countDeclined(why);
-            reader.declined(why);
-          }
-        };
+    Reader counted = leavingGate.before(reader);
     if (!gate.enter()) {
       counted.declined(Decline.OVERLOADED);
     } else {
@@ -111,25 +85,7 @@ public final class Shards {
 
   /** Answers with a page that is current at some moment after this call. */
   public void list(PageRequest request, PageReader reader) {
-    PageReader counted =
-        new PageReader() {
-          @Override
-          public boolean wantsAge() {
-            return reader.wantsAge();
-          }
-
-          @Override
-          public void found(KeyPage page, long sinceNanos) {
-            gate.leave();
-            reader.found(page, sinceNanos);
-          }
-
-          @Override
-          public void declined(Decline why) {
-            countDeclined(why);
-            reader.declined(why);
-          }
-        };
+    PageReader counted = leavingGate.before(reader);
     long position = request.prefix().position();
     shared.ownership().recordLoad(position, LISTING_LOAD);
     if (!gate.enter()) {
@@ -140,11 +96,22 @@ public final class Shards {
     }
   }
 
-  private void countDeclined(Decline why) {
-    gate.leave();
-    if (why.isOverload()) {
-      gate.shed();
-      shared.counters().add(Count.SHED);
+  /** Gives back a miss's place at the gate, and counts the misses that were shed. */
+  private final class LeavingGate implements AnswerFilter {
+    @Override
+    public boolean passesFound() {
+      gate.leave();
+      return true;
+    }
+
+    @Override
+    public boolean passesDecline(Decline why) {
+      gate.leave();
+      if (why.isOverload()) {
+        gate.shed();
+        shared.counters().add(Count.SHED);
+      }
+      return true;
     }
   }
 

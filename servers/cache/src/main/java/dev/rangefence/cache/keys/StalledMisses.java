@@ -1,12 +1,8 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.owner.Ownership;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.Trace;
 import dev.rangefence.protocol.map.CacheServer;
-import dev.rangefence.store.KeyPage;
-import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,95 +23,34 @@ final class StalledMisses {
   private static final int TICKS_TO_STALL = 5;
   private static final long LASTING_NANOS = Duration.ofMillis(1500).toNanos();
 
-  private abstract class Miss {
+  /** Its reader gets the answer only if it has not been turned away before. */
+  private final class Miss implements AnswerFilter {
     final long position;
+    final Consumer<Decline> turnAway;
     boolean waitedForStorage;
 
-    Miss(long position) {
+    Miss(long position, Consumer<Decline> turnAway) {
       this.position = position;
+      this.turnAway = turnAway;
     }
 
-    abstract void turnAway(Decline why);
-
-    /** Says whether the reader is still waiting. */
-    final boolean onAnswer() {
+    @Override
+    public boolean passesFound() {
       if (waitedForStorage) {
         quietTicks = 0;
       }
       return open.remove(this);
     }
 
-    final void refuse(Decline why) {
+    @Override
+    public boolean passesDecline(Decline why) {
+      return open.remove(this);
+    }
+
+    void refuse(Decline why) {
       if (open.remove(this)) {
-        turnAway(why);
+        turnAway.accept(why);
       }
-    }
-  }
-
-  private final class KeyMiss extends Miss implements Reader {
-    private final Reader reader;
-
-    KeyMiss(long position, Reader reader) {
-      super(position);
-      this.reader = reader;
-    }
-
-    @Override
-    public Version held() {
-      return reader.held();
-    }
-
-    @Override
-    public void waitsFor(Trace.Wait wait) {
-      reader.waitsFor(wait);
-    }
-
-    @Override
-    public void found(Stored stored, long sinceNanos) {
-      if (onAnswer()) {
-        reader.found(stored, sinceNanos);
-      }
-    }
-
-    @Override
-    public void declined(Decline why) {
-      refuse(why);
-    }
-
-    @Override
-    void turnAway(Decline why) {
-      reader.declined(why);
-    }
-  }
-
-  private final class PageMiss extends Miss implements PageReader {
-    private final PageReader reader;
-
-    PageMiss(long position, PageReader reader) {
-      super(position);
-      this.reader = reader;
-    }
-
-    @Override
-    public boolean wantsAge() {
-      return reader.wantsAge();
-    }
-
-    @Override
-    public void found(KeyPage page, long sinceNanos) {
-      if (onAnswer()) {
-        reader.found(page, sinceNanos);
-      }
-    }
-
-    @Override
-    public void declined(Decline why) {
-      refuse(why);
-    }
-
-    @Override
-    void turnAway(Decline why) {
-      reader.declined(why);
     }
   }
 
@@ -133,13 +68,13 @@ final class StalledMisses {
 
   /** Has {@code fetch} answer {@code reader}, unless that is turned away first. */
   void read(long position, Reader reader, Consumer<Reader> fetch) {
-    KeyMiss miss = new KeyMiss(position, reader);
-    watch(miss, () -> fetch.accept(miss));
+    Miss miss = new Miss(position, reader::declined);
+    watch(miss, () -> fetch.accept(miss.before(reader)));
   }
 
   void list(long position, PageReader reader, Consumer<PageReader> fetch) {
-    PageMiss miss = new PageMiss(position, reader);
-    watch(miss, () -> fetch.accept(miss));
+    Miss miss = new Miss(position, reader::declined);
+    watch(miss, () -> fetch.accept(miss.before(reader)));
   }
 
   /**
@@ -156,7 +91,7 @@ final class StalledMisses {
 
   private void watch(Miss miss, Runnable fetch) {
     if ((ownership.isCutOff() || (isStalled() && ticking)) && hasBackup(miss)) {
-      miss.turnAway(Decline.UNAVAILABLE);
+      miss.turnAway.accept(Decline.UNAVAILABLE);
     } else {
       open.add(miss);
       fetch.run();

@@ -23,18 +23,19 @@ final class EarlyFence implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   /** Several times the moves that one server is the target of at once. */
-  private static final int MAX_EARLIER = 64;
+  private static final int MAX_GUARDS = 64;
 
   private final Loop loop;
   private final GuardInstaller installer;
   private final Consumer<Claim> report;
   private GuardInstaller.@Nullable Install install;
-  private @Nullable Claim standing;
   private @Nullable Interval ungranted;
-  private Token replaced = Token.NONE;
 
-  /** What earlier guards replaced, while their ranges' own installs may still be out. */
-  private final SequencedMap<Claim, Token> earlier = new LinkedHashMap<>();
+  /** The claim whose guard went in last. A grant may use only that one. */
+  private @Nullable Claim latest;
+
+  /** What each early guard replaced, while its range's own install may still be out. */
+  private final SequencedMap<Claim, Token> replaced = new LinkedHashMap<>();
 
   EarlyFence(Loop loop, Store store, Consumer<Claim> report) {
     this.loop = loop;
@@ -43,12 +44,6 @@ final class EarlyFence implements GuardInstaller.Listener {
   }
 
   void install(Claim claim, HolderId holder) {
-    if (standing != null) {
-      earlier.put(standing, replaced);
-    }
-    if (earlier.size() > MAX_EARLIER) {
-      earlier.pollFirstEntry();
-    }
     dropLatest();
     ungranted = claim.interval();
     install = installer.install(claim, holder);
@@ -57,20 +52,15 @@ final class EarlyFence implements GuardInstaller.Listener {
 
   /** Returns the guard that was replaced, if the guard of {@code granted} went in here. */
   @Nullable Token take(Claim granted) {
-    if (!granted.equals(standing)) {
-      return null;
-    }
-    standing = null;
-    return replaced;
+    return granted.equals(latest) ? replaced.remove(granted) : null;
   }
 
   /**
    * The guard that {@code installed} replaced, looking through an early one that came to nothing.
    */
   Token guardBefore(Claim installed, Token displaced) {
-    Claim early = new Claim(installed.interval(), displaced);
-    Token before = early.equals(standing) ? take(early) : earlier.remove(early);
-    earlier.remove(installed);
+    Token before = replaced.remove(new Claim(installed.interval(), displaced));
+    replaced.remove(installed);
     return before == null ? displaced : before;
   }
 
@@ -85,12 +75,12 @@ final class EarlyFence implements GuardInstaller.Listener {
    * token, this server or the next may serve there with no grace (M7).
    */
   @Nullable Claim unused() {
-    return ungranted == null ? null : standing;
+    return ungranted != null && replaced.containsKey(latest) ? latest : null;
   }
 
   /** For when the guard, in or on its way, may be another lease's or another history's. */
   void forget() {
-    earlier.clear();
+    replaced.clear();
     dropLatest();
   }
 
@@ -99,13 +89,16 @@ final class EarlyFence implements GuardInstaller.Listener {
       install.cancel();
     }
     install = null;
-    standing = null;
+    latest = null;
   }
 
   @Override
   public void installed(Claim claim, Token guard) {
-    standing = claim;
-    replaced = guard;
+    latest = claim;
+    replaced.putLast(claim, guard);
+    if (replaced.size() > MAX_GUARDS) {
+      replaced.pollFirstEntry();
+    }
     report.accept(claim);
   }
 
