@@ -17,8 +17,8 @@ import java.util.Set;
  * <p>A read that is turned away takes a <em>place</em>, and keeps it until it ends. {@link
  * PlaceLimit} says how many there are. With no place free it waits in line, for as long as it could
  * still be answered in time. That gets a burst through, and a passing shortage of CPU. Once reads
- * have waited in vain, the overload is a lasting one, and until it is over those that find no place
- * soon are refused.
+ * have waited in vain, or plainly will, the overload is a lasting one, and until it is over those
+ * that find no place soon are refused.
  *
  * <p>Even then each read is sent once, since it may be all hits. But a refusal costs the server
  * too. So while next to none are, a new read needs a place before it is sent at all, and only a
@@ -39,6 +39,9 @@ final class RetryWindow {
   /** A read that leaves the line needs this much time, beyond what others have taken. */
   private static final long SPARE_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** A line that has grown this much faster than it moves will not be worked off in time. */
+  private static final int HOPELESS_GROWTH = 3;
+
   private static final Failure SURPLUS =
       new Failure(Reason.OVERLOADED, "the servers are shedding load, and this client's reads miss");
 
@@ -52,6 +55,7 @@ final class RetryWindow {
 
   private final PlaceLimit limit;
   private long placedBytes;
+  private long placedEver;
   private boolean callDue;
 
   RetryWindow(Loop loop, Retries retries) {
@@ -128,8 +132,19 @@ final class RetryWindow {
   }
 
   private boolean isTooLate(Ticket ticket, long nowNanos) {
+    long leftNanos = ticket.read.deadlineNanos - nowNanos;
     return ticket.read.hasWaitedTooLong(ticket.sinceNanos, nowNanos)
-        && ticket.read.deadlineNanos - nowNanos < SPARE_NANOS + limit.usualNanos();
+        && (leftNanos < SPARE_NANOS + limit.usualNanos()
+            || isHopeless(ticket, leftNanos, nowNanos));
+  }
+
+  /**
+   * Whether the read at the end of the line would wait for twice its time. That is judged only once
+   * the first has used two thirds of its own, since a cold server's pace rises tenfold in seconds.
+   */
+  private boolean isHopeless(Ticket first, long leftNanos, long nowNanos) {
+    return (nowNanos - first.sinceNanos) / 2 >= leftNanos
+        && line.size() > HOPELESS_GROWTH * (placedEver - first.placedBefore);
   }
 
   private boolean isIdle() {
@@ -193,6 +208,7 @@ final class RetryWindow {
     private final Operation<?> read;
     private final Failure why;
     private final List<Runnable> attempts = new ArrayList<>();
+    private final long placedBefore = placedEver;
     private boolean placed;
     private long sinceNanos;
 
@@ -214,6 +230,7 @@ final class RetryWindow {
       placed = true;
       sinceNanos = nowNanos;
       places.add(this);
+      placedEver++;
       placedBytes += read.weightBytes;
       overload.placed();
       attempts.forEach(Runnable::run);

@@ -133,7 +133,7 @@ class RetryWindowTest {
 
   @Test
   void aLastingOverloadCostsOnlyTheSurplusWhichIsRefusedSoon() {
-    offer(4 * CAPACITY, ofSeconds(7));
+    offer(4 * CAPACITY, ofSeconds(6));
 
     offer(4 * CAPACITY, ofSeconds(5));
     assertThat(answerWaits)
@@ -148,7 +148,7 @@ class RetryWindowTest {
 
   @Test
   void callersWhoTryAgainAtOnceDoNotKeepAnOverloadGoing() {
-    offer(4 * CAPACITY, ofSeconds(7));
+    offer(4 * CAPACITY, ofSeconds(6));
     world.runFor(ofMillis(200));
     closedLoop = true;
     for (int caller = 0; caller < 100; caller++) {
@@ -163,7 +163,7 @@ class RetryWindowTest {
 
   @Test
   void theSurplusStaysInTheClientOnlyWhileNextToNoReadIsAHit() {
-    offer(4 * CAPACITY, ofSeconds(7));
+    offer(4 * CAPACITY, ofSeconds(5));
     offer(4 * CAPACITY, ofSeconds(1));
     assertThat(turnedAway).isLessThan(CAPACITY / 2);
 
