@@ -20,8 +20,10 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,11 +60,15 @@ final class AlertsIT {
           everyPanelHasData(cluster);
 
           cluster.node("storage-1").kill();
-          awaitFiring(names -> names.containsAll(List.of("NodeDown", "GroupWithoutSpare")));
+          awaitNewLeaders(cluster, "storage-1");
+          awaitFiring(names ->
+              names.containsAll(List.of("NodeDown", "GroupWithoutSpare"))
+                  && !names.contains("GroupWithoutLeader"));
           cluster.node("storage-2").kill();
           awaitFiring(names ->
               names.contains("GroupWithoutLeader")
                   && (names.contains("WritesRefused") || names.contains("WritesInDoubt")));
+          assertThat(Cli.on(cluster).run("status").out()).contains("has no leader");
           URI page = cluster.node("controller-1").http("/status.json");
           awaitWords(() -> Cli.on(cluster).run("status").out(), "has no leader", "writes: of ");
           awaitWords(() -> Web.get(page).body(), "has no leader", "writes: of ");
@@ -80,6 +86,24 @@ final class AlertsIT {
         prometheus.destroyForcibly().onExit().join();
       }
     }
+  }
+
+  /**
+   * Waits until Prometheus has seen the end of the elections that a node's death caused. Their
+   * alert would otherwise pass for that of the next fault.
+   */
+  private void awaitNewLeaders(LocalCluster cluster, String dead) {
+    BooleanSupplier elected =
+        () ->
+            cluster.access().storage().overview().join().groups().stream()
+                .allMatch(group -> group.leader() != null && !group.leader().equals(dead));
+    assertThat(Waiting.until(PATIENCE, elected)).isTrue();
+    String scrapedSince =
+        "timestamp(rangefence_controller_groups_leaderless) > "
+            + (Instant.now().getEpochSecond() + 1);
+    assertThat(Waiting.until(PATIENCE, () -> !query(scrapedSince).isEmpty())).isTrue();
+    String evaluatedSince = "timestamp(ALERTS) > " + (Instant.now().getEpochSecond() + 1);
+    assertThat(Waiting.until(PATIENCE, () -> !query(evaluatedSince).isEmpty())).isTrue();
   }
 
   private static void awaitWords(Supplier<String> text, String... words) {

@@ -23,10 +23,14 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Metrics, health checks, alerts, and getting data in and out. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OperationsIT {
   @AutoClose
   private static final LocalCluster CLUSTER =
@@ -36,6 +40,11 @@ class OperationsIT {
               .withCount(Role.CONTROLLER, 1)
               .withCount(Role.STORAGE, 1)
               .withCount(Role.CACHE, 2));
+
+  private static final Pattern FAILED_WRITES =
+      Pattern.compile(
+          "^rangefence_cache_(refused|stalled|unknown)_writes_total(\\{.*})? [1-9]",
+          Pattern.MULTILINE);
 
   private final Cli cli = Cli.on(CLUSTER);
   @TempDir private Path folder;
@@ -60,6 +69,7 @@ class OperationsIT {
   }
 
   @Test
+  @Order(1) // Before the imports, which may rightly have writes refused.
   void healthSaysWhatANodeLacks() {
     LocalNode cache = CLUSTER.node("cache-1");
     CLUSTER.nodes().forEach(OperationsIT::assertIsSound);
@@ -80,9 +90,17 @@ class OperationsIT {
     CLUSTER.nodes().forEach(LocalNode::awaitReady);
   }
 
+  /**
+   * If a write of the cluster's start failed, the node rightly says so for a minute. That is waited
+   * out. Nothing else is.
+   */
   private static void assertIsSound(LocalNode node) {
-    assertThat(Web.get(node.http("/health")).body()).startsWith("up\n");
     assertThat(node.causes()).isEmpty();
+    String metrics = Web.get(node.http("/metrics")).body();
+    if (FAILED_WRITES.matcher(metrics).find()) {
+      Waiting.until(Duration.ofSeconds(90), () -> node.problems().isEmpty());
+    }
+    assertThat(Web.get(node.http("/health")).body()).isEqualTo("up\n");
   }
 
   @Test
