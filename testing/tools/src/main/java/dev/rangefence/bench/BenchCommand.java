@@ -3,6 +3,7 @@ package dev.rangefence.bench;
 import static dev.rangefence.bench.report.TextReport.number;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.Fault;
@@ -145,7 +146,7 @@ public final class BenchCommand implements Callable<Integer> {
                     systemOptions.memoryBytes(data, systemOptions.linkedServers)),
                 cores(),
                 systemOptions.jvmOptions(Role.CLIENT))) {
-      var run = new Run(system, generator, runOptions, progress());
+      var run = new Run(contender, system, generator, runOptions, progress());
       if (!runOptions.noLoad) {
         run.loadData();
       }

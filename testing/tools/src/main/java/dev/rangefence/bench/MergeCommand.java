@@ -19,7 +19,6 @@ final class MergeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-
     SavedResults sum =
         files.stream().map(SavedResults::read).reduce(SavedResults::plus).orElseThrow();
     return output.print(command, files.size() + " generators of " + sum.title(), sum.systems());

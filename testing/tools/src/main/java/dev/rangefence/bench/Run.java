@@ -3,6 +3,7 @@ package dev.rangefence.bench;
 import static dev.rangefence.bench.load.Step.FAULT_DELAY;
 import static dev.rangefence.bench.report.TextReport.number;
 
+import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.Fault;
 import dev.rangefence.bench.deploy.GeneratorProcess;
@@ -35,6 +36,7 @@ final class Run {
 
   private static final double SECONDS_BEFORE_FAULT = 12;
 
+  private final Contender contender;
   private final Deployment system;
   private final GeneratorProcess generator;
   private final RunOptions options;
@@ -44,7 +46,13 @@ final class Run {
   private final Tally allSteps = new Tally();
   private long setUpFailures;
 
-  Run(Deployment system, GeneratorProcess generator, RunOptions options, PrintWriter progress) {
+  Run(
+      Contender contender,
+      Deployment system,
+      GeneratorProcess generator,
+      RunOptions options,
+      PrintWriter progress) {
+    this.contender = contender;
     this.system = system;
     this.generator = generator;
     this.options = options;
@@ -100,6 +108,7 @@ final class Run {
     Measurement step = step(new Step("measuring", Mode.FULL, rate, seconds));
     Tally tally = step.tally();
     return new RunResult(
+        contender,
         step,
         null,
         List.of(),
@@ -118,6 +127,7 @@ final class Run {
             ? faulted(own, options.fault, rate)
             : null;
     return new RunResult(
+        contender,
         highest,
         common,
         curve,

@@ -2,6 +2,7 @@ package dev.rangefence.bench;
 
 import static dev.rangefence.bench.BenchCommand.require;
 
+import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.OwnCluster;

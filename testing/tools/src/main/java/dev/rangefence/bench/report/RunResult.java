@@ -1,5 +1,6 @@
 package dev.rangefence.bench.report;
 
+import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Measurement;
 import java.util.List;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param setUpFailures operations that failed during loading and warm-up
  */
 public record RunResult(
+    Contender contender,
     Measurement highest,
     @Nullable Measurement common,
     List<Measurement> curve,
@@ -47,6 +49,7 @@ public record RunResult(
   /** This and another generator's part of the same run at one load, as one. */
   public RunResult plus(RunResult other) {
     return new RunResult(
+        contender,
         highest.plus(other.highest),
         null,
         List.of(),

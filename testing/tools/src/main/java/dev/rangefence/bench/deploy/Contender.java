@@ -1,6 +1,5 @@
-package dev.rangefence.bench;
+package dev.rangefence.bench.deploy;
 
-import dev.rangefence.bench.deploy.Peers;
 import dev.rangefence.bench.driver.Library;
 import dev.rangefence.postgres.LocalPostgres;
 import java.util.Arrays;
@@ -10,7 +9,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** A system under test. They run in this order, since Valkey's result sets the common load. */
-enum Contender {
+public enum Contender {
   VALKEY(Library.JEDIS, Peers::hasValkey),
   /** Valkey with its client-side caching. */
   VALKEY_TRACKING(Library.JEDIS_TRACKING, Peers::hasValkey),
@@ -19,10 +18,10 @@ enum Contender {
   MEMCACHED(Library.MEMCACHED, Peers::hasMemcached),
   POSTGRES(Library.JDBC, LocalPostgres::available);
 
-  final Library library;
+  public final Library library;
 
   @SuppressWarnings("ImmutableEnumChecker") // A method reference, with no state.
-  final BooleanSupplier installed;
+  public final BooleanSupplier installed;
 
   Contender(Library library, BooleanSupplier installed) {
     this.library = library;
@@ -35,7 +34,7 @@ enum Contender {
   }
 
   /** Reads a name as the reports print it. */
-  static final class Converter implements ITypeConverter<Contender> {
+  public static final class Converter implements ITypeConverter<Contender> {
     @Override
     public Contender convert(String text) {
       return Arrays.stream(values())
