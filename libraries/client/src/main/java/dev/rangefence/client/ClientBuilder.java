@@ -155,6 +155,10 @@ public final class ClientBuilder {
     return RoutingClient.sharingCopies(settings(Math.max(1, loops.size())), links(), loops);
   }
 
+  static RangefenceClient observe(RangefenceClient client, CallListener listener) {
+    return new ObservedClient(client, listener, System::nanoTime);
+  }
+
   private ClientSettings settings(int clients) {
     return new ClientSettings(
         seeds,

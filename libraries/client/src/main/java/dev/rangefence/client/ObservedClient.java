@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,12 @@ final class ObservedClient implements RangefenceClient {
 
   private final RangefenceClient client;
   private final CallListener listener;
+  private final LongSupplier nanos;
   private volatile boolean listenerHasThrown;
 
-  ObservedClient(RangefenceClient client, CallListener listener) {
+  ObservedClient(RangefenceClient client, CallListener listener, LongSupplier nanos) {
     this.client = client;
+    this.nanos = nanos;
     this.listener = listener;
   }
 
@@ -77,7 +80,7 @@ final class ObservedClient implements RangefenceClient {
   }
 
   private <T extends @Nullable Object> T time(Kind kind, Supplier<T> call) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanos.getAsLong();
     try {
       T result = call.get();
       report(kind, Outcome.OK, null, startNanos);
@@ -91,7 +94,7 @@ final class ObservedClient implements RangefenceClient {
   /** The caller gets a future of its own, or its callbacks could run first and be timed too. */
   private <T extends @Nullable Object> CompletableFuture<T> timeAsync(
       Kind kind, Supplier<CompletableFuture<T>> call) {
-    long startNanos = System.nanoTime();
+    long startNanos = nanos.getAsLong();
     CompletableFuture<T> running = call.get();
     CompletableFuture<T> reported = new CompletableFuture<>();
     running.whenComplete((result, thrown) -> {
@@ -141,7 +144,7 @@ final class ObservedClient implements RangefenceClient {
   /** A faulty listener must neither cost a caller its outcome nor flood the log. */
   private void report(Kind kind, Outcome outcome, @Nullable Reason reason, long startNanos) {
     try {
-      listener.onEnd(kind, outcome, reason, System.nanoTime() - startNanos);
+      listener.onEnd(kind, outcome, reason, nanos.getAsLong() - startNanos);
     } catch (RuntimeException | Error thrown) {
       LOG.log(
           listenerHasThrown ? Logger.Level.DEBUG : Logger.Level.WARNING,
