@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
@@ -82,10 +83,12 @@ final class Copy {
     return own;
   }
 
-  /** The value where it lies. */
-  ByteBuffer view() {
-    boolean lent = own == null;
-    byte[] array = own == null ? lender : Raw.array(own);
-    return ByteBuffer.wrap(array).slice(lent ? offset : 0, lent ? length : array.length);
+  /** Shows the value where it lies. */
+  void showTo(ValueReader reader, int index) {
+    if (own == null) {
+      reader.found(index, new Version(version), ByteBuffer.wrap(lender).slice(offset, length));
+    } else {
+      reader.foundToKeep(index, new Version(version), own);
+    }
   }
 }

@@ -6,8 +6,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.core.internal.Raw;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -103,7 +101,7 @@ public interface RangefenceClient extends AutoCloseable {
             Versioned answer = answers.get(index);
             if (answer.found()) {
               found++;
-              reader.found(index, answer.version(), ByteBuffer.wrap(Raw.array(answer.value())));
+              reader.foundToKeep(index, answer.version(), answer.value());
             } else {
               reader.missing(index);
             }
@@ -309,7 +307,7 @@ public interface RangefenceClient extends AutoCloseable {
    * two share connections, copies and {@link #stats}, and closing either closes both.
    */
   default RangefenceClient observedBy(CallListener listener) {
-    return new ObservedClient(this, listener);
+    return ClientBuilder.observe(this, listener);
   }
 
   /**

@@ -190,7 +190,7 @@ final class ReadSet {
     } else if (version == 0) {
       provisional.missing(slot);
     } else {
-      provisional.found(slot, new Version(version), leased.view());
+      leased.showTo(provisional, slot);
     }
   }
 
@@ -296,6 +296,8 @@ final class ReadSet {
   private static void show(ValueReader reader, int slot, long version, Payload value) {
     if (version == 0) {
       reader.missing(slot);
+    } else if (value instanceof Bytes own) {
+      reader.foundToKeep(slot, new Version(version), own);
     } else {
       reader.found(slot, new Version(version), view(value));
     }

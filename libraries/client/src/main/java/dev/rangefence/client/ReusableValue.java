@@ -1,15 +1,13 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
  * A copy's large value, in an array that another value may get once this copy has left the table.
- * So it is only ever lent. The array is longer than the value, and a reader that is shown it cannot
- * take it for one that never changes.
+ * So it is only ever lent.
  */
 final class ReusableValue implements Payload {
   final byte[] array;
@@ -19,7 +17,6 @@ final class ReusableValue implements Payload {
   int offers;
 
   ReusableValue(byte[] array, int length) {
-    Invariant.check(array.length > length, "an array that a value fills is never reused");
     this.array = array;
     this.length = length;
   }

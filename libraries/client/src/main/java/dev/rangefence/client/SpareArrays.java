@@ -74,12 +74,12 @@ final class SpareArrays {
     int bestLength = length + length / SLACK_SHARE;
     for (int i = 0; i < spares.size(); i++) {
       int spareLength = spares.get(i).length;
-      if (spareLength > length && spareLength <= bestLength) {
+      if (spareLength >= length && spareLength <= bestLength) {
         best = i;
         bestLength = spareLength;
       }
     }
-    return best < 0 ? new byte[length + 1 + length / HEADROOM_SHARE] : remove(best);
+    return best < 0 ? new byte[length + length / HEADROOM_SHARE] : remove(best);
   }
 
   /** Drops the oldest spares that do not fit in {@code freeBytes}. */

@@ -1,6 +1,8 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,10 +17,16 @@ public interface ValueReader {
    *
    * @param value the client's own memory, lent until this returns: don't keep it or write to it. It
    *     is not marked read-only, because checksums and parsers copy such buffers before reading.
-   *     Only a buffer that covers the whole of its {@link ByteBuffer#array} may be kept, since that
-   *     array never changes.
    */
   void found(int index, Version version, ByteBuffer value);
+
+  /**
+   * Is called in place of {@link #found} for a value that never changes, such as most large copies.
+   * Override it to keep such a value without copying it.
+   */
+  default void foundToKeep(int index, Version version, Bytes value) {
+    found(index, version, ByteBuffer.wrap(Raw.array(value)));
+  }
 
   /** The key at {@code index} has no value. */
   void missing(int index);

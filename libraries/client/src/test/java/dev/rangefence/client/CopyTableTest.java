@@ -8,6 +8,8 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.internal.SystemClock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -170,7 +172,7 @@ class CopyTableTest {
       if (churned.findLeased(key, guess(churned, key), 0, 0, random.nextBoolean(), copy)) {
         hits++;
         assertThat(leases.get(key).hasEnded()).isFalse();
-        assertThat(copy.view()).isEqualTo(answers.get(key).value().asBuffer());
+        assertThat(view(copy)).isEqualTo(answers.get(key).value().asBuffer());
         assertThat(new Versioned(copy.keep(), new Version(copy.version)))
             .isEqualTo(answers.get(key));
       }
@@ -190,6 +192,22 @@ class CopyTableTest {
     assertThat(hits).isPositive();
   }
 
+  private static ByteBuffer view(Copy copy) {
+    List<ByteBuffer> shown = new ArrayList<>();
+    ValueReader reader =
+        new ValueReader() {
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {
+            shown.add(value);
+          }
+
+          @Override
+          public void missing(int index) {}
+        };
+    copy.showTo(reader, 0);
+    return shown.get(0);
+  }
+
   private static Versioned large(long version, int bytes) {
     byte[] value = new byte[bytes];
     Arrays.fill(value, (byte) version);
@@ -204,9 +222,9 @@ class CopyTableTest {
       Versioned latest = large(version, 20_000 + version % 100);
       learn(table, keys[0], latest, true, null);
       assertThat(table.toRevalidate(keys[0], table.find(keys[0]), 1, copy)).isTrue();
-      assertThat(copy.view()).isEqualTo(latest.value().asBuffer());
+      assertThat(view(copy)).isEqualTo(latest.value().asBuffer());
       if (version > 200) {
-        arrays.add(copy.view().array());
+        arrays.add(view(copy).array());
       }
     }
     assertThat(arrays).hasSize(1);

@@ -6,10 +6,8 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Raw;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -79,18 +77,15 @@ public final class Values {
       Version version = version(index);
       if (version.isAbsent()) {
         reader.missing(index);
+      } else if (isLocal(index)) {
+        found++;
+        reader.found(index, version, local.value(index).asByteBuffer());
       } else {
         found++;
-        reader.found(index, version, buffer(index));
+        reader.foundToKeep(index, version, requireNonNull(fetched[index]).value());
       }
     }
     return found;
-  }
-
-  private ByteBuffer buffer(int index) {
-    return isLocal(index)
-        ? local.value(index).asByteBuffer()
-        : ByteBuffer.wrap(Raw.array(requireNonNull(fetched[index]).value()));
   }
 
   void endLoan() {

@@ -130,20 +130,35 @@ final class KeyReads {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      versions[index] = version.value();
-      context.largeReads().note(read.keys().get(index), value.remaining());
-      if (!read.showsValues()) {
-        return;
+      if (admit(index, version, value.remaining())) {
+        values[index] = copy(value);
       }
-      need(index, value.remaining());
+    }
+
+    @Override
+    public void foundToKeep(int index, Version version, Bytes value) {
+      if (admit(index, version, value.length())) {
+        values[index] = new Resp.Bulk(value);
+      }
+    }
+
+    /** Notes an answer, and says whether its value is wanted and has been given room. */
+    private boolean admit(int index, Version version, int length) {
+      versions[index] = version.value();
+      context.largeReads().note(read.keys().get(index), length);
+      if (!read.showsValues()) {
+        return false;
+      }
+      need(index, length);
       if (!lacksRoom && hold(neededBytes)) {
-        values[index] = keep(value);
+        return true;
       } else if (!memory.couldEverTake(neededBytes)) {
         throw new BadCommand(NO_ROOM); // Ends the read, which could go on for gigabytes.
       } else if (!lacksRoom) {
         lacksRoom = true;
         dropValues();
       }
+      return false;
     }
 
     private void need(int index, int length) {
@@ -163,13 +178,8 @@ final class KeyReads {
       }
     }
 
-    @SuppressWarnings("ByteBufferBackingArray") // It is used only if the value is all of it.
-    private Resp keep(ByteBuffer value) {
-      int length = value.remaining();
-      if (value.hasArray() && value.array().length == length) {
-        // One of the client's copies, which stays as it is.
-        return new Resp.Bulk(Bytes.wrap(value.array()));
-      } else if (length >= OWN_BUFFER_BYTES) {
+    private Resp copy(ByteBuffer value) {
+      if (value.remaining() >= OWN_BUFFER_BYTES) {
         return Resp.Encoded.bulk(value, channel.alloc());
       }
       byte[] bytes = new byte[value.remaining()];
