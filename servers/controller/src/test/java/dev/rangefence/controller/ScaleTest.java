@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.control.lease.LeaseMessage.MapChanged;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +37,25 @@ class ScaleTest {
 
     assertThat(cluster.statusOf(unfit).ranges()).isZero();
     assertThat(cluster.status().unsettledRanges()).isZero();
+  }
+
+  @Test
+  void afterGuardsAreLostARangeWithAWriteGoesFirstAndAllOthersFollow() {
+    ControllerSettings settings = ControllerSettings.defaults().withRanges(RANGES);
+    ControlPlane cluster = new ControlPlane(1, folder, settings.withSharder(false), 3);
+    Owner owner = cluster.ownerAt(Long.MAX_VALUE);
+    List<Long> positions =
+        Interval.ALL.divide(RANGES).stream().map(Interval::first).filter(owner::serves).toList();
+    cluster.storage.dropGuards();
+    Token floor = cluster.await(cluster.admin.takeFloor());
+    Predicate<Long> guarded = position -> cluster.storage.guard(position).isAbove(floor);
+
+    owner.agent.guardsLost(Interval.ALL, floor);
+
+    cluster.runUntil(() -> owner.writes(positions.getLast()), Duration.ofMillis(100));
+    assertThat(positions.stream().filter(guarded).count()).isLessThan(200);
+    cluster.runFor(Duration.ofSeconds(12));
+    assertThat(positions).hasSizeGreaterThan(RANGES / 4).allMatch(guarded);
   }
 
   @Test

@@ -51,6 +51,9 @@ final class HeldRange {
   /** The guard went in, and storage has not refused it since. */
   volatile boolean guardIn;
 
+  /** Storage has refused the guard, and takes only a token above this one. Otherwise none. */
+  volatile Token refusedUpTo = Token.NONE;
+
   volatile boolean wantsToken;
 
   /** The guard went in, whatever has become of it. */

@@ -56,6 +56,7 @@ final class Holdings implements GuardInstaller.Listener {
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
   private final EarlyFence earlyFence;
+  private final LostGuards lostGuards;
   private Token highestGranted = Token.NONE;
   private final Tenures tenures;
   private final Fallbacks fallbacks;
@@ -86,6 +87,7 @@ final class Holdings implements GuardInstaller.Listener {
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
     this.earlyFence = new EarlyFence(loop, store, confirmations::fencedEarly);
+    this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo));
   }
 
   /** For any thread. */
@@ -109,6 +111,9 @@ final class Holdings implements GuardInstaller.Listener {
     // that only the earlier tenure knows of.
     HeldRange range = heldOrReleasedAt(position);
     Token token = range == null ? Token.NONE : range.writeToken;
+    if (range != null && !range.wantsToken && range.refusedUpTo.isAbove(Token.NONE)) {
+      loop.execute(() -> wantToken(range, range.refusedUpTo));
+    }
     if (range == null
         || !range.guardIn
         || tenure.phaseAt(position) != Phase.SERVING
@@ -124,11 +129,16 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** For any thread. Storage refuses every token up to {@code highest} in {@code interval}. */
   void guardsRefused(Interval interval, Token highest) {
+    List<HeldRange> refused = new ArrayList<>();
     for (HeldRange range : ranges.values(interval)) {
       if (range.guardIn && range.stage != Stage.RESUMED && !range.claim.token().isAbove(highest)) {
+        range.refusedUpTo = highest;
         range.guardIn = false;
-        loop.execute(() -> wantToken(range, highest));
+        refused.add(range);
       }
+    }
+    if (!refused.isEmpty()) {
+      loop.execute(() -> lostGuards.add(refused));
     }
   }
 
