@@ -85,23 +85,33 @@ public final class ClusterQueries {
 
   /** The sum of a count over the cache nodes that are running. */
   public static long total(Run run, Count count) {
+    return sum(cacheStats(run), count);
+  }
+
+  private static long sum(List<CacheStats> stats, Count count) {
+    return stats.stream().mapToLong(node -> node.count(count)).sum();
+  }
+
+  private static List<CacheStats> cacheStats(Run run) {
     ClusterAccess access = run.cluster().access();
     try (Caller<CacheMessage> caller =
         new Caller<>(access.network(), CacheMessage.PROTOCOL, access.loop())) {
       return run.cluster().nodes(Role.CACHE).stream()
           .filter(LocalNode::isRunning)
           .map(node -> caller.call(node.listenAddress(), new Request.Stats(), TIMEOUT).join())
-          .mapToLong(stats -> ((CacheStats) stats).count(count))
-          .sum();
+          .map(CacheStats.class::cast)
+          .toList();
     }
   }
 
   /** The share of the reads at cache nodes that were hits while {@code period} ran. */
   public static double hitShare(Run run, Runnable period) {
-    long reads = total(run, Count.READS);
-    long hits = total(run, Count.HITS);
+    // Both counts come from the same replies, or a slow reply would pass for a run of misses.
+    List<CacheStats> before = cacheStats(run);
     period.run();
-    return (total(run, Count.HITS) - hits)
-        / Math.max(1.0, (double) (total(run, Count.READS) - reads));
+    List<CacheStats> after = cacheStats(run);
+    long reads = sum(after, Count.READS) - sum(before, Count.READS);
+    long hits = sum(after, Count.HITS) - sum(before, Count.HITS);
+    return (double) hits / Math.max(1, reads);
   }
 }
