@@ -41,7 +41,7 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
-    <!-- Only for order: the scenarios need the machine to themselves, and the simulation fills it. -->
+    <!-- Only for order: real clusters need the machine to themselves, and the simulation fills it. -->
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-simulation</artifactId>
@@ -129,6 +129,7 @@
             <id>features</id>
             <goals>
               <goal>integration-test</goal>
+              <goal>verify</goal>
             </goals>
             <configuration>
               <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
@@ -136,19 +137,34 @@
               <excludedGroups>scenarios</excludedGroups>
             </configuration>
           </execution>
-          <!-- The scenarios' limits are in real time, so nothing else runs beside them. -->
-          <execution>
-            <id>scenarios</id>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-            <configuration>
-              <groups>scenarios</groups>
-            </configuration>
-          </execution>
         </executions>
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The scenarios' limits are in real time, so they run last, with nothing beside them. -->
+    <profile>
+      <id>scenarios</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>scenarios</id>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+                <configuration>
+                  <groups>scenarios</groups>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>
