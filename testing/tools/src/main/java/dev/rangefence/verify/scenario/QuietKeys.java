@@ -1,5 +1,6 @@
 package dev.rangefence.verify.scenario;
 
+import dev.rangefence.client.Condition;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.cluster.ClusterException;
@@ -12,10 +13,14 @@ import dev.rangefence.verify.load.Audit;
  * any time, and a busy key would soon cover it up; here a late write stays in storage to be found.
  */
 final class QuietKeys {
+  private static final int VALUE_BYTES = 100;
+
   private QuietKeys() {}
 
   static Version write(Run run, Key key) {
-    WriteOutcome outcome = run.load().put(run.load().clients().getFirst(), key).join();
+    // Not by the load, which writes a key again if its write was slow.
+    WriteOutcome outcome =
+        run.load().clients().getFirst().put(key, VALUE_BYTES, Condition.always()).join();
     if (outcome instanceof WriteOutcome.Committed(Version version)) {
       return version;
     }
