@@ -11,7 +11,6 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.Gate;
@@ -24,7 +23,7 @@ import java.util.function.ToIntFunction;
 final class Lanes implements AutoCloseable {
   private static final int READERS = 4;
   private static final int WRITERS = 3;
-  private static final int OTHER_LANES = 9;
+  private static final int OTHER_LANES = 8;
   private static final int KEY_BYTES = 64;
 
   /** One for each thread, so that no lane waits for another's connection. */
@@ -32,7 +31,6 @@ final class Lanes implements AutoCloseable {
 
   final Gate gate;
   final Lane<Key, Unconfirmed<Stored>> reads;
-  final Lane<List<Key>, Unconfirmed<Together>> readsTogether;
   final Lane<List<Key>, Unconfirmed<List<Stamp>>> stamps;
   final Lane<Listing, Unconfirmed<StampedPage>> listings;
   final Lane<Cursor, Unconfirmed<Page>> scans;
@@ -52,7 +50,6 @@ final class Lanes implements AutoCloseable {
     this.gate = gate;
     this.sessions = sessions;
     reads = lane("read", READERS, Lookups::read, Key::length);
-    readsTogether = oneByOne("together", Lookups::readTogether, keys -> KEY_BYTES * keys.size());
     stamps = oneByOne("stamps", Lookups::stamps, keys -> KEY_BYTES * keys.size());
     listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
     scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);

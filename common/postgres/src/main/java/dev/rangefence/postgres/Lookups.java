@@ -14,7 +14,6 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.history.CommitMark;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -40,9 +39,6 @@ final class Lookups {
 
   /** The positions that one lease's holder believes to be its own. */
   record Holding(HolderId holder, List<Interval> intervals) {}
-
-  /** A key's version, and its value unless the values before it had used up the budget. */
-  private record Row(Version version, @Nullable Stored stored, CommitMark writtenBy) {}
 
   private static final String ADMITTED = "with admitted as (select rangefence.require(?, ?) ok) ";
 
@@ -117,30 +113,9 @@ final class Lookups {
   static List<Unconfirmed<Stored>> read(SqlSession session, List<Key> keys) throws SQLException {
     List<Unconfirmed<Stored>> found = new ArrayList<>();
     while (found.size() < keys.size()) {
-      List<Key> rest = keys.subList(found.size(), keys.size());
-      for (Row row : rows(session, rest, Limits.MAX_VALUE_BYTES)) {
-        if (row.stored() != null) {
-          found.add(new Unconfirmed<>(row.stored(), session.instance(), row.writtenBy()));
-        }
-      }
+      readSome(session, keys.subList(found.size(), keys.size()), found);
     }
     return found;
-  }
-
-  static Unconfirmed<Together> readTogether(SqlSession session, List<Key> keys)
-      throws SQLException {
-    CommitMark restsOn = CommitMark.NONE;
-    List<Stored> found = new ArrayList<>();
-    List<Version> rest = new ArrayList<>();
-    for (Row row : rows(session, keys, Together.TARGET_BYTES)) {
-      restsOn = restsOn.max(row.writtenBy());
-      if (row.stored() != null) {
-        found.add(row.stored());
-      } else {
-        rest.add(row.version());
-      }
-    }
-    return new Unconfirmed<>(new Together(found, rest), session.instance(), restsOn);
   }
 
   static Unconfirmed<List<Stamp>> stamps(SqlSession session, List<Key> keys) throws SQLException {
@@ -237,22 +212,22 @@ final class Lookups {
     return keys.stream().map(key -> Raw.array(key)).toArray(byte[][]::new);
   }
 
-  private static List<Row> rows(SqlSession session, List<Key> keys, int valueBytes)
+  /** Adds the first keys' answers to {@code found}, as far as their values fit one query. */
+  private static void readSome(SqlSession session, List<Key> keys, List<Unconfirmed<Stored>> found)
       throws SQLException {
     try (PreparedStatement query = session.prepare(BY_KEY)) {
-      query.setInt(3, valueBytes);
+      query.setInt(3, Limits.MAX_VALUE_BYTES);
       setKeys(query, 4, keys);
-      List<Row> found = new ArrayList<>();
       try (ResultSet rows = query.executeQuery()) {
-        while (rows.next()) {
-          Version version = new Version(rows.getLong(1)); // Null reads as 0, which is absent.
+        while (rows.next() && rows.getBoolean(2)) {
           byte[] value = rows.getBytes(3);
-          Stored stored = value == null ? Stored.ABSENT : new Stored(version, Bytes.wrap(value));
-          CommitMark writtenBy = session.markOf(rows.getLong(4));
-          found.add(new Row(version, rows.getBoolean(2) ? stored : null, writtenBy));
+          Stored stored =
+              value == null
+                  ? Stored.ABSENT
+                  : new Stored(new Version(rows.getLong(1)), Bytes.wrap(value));
+          found.add(new Unconfirmed<>(stored, session.instance(), session.markOf(rows.getLong(4))));
         }
       }
-      return found;
     }
   }
 

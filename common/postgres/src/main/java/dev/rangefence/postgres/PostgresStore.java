@@ -7,7 +7,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
@@ -22,7 +21,6 @@ import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.WriteResult.Reason;
@@ -62,12 +60,6 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<Stored> read(Key key) {
     return lookUp(lanes -> lanes.reads, key);
-  }
-
-  @Override
-  public CompletableFuture<Together> readTogether(List<Key> keys) {
-    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
-    return lookUp(lanes -> lanes.readsTogether, keys);
   }
 
   @Override

@@ -74,7 +74,6 @@ class StandbyTest {
     for (Key key : List.of(Key.of(PUT), Key.of(DELETED))) {
       reads.add(reader.start(s -> s.read(key)));
       reads.add(reader.start(s -> s.versions(List.of(key))));
-      reads.add(reader.start(s -> s.readTogether(List.of(key))));
     }
     assertThat(writer.write(PUT, 2, "new")).as("a resend").isEqualTo(new WriteResult.Doubtful());
     for (CompletableFuture<?> read : reads) {

@@ -38,12 +38,6 @@ public interface Store extends AutoCloseable {
   }
 
   /**
-   * Like {@link #read} for 1 to 1,024 keys at one position, in the order given and all as of one
-   * instant.
-   */
-  CompletableFuture<Together> readTogether(List<Key> keys);
-
-  /**
    * Like {@link #read} for each key, in the order given, but leaves the values behind (L9). In a
    * call of up to 1,024 keys, those at one position are read as of one instant.
    */

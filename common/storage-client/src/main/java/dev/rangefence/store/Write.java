@@ -51,7 +51,15 @@ public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change>
   }
 
   private static void checkKeys(List<Key> keys) {
-    Together.checkKeys(keys, Limits.MAX_BATCH_KEYS);
+    if (keys.isEmpty() || keys.size() > Limits.MAX_BATCH_KEYS) {
+      throw new IllegalArgumentException(
+          "expected 1 to " + Limits.MAX_BATCH_KEYS + " keys, not " + keys.size());
+    }
+    for (Key key : keys) {
+      if (key.position() != keys.getFirst().position()) {
+        throw new IllegalArgumentException("the keys do not share one {tag}");
+      }
+    }
     if (keys.stream().distinct().count() < keys.size()) {
       throw new IllegalArgumentException("a write changes each key at most once");
     }

@@ -21,11 +21,6 @@ public class ForwardingStore implements Store {
   }
 
   @Override
-  public CompletableFuture<Together> readTogether(List<Key> keys) {
-    return real.readTogether(keys);
-  }
-
-  @Override
   public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
     return real.stamps(keys);
   }

@@ -7,7 +7,6 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.IntervalMap;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
@@ -208,12 +207,6 @@ public final class MemoryStorage implements Store.Opener {
       return query(() ->
           new StampedPage(
               MemoryStorage.this.list(prefix, after, limit), absences(prefix.position())));
-    }
-
-    @Override
-    public CompletableFuture<Together> readTogether(List<Key> keys) {
-      Together.checkKeys(keys, Limits.MAX_KEYS_PER_READ);
-      return query(() -> Together.of(keys, MemoryStorage.this::read, key -> peek(key).version()));
     }
 
     @Override

@@ -258,7 +258,7 @@ public abstract class StoreContract {
     assertThat(write(A, version(5, 1), null)).isEqualTo(fenced);
     assertThat(write(B, version(5, 2), Bytes.EMPTY)).isEqualTo(fenced);
     assertThat(write(version(5, 1), new Change(A, OPEN), new Change(C, OPEN))).isEqualTo(fenced);
-    assertThat(readTogether(A, B, C))
+    assertThat(readEach(A, B, C))
         .containsExactly(new Stored(version(5, 1), OPEN), Stored.ABSENT, Stored.ABSENT);
   }
 
@@ -271,7 +271,7 @@ public abstract class StoreContract {
     assertThat(write(version(5, 2), rename)).isEqualTo(APPLIED);
     cover(Interval.ALL, 6);
     assertThat(write(version(5, 2), rename)).isEqualTo(APPLIED);
-    assertThat(readTogether(C, A, B))
+    assertThat(readEach(C, A, B))
         .containsExactly(
             new Stored(version(5, 2), SHUT), Stored.ABSENT, new Stored(version(5, 2), OPEN));
   }
@@ -285,24 +285,19 @@ public abstract class StoreContract {
     assertThat(write(version(5, 1), late)).isEqualTo(new WriteResult.Fenced(new Token(5)));
     cover(Interval.ALL, 6);
     assertThat(write(version(5, 3), late)).isEqualTo(new WriteResult.Fenced(new Token(6)));
-    assertThat(readTogether(A, B, C))
+    assertThat(readEach(A, B, C))
         .containsExactly(Stored.ABSENT, new Stored(version(5, 2), SHUT), Stored.ABSENT);
   }
 
   @Test
-  void theLargestBatchSurvivesAndItsValuesAreReadAsFarAsTheyFit() {
+  void theLargestBatchSurvives() {
     int valueBytes = Limits.MAX_BATCH_BYTES / Limits.MAX_BATCH_KEYS - "{house}00000".length();
     Change[] changes = changes(0, Limits.MAX_BATCH_KEYS, Bytes.wrap(new byte[valueBytes]));
     cover(Interval.ALL, 5);
 
     assertThat(write(version(5, 1), changes)).isEqualTo(APPLIED);
-    Together together =
-        await(store -> store.readTogether(Arrays.stream(changes).map(Change::key).toList()));
-    int fit = Math.ceilDiv(Together.TARGET_BYTES, valueBytes);
-    assertThat(together.found())
-        .hasSize(fit)
+    assertThat(readEach(Arrays.stream(changes).map(Change::key).toArray(Key[]::new)))
         .containsOnly(new Stored(version(5, 1), changes[0].value()));
-    assertThat(together.rest()).hasSize(changes.length - fit).containsOnly(version(5, 1));
   }
 
   @Test
@@ -414,10 +409,8 @@ public abstract class StoreContract {
     return await(store -> store.write(new Write(version, List.of(changes))));
   }
 
-  private List<Stored> readTogether(Key... keys) {
-    Together together = await(store -> store.readTogether(List.of(keys)));
-    assertThat(together.rest()).isEmpty();
-    return together.found();
+  private List<Stored> readEach(Key... keys) {
+    return Arrays.stream(keys).map(key -> await(store -> store.read(key))).toList();
   }
 
   private KeyPage list(String prefix, @Nullable Key after, int limit) {

@@ -14,7 +14,6 @@ import dev.rangefence.storage.group.Group;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage;
@@ -150,8 +149,6 @@ final class DataLink implements Receiver.Shedding<StorageMessage> {
     return switch (answer instanceof FromLeader led ? led.reply() : answer) {
       case Found(Stored stored) -> stored.valueBytes();
       case Scanned(Page page) -> page.bytes();
-      case StorageMessage.FoundTogether(Together together) ->
-          together.found().stream().mapToLong(Stored::valueBytes).sum();
       case StorageMessage.Listed(StampedPage listed) ->
           listed.page().entries().stream().mapToLong(row -> row.key().length()).sum();
       default -> 0;

@@ -70,8 +70,6 @@ final class RequestCounts {
       case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
       case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Stamp> all) ->
           reads.increment(all.size());
-      case StorageMessage.ReadTogether read when reply instanceof StorageMessage.FoundTogether ->
-          reads.increment(read.keys().size());
       case StorageMessage.ListKeys _ when reply instanceof StorageMessage.Listed ->
           reads.increment();
       default -> {}

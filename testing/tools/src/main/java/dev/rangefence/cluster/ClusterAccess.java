@@ -90,15 +90,6 @@ public final class ClusterAccess implements AutoCloseable {
     return Optional.ofNullable(network.affiliation().id()).map(ClusterId::toString);
   }
 
-  public Security security() {
-    return security;
-  }
-
-  /** The addresses that this started from. */
-  public List<Address> nodes() {
-    return nodes;
-  }
-
   public synchronized AdminClient admin() {
     if (admin == null) {
       admin = new AdminClient(network, loop(), controllers());

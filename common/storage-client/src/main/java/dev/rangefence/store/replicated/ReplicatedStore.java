@@ -23,7 +23,6 @@ import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.Directory;
@@ -32,7 +31,6 @@ import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.replicated.StorageMessage.FoundTogether;
 import dev.rangefence.store.replicated.StorageMessage.HighestToken;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
@@ -40,7 +38,6 @@ import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
-import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -101,14 +98,6 @@ public final class ReplicatedStore implements Store {
     return router
         .send(request.key().position(), request)
         .thenApply(reply -> expect(Found.class, reply).stored());
-  }
-
-  @Override
-  public CompletableFuture<Together> readTogether(List<Key> keys) {
-    ReadTogether request = new ReadTogether(List.copyOf(keys));
-    return router
-        .send(keys.getFirst().position(), request)
-        .thenApply(reply -> expect(FoundTogether.class, reply).together());
   }
 
   @Override

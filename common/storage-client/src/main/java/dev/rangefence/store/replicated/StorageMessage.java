@@ -21,7 +21,6 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupMark;
@@ -103,13 +102,6 @@ public sealed interface StorageMessage {
   @Tag(5)
   record Install(Interval interval, Guard guard) implements Request {}
 
-  @Tag(6)
-  record ReadTogether(@AtMost(Limits.MAX_KEYS_PER_READ) List<Key> keys) implements Request {
-    public ReadTogether {
-      Together.checkKeys(keys, Limits.MAX_KEYS_PER_READ);
-    }
-  }
-
   @Tag(7)
   record ListKeys(Key prefix, @Nullable Key after, int limit, boolean stamped) implements Request {
     public ListKeys {
@@ -175,9 +167,6 @@ public sealed interface StorageMessage {
   /** It entered the log of a leader that was then deposed. */
   @Tag(10)
   record InDoubt() implements Reply {}
-
-  @Tag(11)
-  record FoundTogether(Together together) implements Reply {}
 
   @Tag(12)
   record Listed(StampedPage page) implements Reply {}

@@ -63,11 +63,6 @@ public final class NettyServer implements Server, AutoCloseable {
     return address;
   }
 
-  /** How many connections are open. */
-  public int connections() {
-    return connections.size();
-  }
-
   @Override
   public <M> void serve(
       Protocol<M> protocol, List<Loop> loops, Function<Link<M>, Receiver<M>> accept) {

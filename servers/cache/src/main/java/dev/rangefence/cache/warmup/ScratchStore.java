@@ -16,7 +16,6 @@ import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import java.util.List;
@@ -88,11 +87,6 @@ final class ScratchStore implements Store {
                     Objects.requireNonNull(each.getValue().value())))
             .toList();
     return later(new Page(found, null));
-  }
-
-  @Override
-  public CompletableFuture<Together> readTogether(List<Key> keys) {
-    return notRehearsed();
   }
 
   @Override

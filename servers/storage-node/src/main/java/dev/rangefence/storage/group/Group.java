@@ -42,7 +42,6 @@ import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
-import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
@@ -133,7 +132,6 @@ public final class Group {
           case Read read -> now.reads().read(read);
           case ReadVersions read -> now.reads().versions(read);
           case Scan scan -> now.reads().scan(scan);
-          case ReadTogether read -> now.reads().together(read);
           case ListKeys list -> now.reads().list(list);
           case ReadHighestToken read -> now.reads().highestToken(read);
           case ReadGuards read -> now.reads().guards(read);

@@ -11,10 +11,8 @@ import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
-import dev.rangefence.store.Together;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.replicated.StorageMessage.FoundTogether;
 import dev.rangefence.store.replicated.StorageMessage.HighestToken;
 import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
@@ -22,7 +20,6 @@ import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
-import dev.rangefence.store.replicated.StorageMessage.ReadTogether;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -102,14 +99,6 @@ final class QuorumReads {
 
   private Token guardOf(Key key) {
     return requireNonNull(term.tablets().at(key.position())).guardOrFloor(key.position());
-  }
-
-  CompletableFuture<Reply> together(ReadTogether read) {
-    return admit(
-        read.keys().stream().map(Key::position).toList(),
-        () ->
-            records ->
-                new FoundTogether(Together.of(read.keys(), records::read, records::version)));
   }
 
   CompletableFuture<Reply> list(ListKeys list) {

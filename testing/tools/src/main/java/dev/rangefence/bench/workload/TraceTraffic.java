@@ -27,6 +27,8 @@ public final class TraceTraffic implements Traffic {
   private final List<Integer> loadedBytes = new ArrayList<>();
   private final List<List<Event>> eventsByClient;
   private final double loopSeconds;
+
+  /** The load at which the trace was recorded. */
   private final double queriesPerSecond;
 
   /**
@@ -63,11 +65,6 @@ public final class TraceTraffic implements Traffic {
 
   public int clients() {
     return eventsByClient.size();
-  }
-
-  /** The load at which the trace was recorded. */
-  public double queriesPerSecond() {
-    return queriesPerSecond;
   }
 
   @Override
