@@ -49,8 +49,8 @@ The 32 cores had a load of 100 to 145 from other work, so they show a direction 
 | Without the gate | 6.7–9.9 ms | 23–30 ms |
 | With it | 8.1–26 ms | 32–67 ms |
 
-The gate does not wait for the leader's own sync, and does not hold reads. It gives up on controllers
-that are silent for 500 ms. Those cases rest on a live witness.
+The gate does not hold reads, and it gives up on controllers that are silent for 500 ms. Those cases rest on a live witness.
+At first it did not wait for the leader's own sync either, which [left some entries on two disks](checking-jraft.md#the-leaders-lease-and-the-gate-on-acknowledgements).
 
 ## A slow answer made replicas duel
 

@@ -53,7 +53,7 @@ public interface Replica<C, R> {
   LogPosition position();
 
   /**
-   * Completes once every other voter has acknowledged the entry at {@code position} to this leader,
+   * Completes once every voter, this leader included, has the entry at {@code position} on its disk,
    * which may be never. A replica watches one position at a time, and forgets an earlier call.
    */
   CompletableFuture<Void> onEveryVoter(LogPosition position);

@@ -35,6 +35,7 @@ final class Changes {
   private final Roster roster;
   private final Gossip gossip;
   private final LogAdapter log;
+  private final VoterProgress progress;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
   private volatile Membership membership = new Membership(List.of(), List.of());
@@ -45,12 +46,14 @@ final class Changes {
       Roster roster,
       Gossip gossip,
       LogAdapter log,
+      VoterProgress progress,
       Supplier<Optional<String>> followed) {
     this.node = node;
     this.loop = loop;
     this.roster = roster;
     this.gossip = gossip;
     this.log = log;
+    this.progress = progress;
     this.followed = followed;
   }
 
@@ -65,6 +68,7 @@ final class Changes {
 
   void refresh() {
     List<String> voters = votersOf(node);
+    progress.setVoters(voters);
     Stream<String> others =
         Stream.concat(Stream.ofNullable(learner).map(Member::name), log.storedMembers().stream())
             .filter(name -> !voters.contains(name))

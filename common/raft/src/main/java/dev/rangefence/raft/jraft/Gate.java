@@ -47,7 +47,7 @@ final class Gate {
   private final Vitals vitals;
   private final ElectionPacer pacer;
   private final ForkCheck forks;
-  private final FollowerProgress progress;
+  private final VoterProgress progress;
   private final ReadAhead readAhead;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
@@ -61,7 +61,7 @@ final class Gate {
       Vitals vitals,
       ElectionPacer pacer,
       ForkCheck forks,
-      FollowerProgress progress,
+      VoterProgress progress,
       ReadAhead readAhead,
       NodeContext context) {
     this.group = group;

@@ -40,15 +40,17 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
 
   private final SegmentLog log;
   private final Vitals vitals;
+  private final VoterProgress progress;
   private final List<LogEntry> configurations;
   private final NavigableMap<Long, LogEntry> recent = new TreeMap<>();
   private long recentBytes;
   private volatile @Nullable LogEntry lastRead;
   private volatile List<String> storedMembers = List.of();
 
-  LogAdapter(SegmentLog log, Vitals vitals) throws IOException {
+  LogAdapter(SegmentLog log, Vitals vitals, VoterProgress progress) throws IOException {
     this.log = log;
     this.vitals = vitals;
+    this.progress = progress;
     this.configurations = log.controlRecords().stream().map(LogAdapter::toEntry).toList();
     configurations.forEach(this::noteMembers);
   }
@@ -136,6 +138,7 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
     }
     remember(entries);
     entries.forEach(this::noteMembers);
+    progress.storedHere(log.last());
     return entries.size();
   }
 

@@ -38,7 +38,7 @@ final class Run<C, R> {
   final Gate gate;
   final Admission admission;
   final Changes changes;
-  final FollowerProgress progress;
+  final VoterProgress progress;
 
   private final Group<C, R> group;
   private final NodeContext context;
@@ -80,7 +80,8 @@ final class Run<C, R> {
             snapshotIndex,
             context.workers());
 
-    logStorage = new LogAdapter(log, vitals);
+    progress = new VoterProgress(context.self().name());
+    logStorage = new LogAdapter(log, vitals, progress);
     snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
 
     node = Library.newNode(context.self().name());
@@ -106,8 +107,7 @@ final class Run<C, R> {
             shelf,
             () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()),
             term -> onFork(term, rebuilt));
-    changes = new Changes(node, context.loop(), roster, gossip, logStorage, driver::followed);
-    progress = new FollowerProgress(context.self().name(), changes::membership);
+    changes = new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
     gate =
         new Gate(
             group.name(),

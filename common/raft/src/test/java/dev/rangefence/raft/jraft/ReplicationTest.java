@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,27 @@ class ReplicationTest {
       assertThat(follower.submit("astray", 0).join())
           .isEqualTo(new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
       assertThat(follower.replica.leader()).contains(leader.member);
+    }
+  }
+
+  @Test
+  void anEntryIsOnEveryVoterOnlyOnceTheLastOneHasIt() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.cutOff.add(group.others(group.leader()).getFirst().name);
+      group.write(1, 0);
+      assertThat(group.leader().replica.onEveryVoter(group.leader().replica.position()))
+          .failsWithin(Duration.ofMillis(100));
+
+      group.cutOff.clear();
+      group.await(
+          "the last voter",
+          () ->
+              group
+                  .leader()
+                  .on(it -> it.onEveryVoter(it.position()))
+                  .thenApply(_ -> true)
+                  .completeOnTimeout(false, 1, TimeUnit.SECONDS)
+                  .join());
     }
   }
 

@@ -76,6 +76,22 @@ final class RocksEngineTest {
   }
 
   @Test
+  void aViewOfMemoryGivesNoOlderRowAndNoAbsenceForOneThatIsOnlyOnDisk() throws IOException {
+    write(1);
+    checkpoint();
+    assertThat(engine.get(COUNT)).endsWith(1); // This brings the older row into the cache.
+    write(2);
+    checkpoint();
+
+    try (Engine.View view = engine.memoryView()) {
+      assertThatThrownBy(() -> view.get(COUNT)).isInstanceOf(NotInMemoryException.class);
+      assertThatThrownBy(() -> view.get(key(2))).isInstanceOf(NotInMemoryException.class);
+      assertThat(engine.get(COUNT)).endsWith(2);
+      assertThat(view.get(COUNT)).endsWith(2);
+    }
+  }
+
+  @Test
   void aDamagedValueIsAnErrorAndNeverAnAnswer() throws IOException {
     write(1);
     engine.close();

@@ -1,0 +1,71 @@
+package dev.rangefence.raft.jraft;
+
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.google.protobuf.Message;
+import dev.rangefence.raft.LogPosition;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * How far a leader's log is on each voter's disk (G11). That includes the leader's own, which JRaft
+ * does not wait for once enough followers have an entry. Any thread may call, since a trip to
+ * another and back would delay every write.
+ */
+final class VoterProgress {
+  private final String self;
+
+  /** The last index that each has stored, and in which term of this leader. */
+  private final Map<String, LogPosition> stored = new HashMap<>();
+
+  private List<String> voters = List.of();
+  private LogPosition watched = LogPosition.START;
+  private CompletableFuture<Void> reached = CompletableFuture.completedFuture(null);
+
+  VoterProgress(String self) {
+    this.self = self;
+  }
+
+  /** By name, since a voter counts even while its address is unknown. */
+  synchronized void setVoters(List<String> names) {
+    voters = names;
+    check();
+  }
+
+  synchronized void watch(LogPosition position, CompletableFuture<Void> onEveryVoter) {
+    watched = position;
+    reached = onEveryVoter;
+    check();
+  }
+
+  void storedHere(LogPosition last) {
+    note(self, last);
+  }
+
+  void answered(String follower, Message request, Message response) {
+    if (request instanceof AppendEntriesRequest append
+        && response instanceof AppendEntriesResponse answer
+        && answer.getSuccess()) {
+      long index = append.getPrevLogIndex() + append.getEntriesCount();
+      note(follower, new LogPosition(append.getTerm(), index));
+    }
+  }
+
+  private synchronized void note(String voter, LogPosition position) {
+    stored.merge(voter, position, LogPosition::max);
+    check();
+  }
+
+  private void check() {
+    if (!reached.isDone() && !voters.isEmpty() && voters.stream().allMatch(this::hasWatched)) {
+      reached.complete(null);
+    }
+  }
+
+  private boolean hasWatched(String voter) {
+    LogPosition has = stored.getOrDefault(voter, LogPosition.START);
+    return has.term() >= watched.term() && has.index() >= watched.index();
+  }
+}
