@@ -70,8 +70,13 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
       LOG.log(
           why.kind() == Closure.Kind.REJECTED ? Level.WARNING : Level.DEBUG,
           () -> "closing the link with " + channel.remoteAddress() + ": " + said.reason());
-      FrameWriter.sendControl(channel, new Control.Goodbye(said));
-      end(said);
+      closure = said; // First, since a write that fails comes straight back to exceptionCaught.
+      try {
+        FrameWriter.sendControl(channel, new Control.Goodbye(said));
+      } finally {
+        onEnd(said);
+        channel.close();
+      }
     }
   }
 

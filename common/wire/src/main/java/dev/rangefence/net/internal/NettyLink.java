@@ -122,7 +122,13 @@ class NettyLink<M> extends FramedHandler implements Link<M> {
     if (isOver()) {
       return;
     }
-    writer.append(call, protocol.codec(), message, protocol.maxFrameBytes());
+    try {
+      writer.append(call, protocol.codec(), message, protocol.maxFrameBytes());
+    } catch (OutOfMemoryError e) {
+      // The error may end only the link that is being read, and this one would go on with a gap.
+      end(Closure.lost("no memory was left for a message"));
+      throw e;
+    }
     if (peer != null && writer.batchedBytes() >= EAGER_FLUSH_BYTES) {
       writer.flush();
     } else if (peer != null && !flushQueued) {
