@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 
 /** Checks that a database can keep the promises, and creates or migrates the schema. */
 final class Schema {
@@ -28,7 +29,7 @@ final class Schema {
         when bool_or(relpersistence <> 'p')
           then 'a table in schema rangefence is unlogged, so a crash would empty it'
         when bool_or(relname <> 'meta' and not exists (select from pg_trigger
-            where tgrelid = c.oid and tgname = 'refuse_bypass' and tgenabled <> 'D'))
+            where tgrelid = c.oid and tgname = 'refuse_bypass' and tgenabled in ('A', 'O')))
           then 'a refuse_bypass trigger is off or missing, so a write could bypass the cache.'
             || ' Enable it, or let the restore finish'
         end
@@ -44,6 +45,10 @@ final class Schema {
       List.of("guards.sql", "history.sql", "listing.sql");
 
   private static final int OLDEST_SERVER = 14;
+
+  /** By major version. Earlier releases skip the standby until their checkpointer has started. */
+  private static final Map<Integer, Integer> OLDEST_WITH_STANDBY =
+      Map.of(14, 18, 15, 13, 16, 9, 17, 5);
 
   /** Any fixed number: it makes nodes that start together create or migrate the tables once. */
   private static final long CREATION_LOCK = 0x52464e43_00000000L;
@@ -130,9 +135,13 @@ final class Schema {
   }
 
   private static void checkServer(Connection connection) throws SQLException {
+    int major = connection.getMetaData().getDatabaseMajorVersion();
+    require(major >= OLDEST_SERVER, "it is older than version " + OLDEST_SERVER);
     require(
-        connection.getMetaData().getDatabaseMajorVersion() >= OLDEST_SERVER,
-        "it is older than version " + OLDEST_SERVER);
+        alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion())
+            || first(connection, "show synchronous_standby_names").isEmpty(),
+        "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
+            .formatted(major, OLDEST_WITH_STANDBY.get(major)));
     require(
         first(connection, "select pg_is_in_recovery()").equals("f"),
         "it is a standby, whose reads may be stale; name the primary");
@@ -141,6 +150,10 @@ final class Schema {
           !first(connection, "show " + setting).equals("off"),
           setting + " is off, so a crash could lose acknowledged writes");
     }
+  }
+
+  static boolean alwaysAwaitsStandby(int major, int minor) {
+    return minor >= OLDEST_WITH_STANDBY.getOrDefault(major, 0);
   }
 
   /** Returns their format, which this release can read or migrate. */

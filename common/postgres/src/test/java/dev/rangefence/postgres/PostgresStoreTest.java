@@ -291,6 +291,13 @@ class PostgresStoreTest extends StoreContract {
   }
 
   @Test
+  void aTriggerThatFiresOnlyForReplicationCountsAsOff() {
+    sql("alter table rangefence.objects enable replica trigger refuse_bypass");
+    sql("delete from rangefence.objects");
+    assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("trigger is off");
+  }
+
+  @Test
   void anotherClustersOrAnUnknownFormatsTablesAreRefused() {
     assertThatThrownBy(() -> connect("beta")).hasMessageContaining("belong to cluster 'alpha'");
     sql("update rangefence.meta set format = 3");

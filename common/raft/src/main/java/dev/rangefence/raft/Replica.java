@@ -53,8 +53,9 @@ public interface Replica<C, R> {
   LogPosition position();
 
   /**
-   * Completes once every voter, this leader included, has the entry at {@code position} on its disk,
-   * which may be never. A replica watches one position at a time, and forgets an earlier call.
+   * Completes once every voter, this leader included, has the entry at {@code position} on its
+   * disk, which may be never. A replica watches one position at a time, and forgets an earlier
+   * call.
    */
   CompletableFuture<Void> onEveryVoter(LogPosition position);
 

@@ -107,7 +107,8 @@ final class Run<C, R> {
             shelf,
             () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()),
             term -> onFork(term, rebuilt));
-    changes = new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
+    changes =
+        new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
     gate =
         new Gate(
             group.name(),
