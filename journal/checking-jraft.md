@@ -46,8 +46,29 @@ otherwise. The last column is where our code deals with it.
 | It takes over SIGUSR2, which the JVM uses to sample threads. | Profiling writes dump files | `NoSignals` |
 | Its timer wheels tick every millisecond. | CPU and wake-ups when idle | `TimerFactory` |
 
+## The leader's lease and the gate on acknowledgements
+
+These came later, and were read against the same release by someone who had not written them.
+
+| Assumption | Where we looked | Result |
+|---|---|---|
+| A leader that has applied an entry has it on its own disk (G11) | `BallotBox.commitAt`, `NodeImpl.LeaderStableClosure` | **Wrong**, as the first table already said: two followers commit without it. While a leader's disk lagged, the gate passed entries that were on two disks, and did not ask the controllers. `VoterProgress` now hears from `LogAdapter` too. Tested. |
+| The members that a replica shows are all its voters | Our `Changes.refresh` | **Wrong.** It leaves out a voter whose address is unknown, so the gate did not wait for that one. The gate now goes by names. |
+| A successful answer to an append means that the entries are on the follower's disk | `NodeImpl.handleAppendEntriesRequest`, `Replicator.sendEmptyEntries` | An append with no entries is answered from memory. It holds all the same, since such an append names only what was acknowledged already, or what is older than the replicator. The gate watches newer entries. |
+| A follower that acknowledges has voted in no later term (G14) | `FollowerStableClosure.run` | Holds: it compares terms again after the write. A heartbeat's term is checked under the node's lock. |
+| No candidate wins without a vote that passes `Gate` | `NodeImpl.electSelf`, `handleTimeoutNowRequest`, `handleRequestVoteResponse` | Holds, for a hand-over too, which skips only the pre-vote. The exception is a sole voter, which has no predecessor with a lease. |
+| `handleReadIndexRequest` may be called directly | `NodeImpl.readLeader` | Holds. It does not wait for the apply, and our barrier does not need that. It asks all voters, since `maxReadIndexLag` is off. |
+| An append's bytes stay as they are until it is sent | `Replicator.sendEntries` | Only until its callback runs, even with a timeout: the buffer is then reused, and entries carry no checksum on the wire. It holds because `CallLink` drops a waiting request before it fails it, and encodes a sent one at once. **A transport that encoded later would corrupt logs.** |
+| A checkpoint never overlaps a restore or a close | `SnapshotExecutorImpl.doSnapshot`, `registerDownloadingSnapshot`, `join` | Holds. `RocksEngine.checkpoint` takes no lock, and rests on this. |
+| A snapshot that is reported as failed changes nothing | `SnapshotExecutorImpl.onSnapshotSaveDone` | Holds for any code but `EIO`. |
+| Changing a peer's priority leaves it the same voter | `PeerId.equals` | Holds. |
+
 ## Left as they are
 
+- `electSelf` raises its term, and stores it only after letting go of its lock. An append of that term can be acknowledged in between.
+  A crash there forgets the term, which G9 allows of any disk.
+- An install that is sent again while its first copy is being loaded throws in `SnapshotExecutorImpl.installSnapshot`. The replica then opens
+  its files again, and has the snapshot.
 - A follower with a diverged log is walked back one entry a round trip. A leader has at most 4,096 entries pending.
 - During a change of members, ReadIndex counts only the new voters, and a node whose new configuration has one voter trusts its
   whole log. We change one voter at a time, so every old majority overlaps every new one, and both are safe while the leader is
