@@ -41,6 +41,14 @@ public interface StateMachine<C, R> {
     return true;
   }
 
+  /**
+   * How much log may arrive while a snapshot of a small state is written. Beyond that, commands are
+   * refused as {@code BUSY} until it is done.
+   */
+  default long logBytesPerSnapshot() {
+    return 2 << 20;
+  }
+
   /** Forgets all state in memory, and starts from what {@code folder}, its own, holds. */
   void open(Path folder) throws IOException;
 

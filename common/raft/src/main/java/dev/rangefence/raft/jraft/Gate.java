@@ -132,6 +132,11 @@ final class Gate {
         pacer.heardFrom(from);
         vitals.catchUp.onLeaderCommitted(append.getCommittedIndex());
       }
+      if (append.getData().size() > 0 && vitals.logLimit.isReached()) {
+        response.finish(new Declined("the replica must cut its log first"));
+        return response.reply;
+      }
+      vitals.logLimit.take(append.getData().size());
       AppendEntriesRequest news = Appends.beyond(forks.snapshotEnd().index(), append);
       response.handle(done -> node.handleAppendEntriesRequest(news, done));
     } else {

@@ -90,6 +90,7 @@ final class LeaderTerm<C, R> {
   private final Barriers barriers;
   private final BooleanSupplier sameTerm;
   private final LeaderLease lease;
+  private final LogLimit logLimit;
   private final Set<Submission> pending = new LinkedHashSet<>();
   private long pendingBytes;
   private long changes;
@@ -100,6 +101,7 @@ final class LeaderTerm<C, R> {
     this.node = node;
     this.machine = machine;
     this.loop = loop;
+    this.logLimit = vitals.logLimit;
     this.sameTerm = () -> leading() && vitals.term() == leadingTerm;
     this.lease = new LeaderLease(loop.clock(), this::barrier);
     this.barriers = new Barriers(node, loop, peerLoop, sameTerm, lease);
@@ -116,12 +118,13 @@ final class LeaderTerm<C, R> {
   }
 
   CompletableFuture<Outcome<R>> submit(C command) {
-    if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES) {
+    if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES || logLimit.isReached()) {
       return later(loop, new Outcome.Refused<>(Reason.BUSY));
     }
     ByteBuffer data = Commands.encode(machine, command);
     Invariant.check(data.remaining() <= Limits.MAX_FRAME_BYTES, "a command fits in one append");
     Submission submission = new Submission(command, data.remaining());
+    logLimit.take(submission.bytes);
     pending.add(submission);
     pendingBytes += submission.bytes;
     node.apply(new Task(data, submission, leadingTerm));

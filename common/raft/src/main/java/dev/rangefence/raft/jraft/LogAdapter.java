@@ -16,6 +16,7 @@ import dev.rangefence.raft.log.LogRecord;
 import dev.rangefence.raft.log.SegmentLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -133,9 +134,14 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
 
   @Override
   public int appendEntries(List<LogEntry> entries) {
-    if (!attempt(() -> log.append(entries.stream().map(LogAdapter::toRecord).toList()))) {
+    List<LogRecord> batch = new ArrayList<>(entries.size());
+    for (LogEntry entry : entries) {
+      batch.add(toRecord(entry));
+    }
+    if (!attempt(() -> log.append(batch))) {
       return 0;
     }
+    vitals.logLimit.take(SegmentLog.overheadBytes(batch));
     remember(entries);
     entries.forEach(this::noteMembers);
     progress.storedHere(log.last());

@@ -108,6 +108,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     return logBytes.get();
   }
 
+  boolean isApplying() {
+    return applying.exceeds(Duration.ZERO);
+  }
+
   void cutLogAtNextSnapshot(boolean cut) {
     cutsLog = cut;
   }

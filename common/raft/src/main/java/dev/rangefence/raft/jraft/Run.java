@@ -121,7 +121,7 @@ final class Run<C, R> {
             progress,
             new ReadAhead(logStorage, context.loop(), context.workers()),
             context);
-    snapshots = new SnapshotPolicy(group.name(), node, shelf, driver, context);
+    snapshots = new SnapshotPolicy(group, node, shelf, log, driver, vitals.logLimit);
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);

@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.error.RaftError;
+import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.lang.System.Logger;
@@ -41,6 +42,12 @@ final class SnapshotPolicy {
   private final Shelf shelf;
   private final MachineDriver<?, ?> driver;
   private final NodeContext context;
+  private final SegmentLog log;
+  private final LogLimit limit;
+  private final long slackBytes;
+  private long takenBytesAtCut;
+  private long allowedBytes;
+  private boolean failing;
   private long logBytesAtSnapshot;
   private long logBytesAtCut;
   private long weighedNanos;
@@ -49,24 +56,33 @@ final class SnapshotPolicy {
   private boolean busy;
 
   SnapshotPolicy(
-      String group, Node node, Shelf shelf, MachineDriver<?, ?> driver, NodeContext context) {
-    this.group = group;
+      Group<?, ?> group, Node node, Shelf shelf, SegmentLog log, MachineDriver<?, ?> driver, LogLimit limit) {
+    this.group = group.name();
+    this.slackBytes = group.machine().logBytesPerSnapshot();
+    this.log = log;
+    this.limit = limit;
     this.node = node;
     this.shelf = shelf;
     this.driver = driver;
-    this.context = context;
+    this.context = group.context();
     this.weighedNanos = context.loop().clock().nanos();
   }
 
   void tick() {
     long total = driver.logBytes();
-    if (busy || total == logBytesAtSnapshot || context.disk().brimful()) {
+    long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
+    boolean overdue = setLimit(stateBytes);
+    if (busy || context.disk().brimful()) {
       return;
     }
-    long stateBytes = shelf.latest().map(Manifest::bytes).orElse(0L);
+    // A cut now would free nothing. It is made all the same if the machine has nothing to apply,
+    // since the entries that wait may need others behind them before they can commit.
+    if (total == logBytesAtSnapshot && (!overdue || driver.isApplying())) {
+      return;
+    }
     long replayBytes =
         Math.max(context.settings().replayBytes(), stateBytes / STATE_BYTES_PER_REPLAYED_BYTE);
-    if (total - logBytesAtCut >= cutAfterBytes(stateBytes)) {
+    if (overdue || total - logBytesAtCut >= cutAfterBytes(stateBytes)) {
       take(true);
     } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
       take(false);
@@ -75,6 +91,22 @@ final class SnapshotPolicy {
     } else if (isWeighingDue(WEIGHING_PAUSE)) {
       takeIfItFrees(replayBytes);
     }
+  }
+
+  /**
+   * Says whether the log has outgrown its cut by all that it may. There is no limit while no cut is
+   * to be had, since only more entries can make room on a full disk.
+   */
+  private boolean setLimit(long stateBytes) {
+    long slack = slackBytes + LOG_BYTES_PER_SMALL_STATE_BYTE * stateBytes;
+    // It falls only with a cut, or the end of a peer's copy would stop all writes.
+    allowedBytes = Math.max(allowedBytes, (long) cutAfterBytes(stateBytes) + slack);
+    if (failing || context.disk().brimful()) {
+      limit.set(Long.MAX_VALUE);
+    } else {
+      limit.set(log.overflowBytes() > slackBytes ? 0 : takenBytesAtCut + allowedBytes);
+    }
+    return limit.isReached() && limit.takenBytes() - takenBytesAtCut >= allowedBytes;
   }
 
   private boolean isWeighingDue(Duration pause) {
@@ -117,16 +149,20 @@ final class SnapshotPolicy {
 
   private void take(boolean cut) {
     long total = driver.logBytes();
+    long taken = limit.takenBytes();
     busy = true;
     driver.cutLogAtNextSnapshot(cut);
-    node.snapshot(status -> context.loop().execute(() -> finished(status, total)));
+    node.snapshot(status -> context.loop().execute(() -> finished(status, total, taken)));
   }
 
-  private void finished(Status status, long total) {
+  private void finished(Status status, long total, long taken) {
     if (status.isOk()) {
       logBytesAtCut = total;
+      takenBytesAtCut = taken;
+      allowedBytes = 0;
     }
-    if (status.isOk() || status.getRaftError() == STORED_WITHOUT_A_CUT) {
+    failing = !status.isOk() && status.getRaftError() != STORED_WITHOUT_A_CUT;
+    if (!failing) {
       logBytesAtSnapshot = total;
       // Replicas drift apart, so that a majority is seldom busy with one at the same time.
       stretch = context.loop().random().nextDouble(0.75, 1.25);

@@ -8,6 +8,7 @@ final class Vitals {
   final Stopwatch writing = new Stopwatch();
   final Stopwatch applying = new Stopwatch();
 
+  final LogLimit logLimit = new LogLimit();
   final FirstCatchUp catchUp;
 
   private final VoteFile votes;
@@ -26,7 +27,7 @@ final class Vitals {
    * so would go on renewing leases that it cannot end.
    */
   boolean responsive() {
-    return !writing.exceeds(stallLimit) && !applying.exceeds(stallLimit) && voteIsDurable();
+    return !writing.exceeds(stallLimit) && !applying.exceeds(stallLimit) && !logLimit.isReachedFor(stallLimit) && voteIsDurable();
   }
 
   boolean voteIsDurable() {

@@ -32,7 +32,11 @@ record Framing(long salt) {
   }
 
   static int sizeOf(List<LogRecord> batch) {
-    return roundUp(batch.stream().mapToInt(Framing::sizeOf).sum());
+    int bytes = 0;
+    for (LogRecord record : batch) {
+      bytes += sizeOf(record);
+    }
+    return roundUp(bytes);
   }
 
   /** The size that a record with this header claims to have, before anything is checked. */

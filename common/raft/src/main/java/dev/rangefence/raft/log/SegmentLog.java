@@ -39,6 +39,8 @@ public final class SegmentLog implements Closeable {
   /** How many full files from before the snapshot are read on opening, for peers that lag. */
   private static final int SEGMENTS_BEFORE_SNAPSHOT = 8;
 
+  private record Overflow(CompletableFuture<Path> next, long bytes) {}
+
   private final Path folder;
   private final int segmentBytes;
   private final Recycler recycler;
@@ -50,6 +52,7 @@ public final class SegmentLog implements Closeable {
   private int nextBytes;
   private long lastNumber;
   private long firstNeeded;
+  private volatile @Nullable Overflow overflow;
 
   /**
    * Reads and checks the log from somewhat before {@code snapshotIndex}. What is older is dropped
@@ -170,6 +173,22 @@ public final class SegmentLog implements Closeable {
     if (next == null && segment.end() > activeBytes / 2) {
       prepareNext();
     }
+    overflow = next == null ? null : new Overflow(next, segment.end() - activeBytes);
+  }
+
+  /** What {@code batch} takes on the disk beyond its records' data. */
+  public static int overheadBytes(List<LogRecord> batch) {
+    int bytes = Framing.sizeOf(batch);
+    for (LogRecord record : batch) {
+      bytes -= record.data().remaining();
+    }
+    return bytes;
+  }
+
+  /** How far the last file has outgrown its size, while the next is not ready. Any thread. */
+  public long overflowBytes() {
+    Overflow now = overflow;
+    return now == null || now.next().isDone() ? 0 : now.bytes();
   }
 
   /** Drops the entries after {@code index}. This becomes durable with the next append. */
@@ -259,7 +278,8 @@ public final class SegmentLog implements Closeable {
   }
 
   private void prepareNext() throws IOException {
-    long neededBytes = segments.stream().skip(unneededSegments()).mapToLong(Segment::end).sum();
+    Place first = directory.find(Math.min(firstNeeded, lastIndex()));
+    long neededBytes = segments.stream().skip(unneededSegments()).mapToLong(Segment::end).sum() - (first == null ? 0 : first.offset());
     nextBytes =
         Math.clamp(
             neededBytes / NEEDED_BYTES_PER_SEGMENT_BYTE,

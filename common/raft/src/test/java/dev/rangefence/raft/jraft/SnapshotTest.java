@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import java.io.File;
 import java.io.IOException;
@@ -13,7 +14,10 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -249,17 +253,43 @@ class SnapshotTest {
   @Test
   void aSmallStateKeepsAShortLog() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
-      while (group.acknowledged.size() < 400) {
-        int before = group.acknowledged.size();
-        group.write(30, 100_000);
-        group.await(
-            "a snapshot within 3 MB",
-            () -> group.nodes.stream().allMatch(node -> lastSnapshot(node) > before));
-      }
+      group.write(400, 100_000);
       for (TestNode node : group.nodes) {
         File[] log = node.file("data/log").toFile().listFiles();
         assertThat(Stream.of(log).mapToLong(File::length).sum()).isLessThan(30_000_000);
       }
+    }
+  }
+
+  @Test
+  void aLogStopsGrowingWhileItsSnapshotIsLate() throws IOException {
+    CompletableFuture<Void> due = new CompletableFuture<>();
+    Supplier<Diary> late =
+        () ->
+            new Diary() {
+              @Override
+              public SnapshotWriter snapshot() {
+                SnapshotWriter writer = super.snapshot();
+                return folder -> {
+                  due.join();
+                  writer.writeTo(folder);
+                };
+              }
+            };
+    RaftSettings patient = RaftSettings.defaults().withStallLimit(TestGroup.PATIENCE);
+    try (TestGroup group = new TestGroup(root, 1, patient, late)) {
+      TestNode node = group.leader();
+      try {
+        long applied = IntStream.range(0, 100)
+            .mapToObj(i -> node.submit("offer " + i, 100_000).join())
+            .filter(Outcome.Applied.class::isInstance)
+            .count();
+        assertThat(applied).isLessThan(45);
+      } finally {
+        due.complete(null);
+      }
+      group.write(3, 100_000);
+      group.awaitAgreement();
     }
   }
 
