@@ -118,7 +118,9 @@ final class LeaderTerm<C, R> {
   }
 
   CompletableFuture<Outcome<R>> submit(C command) {
-    if (pending.size() >= MAX_PENDING || pendingBytes >= MAX_PENDING_BYTES || logLimit.isReached()) {
+    if (pending.size() >= MAX_PENDING
+        || pendingBytes >= MAX_PENDING_BYTES
+        || logLimit.isReached()) {
       return later(loop, new Outcome.Refused<>(Reason.BUSY));
     }
     ByteBuffer data = Commands.encode(machine, command);

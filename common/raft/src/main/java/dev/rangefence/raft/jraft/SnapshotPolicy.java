@@ -56,7 +56,12 @@ final class SnapshotPolicy {
   private boolean busy;
 
   SnapshotPolicy(
-      Group<?, ?> group, Node node, Shelf shelf, SegmentLog log, MachineDriver<?, ?> driver, LogLimit limit) {
+      Group<?, ?> group,
+      Node node,
+      Shelf shelf,
+      SegmentLog log,
+      MachineDriver<?, ?> driver,
+      LogLimit limit) {
     this.group = group.name();
     this.slackBytes = group.machine().logBytesPerSnapshot();
     this.log = log;

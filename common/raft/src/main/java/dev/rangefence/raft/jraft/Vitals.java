@@ -27,7 +27,10 @@ final class Vitals {
    * so would go on renewing leases that it cannot end.
    */
   boolean responsive() {
-    return !writing.exceeds(stallLimit) && !applying.exceeds(stallLimit) && !logLimit.isReachedFor(stallLimit) && voteIsDurable();
+    return !writing.exceeds(stallLimit)
+        && !applying.exceeds(stallLimit)
+        && !logLimit.isReachedFor(stallLimit)
+        && voteIsDurable();
   }
 
   boolean voteIsDurable() {

@@ -279,7 +279,9 @@ public final class SegmentLog implements Closeable {
 
   private void prepareNext() throws IOException {
     Place first = directory.find(Math.min(firstNeeded, lastIndex()));
-    long neededBytes = segments.stream().skip(unneededSegments()).mapToLong(Segment::end).sum() - (first == null ? 0 : first.offset());
+    long neededBytes =
+        segments.stream().skip(unneededSegments()).mapToLong(Segment::end).sum()
+            - (first == null ? 0 : first.offset());
     nextBytes =
         Math.clamp(
             neededBytes / NEEDED_BYTES_PER_SEGMENT_BYTE,

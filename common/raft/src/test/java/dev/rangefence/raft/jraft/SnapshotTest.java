@@ -280,10 +280,11 @@ class SnapshotTest {
     try (TestGroup group = new TestGroup(root, 1, patient, late)) {
       TestNode node = group.leader();
       try {
-        long applied = IntStream.range(0, 100)
-            .mapToObj(i -> node.submit("offer " + i, 100_000).join())
-            .filter(Outcome.Applied.class::isInstance)
-            .count();
+        long applied =
+            IntStream.range(0, 100)
+                .mapToObj(i -> node.submit("offer " + i, 100_000).join())
+                .filter(Outcome.Applied.class::isInstance)
+                .count();
         assertThat(applied).isLessThan(45);
       } finally {
         due.complete(null);

@@ -10,28 +10,55 @@ import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The changes to rows that some log entries make, which reach the engine as one atomic write. */
+/**
+ * The changes to rows that log entries make, which reach the engine as one atomic write at each
+ * {@link #commit}. A record that changes several times in between is written once.
+ *
+ * <p>Nothing else changes the engine, so the heads that were last used are kept, and a busy key's
+ * write needs no lookup.
+ */
 final class Edits {
-  private final Engine engine;
-  private final Heads stored;
-  private final List<Engine.Edit> edits = new ArrayList<>();
-  private final Map<Key, Optional<Head>> heads = new HashMap<>();
-  private final Map<Key, Bytes> values = new HashMap<>();
+  private static final int MAX_HEADS = 16_384;
+  private static final int MAX_HEAD_KEY_BYTES = 2 << 20;
 
-  Edits(Engine engine, Heads stored) {
-    this.stored = stored;
+  /**
+   * @param stored what the engine has for the record, or will have after the edits so far
+   */
+  private record Pending(@Nullable Head stored, @Nullable Head head, @Nullable Bytes value) {}
+
+  private final Engine engine;
+  private final List<Engine.Edit> edits = new ArrayList<>();
+  private final Map<Key, Pending> pending = new LinkedHashMap<>();
+  private final Map<Key, Optional<Head>> heads = new LinkedHashMap<>(16, 0.75f, true);
+  private long headKeyBytes;
+  private boolean deletesRange;
+
+  Edits(Engine engine) {
     this.engine = engine;
   }
 
   /** Sees these edits' own changes to single records. */
   @Nullable Head head(Key key) {
-    return heads.computeIfAbsent(key, stored::take).orElse(null);
+    return heads.computeIfAbsent(key, this::read).orElse(null);
+  }
+
+  /** Has a head ready for a change that may never come. Call it only while no edits are open. */
+  void lookUpEarly(Key key) {
+    head(key);
+    forgetOldHeads();
+  }
+
+  private Optional<Head> read(Key key) {
+    Head head = Head.decodeOrNull(engine.get(Rows.row(Rows.HEAD, key)));
+    headKeyBytes += key.length();
+    return Optional.ofNullable(head);
   }
 
   /** Whether the record is just what {@code change} makes it. Only then is its value read. */
@@ -45,39 +72,35 @@ final class Edits {
     if (value == null || head.isTombstone()) {
       return value == null && head.isTombstone();
     }
-    Bytes pending = values.get(change.key());
-    return pending == null
+    Pending latest = pending.get(change.key());
+    return latest == null
         ? Arrays.equals(Raw.array(value), engine.get(Rows.row(Rows.VALUE, change.key())))
-        : pending.equals(value);
+        : value.equals(latest.value());
   }
 
   /** Replaces a record, and returns by how many bytes that grows its tablet. */
   long put(Key key, Version version, @Nullable Bytes value) {
-    Head old = head(key);
     Head head = new Head(version, value == null ? -1 : value.length());
-    heads.put(key, Optional.of(head));
-    put(Rows.row(Rows.HEAD, key), head.encode());
-    if (value == null) {
-      put(Rows.row(Rows.TOMBSTONE, key), head.encode());
-    } else {
-      values.put(key, value);
-      put(Rows.row(Rows.VALUE, key), Raw.array(value));
-    }
-    if (old != null && old.isTombstone() != head.isTombstone()) {
-      delete(Rows.row(old.isTombstone() ? Rows.TOMBSTONE : Rows.VALUE, key));
-    }
+    Head old = replace(key, head, value);
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
 
-  /** The caller has looked at its {@link #head}. */
   void forgetTombstone(Key key) {
-    heads.put(key, Optional.empty());
-    delete(Rows.row(Rows.HEAD, key));
-    delete(Rows.row(Rows.TOMBSTONE, key));
+    replace(key, null, null);
   }
 
+  private @Nullable Head replace(Key key, @Nullable Head head, @Nullable Bytes value) {
+    Head old = head(key);
+    Pending earlier = pending.get(key);
+    pending.put(key, new Pending(earlier == null ? old : earlier.stored(), head, value));
+    heads.put(key, Optional.ofNullable(head));
+    return old;
+  }
+
+  /** No record in {@code interval} may be looked at before the next commit. */
   void deleteRecords(Interval interval) {
-    stored.clear();
+    addPending();
+    deletesRange = true;
     for (byte kind : new byte[] {Rows.HEAD, Rows.VALUE, Rows.TOMBSTONE}) {
       edits.add(new Engine.DeleteRange(Rows.start(kind, interval), Rows.end(kind, interval)));
     }
@@ -92,6 +115,46 @@ final class Edits {
   }
 
   void commit() {
-    engine.write(edits);
+    addPending();
+    engine.write(List.copyOf(edits));
+    edits.clear();
+    forgetOldHeads();
+    deletesRange = false;
+  }
+
+  private void forgetOldHeads() {
+    Iterator<Key> oldest = heads.keySet().iterator();
+    while (oldest.hasNext()
+        && (deletesRange || heads.size() > MAX_HEADS || headKeyBytes > MAX_HEAD_KEY_BYTES)) {
+      headKeyBytes -= oldest.next().length();
+      oldest.remove();
+    }
+  }
+
+  private void addPending() {
+    pending.forEach(this::addRows);
+    pending.clear();
+  }
+
+  private void addRows(Key key, Pending record) {
+    Head head = record.head();
+    if (head == null) {
+      delete(Rows.row(Rows.HEAD, key));
+    } else {
+      byte[] encoded = head.encode();
+      put(Rows.row(Rows.HEAD, key), encoded);
+      put(
+          Rows.row(bodyOf(head), key),
+          record.value() == null ? encoded : Raw.array(record.value()));
+    }
+    Head stored = record.stored();
+    if (stored != null && (head == null || bodyOf(stored) != bodyOf(head))) {
+      delete(Rows.row(bodyOf(stored), key));
+    }
+  }
+
+  /** The kind of the row that a record has beside its head. */
+  private static byte bodyOf(Head head) {
+    return head.isTombstone() ? Rows.TOMBSTONE : Rows.VALUE;
   }
 }

@@ -28,7 +28,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   private final List<KeptRecords> kept = new ArrayList<>();
   private Tablets tablets = new Tablets();
   private @Nullable Engine engine;
-  private @Nullable Heads heads;
+  private @Nullable Edits openEdits;
 
   public TabletMachine(int group, Engine.Opener engines, Consumer<Boolean> onLeading) {
     this.group = group;
@@ -68,7 +68,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   public void prepare(Command command) {
     if (command instanceof Command.Changes changes) {
       for (Write write : changes.writes()) {
-        write.changes().forEach(change -> heads().lookUpEarly(change.key()));
+        write.changes().forEach(change -> edits().lookUpEarly(change.key()));
       }
     }
   }
@@ -81,6 +81,12 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   @Override
   public boolean needsRoom(Command command) {
     return command.needsRoom();
+  }
+
+  /** A snapshot waits for the engine's flush, and a bulk load should not wait for that. */
+  @Override
+  public long logBytesPerSnapshot() {
+    return 512 << 20;
   }
 
   @Override
@@ -97,7 +103,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   @Override
   public List<Result> apply(List<Entry<Command>> entries) {
     List<Result> results = new ArrayList<>(entries.size());
-    Edits edits = new Edits(engine(), heads());
+    Edits edits = edits();
     for (Entry<Command> entry : entries) {
       results.add(Rules.apply(entry.command(), group, tablets, edits));
       tablets.noteApplied(entry.index());
@@ -105,7 +111,6 @@ public final class TabletMachine implements StateMachine<Command, Result> {
       if (!(entry.command() instanceof Command.Changes) || results.size() == entries.size()) {
         tablets.store(edits);
         edits.commit();
-        edits = new Edits(engine(), heads());
       }
     }
     return results;
@@ -139,13 +144,13 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     if (engine != null) {
       engine.close();
       engine = null;
-      heads = null;
+      openEdits = null;
     }
     tablets = new Tablets();
   }
 
   private void load() throws IOException {
-    heads = new Heads(engine());
+    openEdits = new Edits(engine());
     try (Engine.View view = engine().view()) {
       tablets = Tablets.load(view);
     } catch (IOException | RuntimeException e) {
@@ -154,8 +159,8 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     }
   }
 
-  private Heads heads() {
-    return requireNonNull(heads, "the machine is closed");
+  private Edits edits() {
+    return requireNonNull(openEdits, "the machine is closed");
   }
 
   private Engine engine() {

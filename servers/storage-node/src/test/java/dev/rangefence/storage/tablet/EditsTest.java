@@ -1,0 +1,68 @@
+package dev.rangefence.storage.tablet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.storage.engine.Engine;
+import dev.rangefence.storage.engine.MemoryEngine;
+import dev.rangefence.storage.tablet.Rows.Head;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class EditsTest {
+  private static final int KEYS = 4;
+
+  private final Engine engine = new MemoryEngine();
+  private final Edits edits = new Edits(engine);
+  private final Map<Key, Head> expected = new HashMap<>();
+
+  @Test
+  void eachRecordHasJustTheRowsOfItsLastChangeHoweverChangesAreBatched() {
+    Random random = new Random(1);
+    for (int step = 1; step < 5000; step++) {
+      Key key = key(random.nextInt(KEYS));
+      Head head = expected.get(key);
+      assertThat(edits.head(key)).isEqualTo(head);
+      int choice = random.nextInt(20);
+      if (choice == 0) {
+        edits.deleteRecords(Interval.at(key.position()));
+        expected.remove(key);
+      } else if (choice < 8 && head != null && head.isTombstone()) {
+        edits.forgetTombstone(key);
+        expected.remove(key);
+      } else {
+        int length = random.nextBoolean() ? -1 : random.nextInt(100);
+        Version version = Version.of(new Token(1), step);
+        edits.put(key, version, length < 0 ? null : Bytes.wrap(new byte[length]));
+        expected.put(key, new Head(version, length));
+      }
+      if (choice == 0 || random.nextInt(8) == 0) {
+        edits.commit();
+        checkRows();
+      }
+    }
+  }
+
+  private void checkRows() {
+    for (int number = 0; number < KEYS; number++) {
+      Key key = key(number);
+      Head head = expected.get(key);
+      boolean deleted = head != null && head.isTombstone();
+      byte[] value = engine.get(Rows.row(Rows.VALUE, key));
+      assertThat(Head.decodeOrNull(engine.get(Rows.row(Rows.HEAD, key)))).isEqualTo(head);
+      assertThat(Head.decodeOrNull(engine.get(Rows.row(Rows.TOMBSTONE, key))))
+          .isEqualTo(deleted ? head : null);
+      assertThat(value == null ? -1 : value.length).isEqualTo(head == null ? -1 : head.length());
+    }
+  }
+
+  private static Key key(int number) {
+    return Key.of("key " + number);
+  }
+}
