@@ -64,6 +64,9 @@ public final class StorageBenchCommand implements Callable<Integer> {
   @Option(names = "--writes-per-second", description = "The offered load. A tenth are deletes.")
   private int writesPerSecond = 2000;
 
+  @Option(names = "--reads-per-second", description = "Reads beside them, as of cache misses.")
+  private int readsPerSecond;
+
   @Option(names = "--round", description = "The length of each measured round.")
   private Duration round = Duration.ofSeconds(20);
 
@@ -77,7 +80,11 @@ public final class StorageBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    if (keys < 2 || writesPerSecond < 1 || valueBytes < 0 || valueBytes > Limits.MAX_VALUE_BYTES) {
+    if (keys < 2
+        || writesPerSecond < 1
+        || readsPerSecond < 0
+        || valueBytes < 0
+        || valueBytes > Limits.MAX_VALUE_BYTES) {
       throw new ParameterException(
           spec.commandLine(),
           "needs two keys or more, a positive load, and values of up to 16 MiB");
@@ -93,7 +100,11 @@ public final class StorageBenchCommand implements Callable<Integer> {
       StorageAdmin admin = new StorageAdmin(network, loop, controllers);
       StoreLoad load =
           new StoreLoad(
-              ReplicatedStore.opener(network, controllers).open(loop), loop, keys, valueBytes);
+              ReplicatedStore.opener(network, controllers).open(loop),
+              loop,
+              keys,
+              valueBytes,
+              readsPerSecond);
       awaitSettled(admin, 3);
       double fillSeconds = seconds(() -> load.fill().join());
       print(
@@ -131,6 +142,9 @@ public final class StorageBenchCommand implements Callable<Integer> {
         cpuMillis,
         (bytesWritten(pids) - writtenBefore) / 1e3 / timings.writes().answered(),
         diskBytes(cluster.nodes(Role.STORAGE).getFirst().dataFolder()) / MEGABYTE);
+    if (readsPerSecond > 0) {
+      print("%s: reads %s", name, describe(timings.reads()));
+    }
   }
 
   private void recover(LocalCluster cluster, StorageAdmin admin, StoreLoad load) {

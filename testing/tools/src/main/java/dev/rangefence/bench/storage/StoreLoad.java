@@ -41,20 +41,25 @@ final class StoreLoad {
   private static final int DELETE_EVERY = 10;
 
   /** How long the operations of one run took. */
-  record Timings(Latencies writes, Latencies installs) {}
+  record Timings(Latencies writes, Latencies installs, Latencies reads) {}
 
   private final Store store;
   private final Loop loop;
   private final int valueBytes;
+  private final int readsPerSecond;
   private final byte[] noise = new byte[NOISE_BYTES + Limits.MAX_VALUE_BYTES];
 
   /** The sequence number of each key's last applied write, negated for a delete. */
   private final int[] applied;
 
-  private final BitSet writing = new BitSet();
+  /** The keys with an operation out, which get no other. */
+  private final BitSet busy = new BitSet();
+
+  private int wrongReads;
   private Token lastInstalled = OWNER;
 
-  StoreLoad(Store store, Loop loop, int keys, int valueBytes) {
+  StoreLoad(Store store, Loop loop, int keys, int valueBytes, int readsPerSecond) {
+    this.readsPerSecond = readsPerSecond;
     this.store = store;
     this.loop = loop;
     this.valueBytes = valueBytes;
@@ -67,21 +72,28 @@ final class StoreLoad {
     return onLoop(() -> cover(Interval.ALL).thenCompose(_ -> forEachKey(key -> write(key, false))));
   }
 
-  /** Overwrites and deletes random keys on a fixed schedule, with installs in between. */
+  /** Overwrites and deletes random keys on a fixed schedule, with installs and reads in between. */
   CompletableFuture<Timings> overwrite(int perSecond, Duration length) {
     return onLoop(() -> new Schedule(perSecond, length).start());
   }
 
-  /** Reads every key, and yields how many did not hold their last write. */
+  /** Reads every key, and yields how many reads, of all so far, did not find the last write. */
   CompletableFuture<Integer> check() {
-    int[] wrong = {0};
-    return onLoop(() ->
-        forEachKey(key ->
-                store
-                    .read(key(key))
-                    .thenAccept(
-                        found -> wrong[0] += found.equals(expected(key, applied[key])) ? 0 : 1))
-            .thenApply(_ -> wrong[0]));
+    return onLoop(() -> forEachKey(this::read).thenApply(_ -> wrongReads));
+  }
+
+  /** As a cache server reads for a miss. */
+  private CompletableFuture<Void> read(int key) {
+    busy.set(key);
+    return store
+        .readByLease(key(key))
+        .whenComplete((_, _) -> busy.clear(key))
+        .thenAccept(found -> wrongReads += found.equals(expected(key, applied[key])) ? 0 : 1);
+  }
+
+  private int idleKey() {
+    int key = busy.nextClearBit(loop.random().nextInt(applied.length));
+    return key < applied.length ? key : busy.nextClearBit(0);
   }
 
   private CompletableFuture<Void> cover(Interval interval) {
@@ -103,14 +115,14 @@ final class StoreLoad {
   private CompletableFuture<Void> write(int key, boolean delete) {
     int sequence = Math.abs(applied[key]) + 1;
     int next = delete ? -sequence : sequence;
-    writing.set(key);
+    busy.set(key);
     return store
         .write(key(key), Version.of(OWNER, sequence), expected(key, next).value())
         .thenCompose(result ->
             switch (result) {
               case WriteResult.Applied _ -> {
                 applied[key] = next;
-                writing.clear(key);
+                busy.clear(key);
                 yield completedFuture(null);
               }
               case WriteResult.Doubtful _, WriteResult.Refused _ ->
@@ -173,12 +185,13 @@ final class StoreLoad {
 
   /** An open loop: each operation is timed from when it was due. */
   private final class Schedule {
-    private final Timings timings = new Timings(new Latencies(), new Latencies());
+    private final Timings timings = new Timings(new Latencies(), new Latencies(), new Latencies());
     private final CompletableFuture<Timings> done = new CompletableFuture<>();
     private final long gapNanos;
     private final long endNanos;
     private long writeDueNanos = loop.clock().nanos();
     private long installDueNanos = writeDueNanos;
+    private long readDueNanos = writeDueNanos;
     private int open;
 
     Schedule(int perSecond, Duration length) {
@@ -195,12 +208,12 @@ final class StoreLoad {
       long now = loop.clock().nanos();
       long until = now - endNanos < 0 ? now : endNanos;
       for (; writeDueNanos - until <= 0 && open < applied.length / 2; writeDueNanos += gapNanos) {
-        int key = writing.nextClearBit(loop.random().nextInt(applied.length));
         boolean delete = loop.random().nextInt(DELETE_EVERY) == 0;
-        time(
-            write(key < applied.length ? key : writing.nextClearBit(0), delete),
-            writeDueNanos,
-            timings.writes());
+        time(write(idleKey(), delete), writeDueNanos, timings.writes());
+      }
+      while (readsPerSecond > 0 && readDueNanos - until <= 0 && open < applied.length / 2) {
+        time(read(idleKey()), readDueNanos, timings.reads());
+        readDueNanos += Duration.ofSeconds(1).toNanos() / readsPerSecond;
       }
       for (; installDueNanos - until <= 0; installDueNanos += INSTALL_GAP_NANOS) {
         // On a single position, which no key is likely to have.
