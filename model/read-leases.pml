@@ -30,6 +30,7 @@ byte formerLeaseLeft;         /* of a lease that was given up, which the next ow
 bool holder;                  /* the client may hold a lease on the key */
 byte holderLeft;              /* how long the client's leases can still last */
 bool writing;                 /* a write has arrived and is not resolved */
+bool withheld;                /* R4: a recall of a lapsed lease waits for the next reply */
 byte recalls;                 /* the last recall's number */
 byte recallLeft;              /* R2: time to wait for its acknowledgement */
 
@@ -64,16 +65,36 @@ end:
 #define mayGrant (phase == Serving && !writing)                   /* R2, L6 */
 #endif
 
+#define roomToReply (len(toClient) + withheld < 3)
+
+inline sendWithheld() {
+  if
+  :: withheld -> toClient ! Recall, 0, 0; withheld = false
+  :: else
+  fi
+}
+
 /* Every answer extends the client's leases. A recall ahead of it on the link is seen first (R3). */
 inline reply(kind) {
+#ifndef BUG_REPLY_PASSES_WITHHELD_RECALL
+  sendWithheld();                                                 /* R4 */
+#endif
   toClient ! kind, stored, termToGive;
+  sendWithheld();
   holderLeft = TERM
 }
+
+#ifdef BUG_LIVE_LEASE_TAKEN_FOR_LAPSED
+#define lapsed (holderLeft <= 1)
+#else
+#define lapsed (holderLeft == 0)
+#endif
 
 inline recall() {
 #ifndef BUG_NO_RECALL
   if
-  :: holder -> recalls++; recallLeft = holderLeft; toClient ! Recall, recalls, 0
+  :: holder && !lapsed -> recalls++; recallLeft = holderLeft; toClient ! Recall, recalls, 0
+  :: holder && lapsed -> withheld = true
   :: else
   fi;
 #endif
@@ -91,16 +112,21 @@ active proctype Owner() {
 end:
   do
   :: d_step { ownLeaseLeft < OWNER_TERM -> ownLeaseLeft = OWNER_TERM }
-  :: d_step { toOwner ? [Read, _] && nfull(toClient) -> toOwner ? _, _;
+  :: d_step { toOwner ? [Read, _] && roomToReply -> toOwner ? _, _;
        if
        :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant)   /* R3: one step */
        :: else -> reply(Plain)
        fi }
-  :: d_step { toOwner ? [Keepalive, _] && nfull(toClient) -> toOwner ? _, _; reply(Plain) }
+  :: d_step { toOwner ? [Keepalive, _] && roomToReply -> toOwner ? _, _; reply(Plain) }
   :: d_step { toOwner ? [Ack, _] -> toOwner ? _, n;
        recallLeft = (acknowledges(n) -> 0 : recallLeft); n = 0 }
   :: d_step { toOwner ? [Farewell, _] -> toOwner ? _, _; holderLeft = 0; recallLeft = 0 }
-  :: d_step { holder && holderLeft == 0 -> holder = false }       /* It forgets a silent client. */
+  :: d_step { withheld && nfull(toClient) -> sendWithheld() }     /* It has too many. */
+#ifdef BUG_LAPSED_HOLDER_FORGOTTEN
+  :: d_step { holder && holderLeft == 0 -> holder = false }
+#else
+  :: d_step { holder && holderLeft == 0 -> recall() }             /* It gives a silent client up. */
+#endif
 #ifdef BUG_EVICTION_FORGETS_HOLDERS
   :: d_step { holder -> holder = false }
 #endif
@@ -125,10 +151,8 @@ end:
 
 /* ================================ Client ================================ */
 
+/* R1: this also renews a lease that had lapsed. */
 inline extend(term) {
-#ifndef BUG_LAPSE_KEEPS_LEASES
-  leased = (leased && leaseLeft > 0);                             /* R1: drop, then extend */
-#endif
 #ifdef BUG_TERM_FROM_REPLY
   leaseLeft = term;
 #else
@@ -162,7 +186,12 @@ end:
        extend(term); leased = true; term = 0 }
   :: d_step { toClient ? [Plain, _, _] -> toClient ? _, _, term; extend(term); term = 0 }
   :: d_step { toClient ? [Recall, _, _] && nfull(toOwner) -> toClient ? _, n, _;
-       leased = false; toOwner ! Ack, n; n = 0 }
+       leased = false;
+       if
+       :: n > 0 -> toOwner ! Ack, n
+       :: else
+       fi;
+       n = 0 }
   :: atomic { reconnect() }
   :: atomic { nfull(toOwner) -> toOwner ! Farewell, 0;
 #ifndef BUG_FAREWELL_KEEPS_LEASES

@@ -140,7 +140,14 @@ public sealed interface Reply extends CacheMessage
    * just forgets the key, and the server recalls the oldest leases when it has too many.
    */
   @Tag(71)
-  record Recall(long number, @AtMost(Limits.MAX_KEYS_PER_READ) int[] keyHashes) implements Reply {}
+  record Recall(long number, @AtMost(Limits.MAX_KEYS_PER_READ) int[] keyHashes) implements Reply {
+    /** The number of a recall of leases that had lapsed, which needs no acknowledgement. */
+    public static final long UNAWAITED = 0;
+
+    public boolean isAwaited() {
+      return number != UNAWAITED;
+    }
+  }
 
   /**
    * @param more whether the interval may hold keys after the last row; if so there is a row

@@ -2,8 +2,10 @@ package dev.rangefence.testkit;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -28,7 +30,25 @@ public final class SimWires {
 
   private record Cue(Predicate<Object> trigger, Runnable action) {}
 
+  /** Where all of one process's messages take turns, coming and going. */
+  private static final class Port {
+    final long nanosPerMessage;
+    long freeAtNanos;
+    long messages;
+
+    Port(long nanosPerMessage) {
+      this.nanosPerMessage = nanosPerMessage;
+    }
+
+    long waitNanos(long nowNanos) {
+      messages++;
+      freeAtNanos = Math.max(freeAtNanos, nowNanos) + nanosPerMessage;
+      return freeAtNanos - nowNanos;
+    }
+  }
+
   private final SimWorld world;
+  private final Map<String, Port> ports = new HashMap<>();
   private final List<Cue> cues = new ArrayList<>();
   private final List<Direction> holds = new ArrayList<>();
   private final List<Delay> delays = new ArrayList<>();
@@ -74,6 +94,16 @@ public final class SimWires {
     delays.add(new Delay(new Direction(from, to), max.toNanos()));
   }
 
+  /** Lets the one process of this name handle so many messages a second, in and out together. */
+  public void limit(String name, int messagesPerSecond) {
+    ports.put(name, new Port(Duration.ofSeconds(1).toNanos() / messagesPerSecond));
+  }
+
+  /** How many messages the processes with a {@link #limit} have had in all. */
+  public long limitedMessages() {
+    return ports.values().stream().mapToLong(port -> port.messages).sum();
+  }
+
   /** Breaks the connections between the two. What was under way, held or not, is lost. */
   public void reset(String one, String other) {
     for (SimProcess process : world.processes()) {
@@ -117,7 +147,12 @@ public final class SimWires {
         nanos += world.random().nextLong(delay.maxNanos() + 1);
       }
     }
-    return nanos;
+    return nanos + waitAtPort(from) + waitAtPort(to);
+  }
+
+  private long waitAtPort(String name) {
+    Port port = ports.get(name);
+    return port == null ? 0 : port.waitNanos(world.nowNanos());
   }
 
   boolean held(String from, String to) {

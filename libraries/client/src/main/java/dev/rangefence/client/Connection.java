@@ -92,7 +92,7 @@ final class Connection implements Receiver<CacheMessage> {
     this.clock = loop.clock();
     this.listener = listener;
     this.problem = problem;
-    this.leases = new ReadLeases(loop, this::ping);
+    this.leases = new ReadLeases(loop, this::keepLeases);
     this.writes = new WriteLine(loop, this::onWritable);
     this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
   }
@@ -203,6 +203,12 @@ final class Connection implements Receiver<CacheMessage> {
     beBusy();
   }
 
+  private void keepLeases() {
+    if (listener.mayPingForLeases()) {
+      ping();
+    }
+  }
+
   /** Asks for whatever follows {@code epoch}, now or whenever there is something. */
   void awaitMap(long epoch) {
     if (state == State.OPEN && epoch < awaitedEpoch) {
@@ -297,7 +303,9 @@ final class Connection implements Receiver<CacheMessage> {
     if (message instanceof Reply.Recall recall) {
       // No sign of life: a server that cannot hear us can still send these.
       listener.onRecall(recall.keyHashes());
-      link.send(new Request.Recalled(recall.number()));
+      if (recall.isAwaited()) {
+        link.send(new Request.Recalled(recall.number()));
+      }
     } else if (message instanceof Reply.NewMap newMap) {
       awaitedEpoch = NOT_AWAITING;
       listener.onMapUpdate(this, newMap.update());

@@ -20,6 +20,9 @@ interface ConnectionListener {
   /** The copies of these keys must be out of use when this returns. */
   void onRecall(int[] keyHashes);
 
+  /** Asked once for each ping that would serve only to keep read leases alive. */
+  boolean mayPingForLeases();
+
   /** Its last open call has been answered. */
   void onAllAnswered();
 

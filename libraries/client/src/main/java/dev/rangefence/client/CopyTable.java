@@ -171,10 +171,12 @@ final class CopyTable {
 
   /** Takes the leases off the copies with these hashes (R2), and returns how many had one. */
   int recall(int... keyHashes) {
-    leaseAccount.countRecall();
     int recalled = 0;
     for (int hash : keyHashes) {
       recalled += shardOf(hash).endLeases(hash);
+    }
+    if (recalled > 0) {
+      leaseAccount.countRecall();
     }
     return recalled;
   }
@@ -254,6 +256,11 @@ final class CopyTable {
     }
     age();
     return popularity.countMiss(keyHash) / popularity.unit();
+  }
+
+  /** The earlier reads to credit a key with, so that it gets in, if its owner offers a lease. */
+  float readsToGetIn() {
+    return MAX_MIN_READS + 2 * bar;
   }
 
   /** False for most answers to keys with no copy, which then cost the table nothing. */

@@ -1,11 +1,12 @@
 package dev.rangefence.client;
 
 /**
- * One unbroken run of read leases on one connection. Each leased copy names its term, so one store
+ * Until when the read leases of one connection run. Each leased copy names its term, so one store
  * extends all of them and one store drops all of them (R1).
  *
- * <p>A term that has ended is never extended: the connection starts another, which no older copy
- * names. The loop writes, and callers' threads read.
+ * <p>A term that has lapsed runs again once it is extended, since every recall comes before the
+ * reply that does so (R4). It ends for good with its connection. The loop writes, and callers'
+ * threads read.
  */
 final class LeaseTerm {
   /** More would not keep the term alive for longer, and a busy term is read with no store. */

@@ -4,8 +4,8 @@ import dev.rangefence.core.time.Loop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One connection's current {@link LeaseTerm}, which it keeps alive for as long as that pays. It
- * looks only when half the term is spent, and not at all while no copy is leased or read.
+ * One connection's {@link LeaseTerm}, which it keeps alive for as long as that pays. It looks only
+ * when half the term is spent, and not at all while no copy is leased or read.
  */
 final class ReadLeases {
   /**
@@ -21,7 +21,7 @@ final class ReadLeases {
   private final Loop loop;
   private final Runnable ping;
   private final Runnable look = this::look;
-  private LeaseTerm term = new LeaseTerm(0, Long.MIN_VALUE);
+  private final LeaseTerm term;
   private long lengthNanos;
   private long paidUntilNanos;
   private boolean looking;
@@ -30,22 +30,21 @@ final class ReadLeases {
     this.loop = loop;
     this.ping = ping;
     this.paidUntilNanos = loop.clock().nanos();
+    this.term = new LeaseTerm(paidUntilNanos, Long.MIN_VALUE);
   }
 
-  /** The term that a grant joins, in the reply that was last passed to {@link #extend}. */
   LeaseTerm term() {
     return term;
   }
 
-  /** R1: counts from when {@code call} was sent, and first drops all leases if they have lapsed. */
+  /**
+   * R1: counts from when {@code call} was sent. A reply with no lease time vouches for nothing, not
+   * even up to then, because a recall may be unsent (R4).
+   */
   void extend(Call call, long leaseNanos) {
-    long toNanos = call.sentNanos + leaseNanos;
-    long toMillis = call.sentMillis + TimeUnit.NANOSECONDS.toMillis(leaseNanos);
-    if (term.covers(call.repliedNanos, call.repliedMillis)) {
-      term.extend(toNanos, toMillis);
-    } else {
-      term.end();
-      term = new LeaseTerm(toNanos, toMillis);
+    if (leaseNanos > 0) {
+      term.extend(
+          call.sentNanos + leaseNanos, call.sentMillis + TimeUnit.NANOSECONDS.toMillis(leaseNanos));
     }
     lengthNanos = leaseNanos;
   }

@@ -414,6 +414,7 @@ final class Reads {
       stopGrowing();
       expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
       secondReads.askedOwner(backup ? 0 : wants.size());
+      copies.leaseAccount().countRequest(wants.size());
       source = new Source(connection.number(), router.opened());
       // A backup that stands in would have to read a declined value from storage again.
       boolean smallOnly = backup ? !responsible : largeLength == 0;
@@ -517,6 +518,9 @@ final class Reads {
     private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
       boolean copied = want.copied || (want.round > 1 && copies.find(key) != CopySlots.NONE);
       float earlierReads = copied ? 0 : copies.countMiss(want.keyHash);
+      if (leased && !copied) {
+        earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
+      }
       if (!copied && !copies.mayAdmit(value.length(), earlierReads)) {
         return false;
       }

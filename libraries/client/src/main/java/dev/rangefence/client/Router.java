@@ -56,6 +56,7 @@ final class Router implements ConnectionListener {
   private final Connections connections;
   private final Outages outages;
   private final Consumer<int[]> recall;
+  private final LeaseAccount leaseAccount;
 
   private final Runnable onOtherCluster;
   private final Network network;
@@ -84,6 +85,7 @@ final class Router implements ConnectionListener {
       Ticker ticker,
       Retries retries,
       Consumer<int[]> recall,
+      LeaseAccount leaseAccount,
       Runnable onOtherCluster) {
     this.onOtherCluster = onOtherCluster;
     this.network = network;
@@ -94,6 +96,7 @@ final class Router implements ConnectionListener {
     this.ticker = ticker;
     this.retries = retries;
     this.recall = recall;
+    this.leaseAccount = leaseAccount;
     this.connections = new Connections(network, loop, this);
     this.outages = new Outages(clock);
   }
@@ -395,6 +398,11 @@ final class Router implements ConnectionListener {
   @Override
   public void onRecall(int[] keyHashes) {
     recall.accept(keyHashes);
+  }
+
+  @Override
+  public boolean mayPingForLeases() {
+    return leaseAccount.takePing();
   }
 
   @Override

@@ -86,7 +86,14 @@ final class RoutingClient implements RangefenceClient {
     this.retries = new Retries(loop);
     this.router =
         new Router(
-            settings.seeds(), network, loop, ticker, retries, this::recall, this::forgetCluster);
+            settings.seeds(),
+            network,
+            loop,
+            ticker,
+            retries,
+            this::recall,
+            copies.leaseAccount(),
+            this::forgetCluster);
     this.reads = new Reads(loop, router, retries, copies, counters);
     this.writes = new PendingWrite.Context(clock, router, retries, counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();

@@ -48,6 +48,8 @@ final class FakeCluster {
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
   Duration refusalsTake = Duration.ZERO;
+  Duration leaseTime = LEASE;
+  boolean offersLeases;
 
   private final List<CacheServer> servers = new ArrayList<>();
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
@@ -121,7 +123,11 @@ final class FakeCluster {
   }
 
   void recall(Key key) {
-    Reply.Recall recall = new Reply.Recall(++lastRecall, new int[] {key.hashCode()});
+    recall(key, ++lastRecall);
+  }
+
+  void recall(Key key, long number) {
+    Reply.Recall recall = new Reply.Recall(number, new int[] {key.hashCode()});
     sessions.forEach(session -> session.link.loop().execute(() -> session.link.send(recall)));
   }
 
@@ -160,7 +166,8 @@ final class FakeCluster {
         for (int i = read.asks().size() - 1; i >= 0; i--) {
           link.send(
               call,
-              new Reply.Answers(map.epoch(), LEASE.toNanos(), false, Trace.NONE, answer(read, i)));
+              new Reply.Answers(
+                  map.epoch(), leaseTime.toNanos(), false, Trace.NONE, answer(read, i)));
         }
       } else if (message instanceof Request.Reserve) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
@@ -187,7 +194,7 @@ final class FakeCluster {
     private AnswerBatch answer(Request.Read read, int index) {
       AnswerBatch one = new AnswerBatch(1);
       Key key = read.asks().key(index);
-      boolean lease = read.asks().wantsLease(index);
+      boolean lease = offersLeases || read.asks().wantsLease(index);
       long version = get(key).version().value();
       long ageNanos = world.nowNanos() - changedNanos.getOrDefault(key, 0L);
       if (!owns(key) && !read.backup()) {

@@ -11,6 +11,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -204,14 +205,74 @@ class ReadLeasesTest {
     assertSeesRevocation();
   }
 
-  @Test
-  void aLaterReplyDoesNotReviveALapsedLease() {
+  private void lapse() {
     cluster.app.pause();
     world.runFor(ofSeconds(1));
     cluster.app.resume();
+  }
+
+  @Test
+  void aLapsedLeaseAnswersNothing() {
+    lapse();
+
+    assertSeesRevocation();
+  }
+
+  @Test
+  void anyReplyRenewsALapsedLease() {
+    lapse();
+    read(Key.of("another"));
+
+    assertThat(client.getAsync(KEY)).isCompletedWithValue(cluster.get(KEY));
+  }
+
+  @Test
+  void aLaterReplyDoesNotRenewALapsedLeaseThatWasRecalled() {
+    lapse();
+    cluster.recall(KEY, Reply.Recall.UNAWAITED);
     read(Key.of("another"));
 
     assertSeesRevocation();
+    assertThat(cluster.heard(Request.Recalled.class)).isEmpty();
+  }
+
+  @Test
+  void aReplyWithNoLeaseTimeRenewsNothing() {
+    lapse();
+    cluster.leaseTime = Duration.ZERO;
+    read(Key.of("another"));
+
+    assertSeesRevocation();
+  }
+
+  @Test
+  void leasesThatSaveNoQueryItsRoundTripCostNoPings() {
+    world.runFor(ofSeconds(1));
+    cluster.heard.clear();
+    for (int i = 0; i < 20; i++) {
+      world.await(client.getAllAsync(List.of(KEY, Key.of("cold-" + i))));
+      world.runFor(ofMillis(300));
+    }
+
+    assertThat(cluster.heard(Request.Ping.class)).isEmpty();
+    assertThat(client.stats().local()).isEqualTo(19);
+  }
+
+  @Test
+  void aFullClientKeepsAKeyThatItsOwnerLeasesUnasked() {
+    RangefenceClient full = cluster.client(builder -> builder.copyMemoryBytes(64 << 10));
+    for (int round = 0; round < 8; round++) {
+      for (int i = 0; i < 100; i++) {
+        cluster.set(Key.of("k" + i), "v".repeat(1000));
+        world.await(full.getAsync(Key.of("k" + i)));
+      }
+    }
+    Key sought = Key.of("sought");
+    cluster.set(sought, "v".repeat(1000));
+    cluster.offersLeases = true;
+    world.await(full.getAsync(sought));
+
+    assertThat(full.getAsync(sought)).isCompletedWithValue(cluster.get(sought));
   }
 
   @Test
@@ -276,8 +337,8 @@ class ReadLeasesTest {
   }
 
   private void changeAndRead(int times) {
-    cluster.recall(KEY);
     for (int i = 0; i < times; i++) {
+      cluster.recall(KEY);
       world.runFor(ofMillis(10));
       assertSeesRevocation();
     }

@@ -145,7 +145,7 @@ final class RawClient implements Receiver<CacheMessage> {
   public void onMessage(long call, CacheMessage message) {
     if (message instanceof Reply.Recall recall) {
       recalls.add(recall);
-      if (acknowledges) {
+      if (acknowledges && recall.isAwaited()) {
         link.send(new Request.Recalled(recall.number()));
       }
     } else if (message instanceof Reply.SharedValue shared) {

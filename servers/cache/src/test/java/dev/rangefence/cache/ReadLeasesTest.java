@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ReadLeasesTest extends Story {
@@ -171,7 +172,7 @@ final class ReadLeasesTest extends Story {
   }
 
   @Test
-  void theOldestLeasesAreRecalledWhenTheTableIsFullAndAllOnceTheyLapse() {
+  void theOldestLeasesAreRecalledWhenTheTableIsFullAndAllOnceTheLinkHasGone() {
     long room =
         new CacheSettings(a.cache().stats().memoryLimitBytes(), 2, 0).leaseTableBytes()
             / ReadLeases.HEAP_BYTES_PER_LEASE;
@@ -188,7 +189,81 @@ final class ReadLeasesTest extends Story {
     assertThat(holder.recalls.getFirst().keyHashes()[0])
         .isIn(IntStream.range(0, 1000).mapToObj(i -> Key.of("0x" + i).hashCode()).toList());
 
+    holder.close();
     world.runFor(Duration.ofSeconds(2));
     assertThat(a.cache().stats().readLeases()).isZero();
+  }
+
+  @Test
+  void aLinkThatStaysQuietLosesItsLeasesAndHearsOfItBeforeAnyReply() {
+    await(holder.lease("k"));
+    world.runFor(Duration.ofSeconds(29));
+    assertThat(a.cache().stats().readLeases()).isOne();
+
+    world.runFor(Duration.ofSeconds(3));
+    assertThat(a.cache().stats().readLeases()).isZero();
+    await(holder.lease("other"));
+    assertThat(holder.recalls).hasSize(1);
+  }
+
+  @Test
+  void aLapsedLeaseHoldsUpNoWriteAndIsRecalledAheadOfTheNextReply() {
+    await(holder.lease("k"));
+    await(holder.lease("other"));
+    world.runFor(TERM);
+    CompletableFuture<CacheMessage> write = client.put("k", "v");
+    settle();
+    assertThat(write).isDone();
+    assertThat(holder.recalls).isEmpty();
+
+    List<Reply.Recall> ahead =
+        await(holder.call(new Request.Ping()).thenApply(_ -> List.copyOf(holder.recalls)));
+
+    assertThat(ahead)
+        .singleElement()
+        .satisfies(recall -> {
+          assertThat(recall.keyHashes()).containsExactly(Key.of("k").hashCode());
+          assertThat(recall.isAwaited()).isFalse();
+        });
+    assertThat(a.cache().stats().readLeases()).isOne();
+  }
+
+  @Test
+  void anOwnerThatHearsAllAcknowledgementsLateBarsOnlyAFewHolders() {
+    List<RawClient> holders = Stream.generate(() -> clientOf(a)).limit(40).toList();
+    holders.forEach(each -> await(each.lease("k")));
+    holders.forEach(each -> world.wires().hold(each.process.name(), "a"));
+    CompletableFuture<CacheMessage> write = client.put("k", "v");
+    world.runFor(Duration.ofMillis(200));
+    world.wires().heal();
+    committed(write);
+
+    assertThat(holders).filteredOn(each -> !await(each.lease("other"))).hasSize(40 / 8);
+  }
+
+  @Test
+  void aSettledKeyThatManySeekIsLeasedUnaskedToLinksThatTakeLeases() {
+    await(holder.lease("other"));
+    committed(client.put("k", "v"));
+    seek("k");
+    assertThat(isLeasedUnasked(holder, "k")).as("just written").isFalse();
+
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(isLeasedUnasked(holder, "k")).as("no longer sought").isFalse();
+
+    seek("k");
+    assertThat(isLeasedUnasked(client, "k")).as("never asked for a lease").isFalse();
+    assertThat(isLeasedUnasked(holder, "k")).isTrue();
+    committed(client.put("k", "w"));
+    assertThat(holder.recalls).hasSize(1);
+  }
+
+  private void seek(String key) {
+    Stream.generate(() -> client.get(key)).limit(100).toList().forEach(this::await);
+  }
+
+  private boolean isLeasedUnasked(RawClient reader, String key) {
+    List<RawClient.Ask> ask = List.of(new RawClient.Ask(Key.of(key), Version.ABSENT, false));
+    return await(reader.read(false, ask).getFirst()).leased();
   }
 }

@@ -42,6 +42,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Controllers, storage nodes and cache servers, in a shape and with settings drawn by the seed. */
 final class SimCluster {
@@ -76,13 +77,20 @@ final class SimCluster {
 
   private final Map<String, SimCache> runningCaches = new LinkedHashMap<>();
 
+  /** A number of cache servers and their settings, for a test that cannot leave them to a seed. */
+  record Shape(int caches, ControllerSettings controller, CacheSettings cache) {}
+
   SimCluster(SimWorld world, Path disk, Tally tally) {
+    this(world, disk, tally, null);
+  }
+
+  SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape) {
     RandomGenerator random = world.random();
     this.world = world;
     this.disk = disk;
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));
-    caches = names("cache", random.nextInt(2, 5));
+    caches = names("cache", shape == null ? random.nextInt(2, 5) : shape.caches());
     oracle = new Oracle(tally, this::checkOwners);
     observer = world.process("observer", Role.CACHE);
     observerStore = ReplicatedStore.opener(observer, controllerAddresses()).open(observer.loop());
@@ -90,19 +98,25 @@ final class SimCluster {
         new FakeRaft(observer.newLoop(), disk)
             .withMaxDelay(Duration.ofMillis(1L << random.nextInt(5)))
             .withSnapshotEvery(random.nextInt(100, 1000));
-    controllerSettings =
-        ControllerSettings.defaults()
-            .withRanges(random.nextInt(1, 13))
-            .withLeaseTerm(Duration.ofSeconds(random.nextBoolean() ? 2 : 6))
-            .withSharder(random.nextBoolean());
-    int loops = random.nextInt(1, 3);
-    cacheSettings =
-        CacheSettings.defaults()
-            .withLoops(loops)
-            .withMemoryBytes((long) loops << 20)
-            .withHandoverBytes(random.nextInt(4) == 0 ? 0 : 64 << 10);
-    echoChance = random.nextBoolean() ? 0.2 : 0;
+    controllerSettings = shape == null ? drawControllerSettings(random) : shape.controller();
+    cacheSettings = shape == null ? drawCacheSettings(random) : shape.cache();
+    echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
+  }
+
+  private static ControllerSettings drawControllerSettings(RandomGenerator random) {
+    return ControllerSettings.defaults()
+        .withRanges(random.nextInt(1, 13))
+        .withLeaseTerm(Duration.ofSeconds(random.nextBoolean() ? 2 : 6))
+        .withSharder(random.nextBoolean());
+  }
+
+  private static CacheSettings drawCacheSettings(RandomGenerator random) {
+    int loops = random.nextInt(1, 3);
+    return CacheSettings.defaults()
+        .withLoops(loops)
+        .withMemoryBytes((long) loops << 20)
+        .withHandoverBytes(random.nextInt(4) == 0 ? 0 : 64 << 10);
   }
 
   List<Address> controllerAddresses() {

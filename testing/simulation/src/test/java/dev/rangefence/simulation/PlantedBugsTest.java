@@ -151,6 +151,13 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withALapsedLeaseRenewedAheadOfItsRecallAClientReadsAStaleCopy() {
+    assertCaught(
+        "ONE_INSTANT",
+        new Mutant("cache.leases.ReadLeaseHolder", "sendWithheld", CodeBuilder::return_));
+  }
+
+  @Test
   void withReadLeasesThatNeverEndAClientReadsAStaleCopy() {
     assertCaught("HISTORY", new Mutant("client.LeaseTerm", "covers", Mutant::returnTrue));
   }

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * is acknowledged, or at the expiry as it stood when the recall was sent. Later extensions don't
  * count, because the client reads the recall before them (R2, R3). A closed link changes nothing:
  * the client may not know yet.
+ *
+ * <p>Keys stay held past the expiry, and the next reply renews them all, so a quiet link needs no
+ * pings. A recall meanwhile completes at once. It is <em>withheld</em> until that reply, and goes
+ * ahead of it in the same packet (R4).
  */
 public final class ReadLeaseHolder {
   public static final long TERM_NANOS = Duration.ofMillis(500).toNanos();
@@ -38,6 +42,14 @@ public final class ReadLeaseHolder {
   private static final int PENALTY = 20;
 
   private static final Duration REVIEW_PAUSE = Duration.ofSeconds(1);
+
+  /** The leases of a link that has been quiet for this long are given up. */
+  private static final long QUIET_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final int MAX_WITHHELD = 64;
+
+  /** A lease on a key that keeps changing would only be recalled. */
+  private static final long SETTLED_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Bounds one task's work when many leases end at once. */
   private static final int MAX_TRIM = 1024;
@@ -54,6 +66,7 @@ public final class ReadLeaseHolder {
   private final LongQueue granted = new LongQueue();
 
   private final Queue<Recall> recalls = new ArrayDeque<>();
+  private final LongQueue withheld = new LongQueue();
 
   // The next recall, guarded by this object's lock.
   private final LongQueue unsent = new LongQueue();
@@ -62,6 +75,8 @@ public final class ReadLeaseHolder {
   private long lastNumber;
   private long expiryNanos;
   private long barredUntilNanos;
+  private boolean takesLeases;
+  private boolean closed;
   private boolean active;
   private boolean trimQueued;
 
@@ -74,11 +89,17 @@ public final class ReadLeaseHolder {
     this.barredUntilNanos = expiryNanos;
   }
 
+  /** Counts a read that asks for no lease, and says whether it should get one even so (R5). */
+  public boolean isOffered(int hash, long ageNanos, long nowNanos) {
+    return table.sought().count(hash, nowNanos) && takesLeases && ageNanos >= SETTLED_NANOS;
+  }
+
   /**
    * Lists this holder for a key. If that succeeds, the caller checks that its value is still
    * current, and sends the grant in this same turn of the loop (R3).
    */
   public boolean register(long position, int hash, long nowNanos) {
+    takesLeases = true;
     long id = ReadLeases.idAt(position, hash);
     Grant grant = isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
     if (grant == Grant.REFUSED) {
@@ -102,6 +123,7 @@ public final class ReadLeaseHolder {
    * is none while a recall has yet to be sent, which may be from an earlier lease's end (R4).
    */
   public long extend(long ownerNanosLeft) {
+    sendWithheld();
     if (!active || ownerNanosLeft <= 0 || unsentDone != null) {
       return 0;
     }
@@ -120,8 +142,9 @@ public final class ReadLeaseHolder {
       recall.expiry().cancel();
       long nowNanos = loop.clock().nanos();
       long delayNanos = nowNanos - recall.sentNanos();
-      if (delayNanos >= SLOW_NANOS) {
-        barredUntilNanos = nowNanos + PENALTY * Math.min(delayNanos, TERM_NANOS);
+      long untilNanos = nowNanos + PENALTY * Math.min(delayNanos, TERM_NANOS);
+      if (delayNanos >= SLOW_NANOS && !isBarred(nowNanos) && table.tryBar(nowNanos, untilNanos)) {
+        barredUntilNanos = untilNanos;
       }
       for (long id : recall.ids()) {
         table.removeRecalled(id, this, recall.number());
@@ -135,6 +158,11 @@ public final class ReadLeaseHolder {
     expiryNanos = loop.clock().nanos();
     barredUntilNanos = expiryNanos + PENALTY * TERM_NANOS;
     completeRecalls(lastNumber);
+  }
+
+  /** No reply will renew the leases now, so they are given up as soon as they lapse. */
+  public void onClosed() {
+    closed = true;
   }
 
   /**
@@ -166,22 +194,43 @@ public final class ReadLeaseHolder {
   }
 
   private void sendRecall(long[] ids, CompletableFuture<Void> done) {
+    long nowNanos = loop.clock().nanos();
+    long leftNanos = expiryNanos - nowNanos;
+    long number = ++lastNumber;
+    for (long id : ids) {
+      table.markRecalled(id, this, number);
+    }
+    counters.add(Count.LEASES_RECALLED, ids.length);
+    if (leftNanos > 0) {
+      send(ids, number);
+      Timer expiry = loop.schedule(leftNanos, () -> completeRecalls(number));
+      recalls.add(new Recall(number, ids, nowNanos, expiry, done));
+      return;
+    }
+    Arrays.stream(ids).forEach(withheld::add);
+    if (withheld.size() > MAX_WITHHELD) {
+      sendWithheld();
+    }
+    recalls.add(new Recall(number, ids, nowNanos, Timer.NONE, done));
+    completeRecalls(number);
+  }
+
+  private void sendWithheld() {
+    if (withheld.size() > 0) {
+      send(withheld.take(withheld.size()), Reply.Recall.UNAWAITED);
+    }
+  }
+
+  /** Of several messages only the last has the number, whose acknowledgement covers them all. */
+  private void send(long[] ids, long number) {
     for (int from = 0; from < ids.length; from += Limits.MAX_KEYS_PER_READ) {
       int[] hashes = new int[Math.min(ids.length - from, Limits.MAX_KEYS_PER_READ)];
       for (int i = 0; i < hashes.length; i++) {
         hashes[i] = ReadLeases.hashOf(ids[from + i]);
       }
-      link.send(new Reply.Recall(++lastNumber, hashes));
+      boolean last = from + hashes.length == ids.length;
+      link.send(new Reply.Recall(last ? number : Reply.Recall.UNAWAITED, hashes));
     }
-    long number = lastNumber;
-    for (long id : ids) {
-      table.markRecalled(id, this, number);
-    }
-    counters.add(Count.LEASES_RECALLED, ids.length);
-    long nowNanos = loop.clock().nanos();
-    Timer expiry =
-        loop.schedule(Math.max(0, expiryNanos - nowNanos), () -> completeRecalls(number));
-    recalls.add(new Recall(number, ids, nowNanos, expiry, done));
   }
 
   /** Clients never give leases back, so this is what bounds the table. */
@@ -206,9 +255,10 @@ public final class ReadLeaseHolder {
     }
   }
 
-  /** Recalls the oldest leases beyond the holder's share, which is none once they have lapsed. */
+  /** Recalls the oldest leases beyond the holder's share, which is none once it has gone. */
   private void trim() {
-    long share = loop.clock().nanos() - expiryNanos >= 0 ? 0 : table.share();
+    long lapsedNanos = loop.clock().nanos() - expiryNanos;
+    long share = lapsedNanos >= (closed ? 0 : QUIET_NANOS) ? 0 : table.share();
     if (granted.size() <= share) {
       return;
     }

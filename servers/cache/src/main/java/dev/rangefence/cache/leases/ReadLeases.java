@@ -4,6 +4,7 @@ import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,11 +31,16 @@ public final class ReadLeases {
   /** A row in tables that are about 40% full, and a place in its holder's queue. */
   public static final int HEAP_BYTES_PER_LEASE = 56;
 
+  /** One in so many holders may be barred at a time, and two in any case. */
+  private static final int HOLDERS_PER_BAR = 8;
+
   private final AtomicReferenceArray<@Nullable LeaseRows> bySlice =
       new AtomicReferenceArray<>(Slices.COUNT);
   private final long limitBytes;
   private final AtomicInteger activeHolders = new AtomicInteger();
   private final LongAdder count = new LongAdder();
+  private final SoughtKeys sought = new SoughtKeys();
+  private final List<Long> barEndsNanos = new ArrayList<>();
 
   /**
    * @param limitBytes how much heap the leases may take, in equal shares for their holders
@@ -120,6 +126,20 @@ public final class ReadLeases {
   /** Counts a holder that has begun (+1) or ceased (-1) to have leases. */
   void countHolder(int change) {
     activeHolders.addAndGet(change);
+  }
+
+  SoughtKeys sought() {
+    return sought;
+  }
+
+  /**
+   * Says whether one more slow holder may go without leases. When many are slow, so is this server,
+   * and taking their leases would only add to its load.
+   */
+  synchronized boolean tryBar(long nowNanos, long untilNanos) {
+    barEndsNanos.removeIf(endNanos -> endNanos - nowNanos <= 0);
+    return barEndsNanos.size() < Math.max(2, activeHolders.get() / HOLDERS_PER_BAR)
+        && barEndsNanos.add(untilNanos);
   }
 
   /** How many leases each holder may have. */

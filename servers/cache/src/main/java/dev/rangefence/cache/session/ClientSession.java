@@ -247,6 +247,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     closed = true;
     awaitingRoom.forEach(ReadCall::resume); // Each finds the link closed, and lets its memory go.
     awaitingRoom.clear();
+    holder.onClosed();
     pauses.resumeAll();
     relayedPauses.close();
     watchers.remove(this);

@@ -39,6 +39,7 @@ final class ReadCall {
   private static final int SCARCE_FRAME_BYTES = 32 << 10;
   private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
+  private static final int FEW_KEYS = 4;
 
   /** How many misses may be out once their values have begun to arrive faster than they leave. */
   private static final int MISSES_WHEN_SLOW = 2;
@@ -172,7 +173,8 @@ final class ReadCall {
           Entry entry = shared.entries().at(place);
           long version = entry.versionValue();
           long ageNanos = Ages.of(instantNanos, sinceNanos);
-          boolean leased = keys.wantsLease(index) && grantLease(keys, index, version, hits);
+          boolean leased =
+              isToLease(keys, index, ageNanos) && grantLease(keys, index, version, hits);
           if (!answerWithNoValue(
               answers, index, keys.heldVersion(index), version, entry.length(), leased, ageNanos)) {
             answers.foundReady(index, leased, ageNanos, version, entry.answerAddress());
@@ -220,6 +222,13 @@ final class ReadCall {
       return false;
     }
     return true;
+  }
+
+  /** R5. A key in a larger request costs this server too little to be worth counting. */
+  private boolean isToLease(AskTable keys, int row, long ageNanos) {
+    return keys.wantsLease(row)
+        || (keys.size() <= FEW_KEYS
+            && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
   }
 
   /** The second look is the one that counts: a write may have come and gone before registering. */

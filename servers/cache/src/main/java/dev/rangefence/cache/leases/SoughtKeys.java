@@ -1,0 +1,36 @@
+package dev.rangefence.cache.leases;
+
+/**
+ * Finds the keys that this server is asked for about 1,000 times a second (R5). When hundreds of
+ * clients turn to one key, their owner knows within milliseconds. Each client would need four reads
+ * to find out, and send them all here.
+ *
+ * <p>A slot has a key's hash, the period of its latest read, and a count that halves each period.
+ * Any thread, with no synchronisation: a lost update only offers a lease a little later.
+ */
+final class SoughtKeys {
+  private static final int SLOTS = 1024;
+
+  /** A period is about 17 ms. */
+  private static final int PERIOD_SHIFT = 24;
+
+  private static final int COUNT_BITS = 8;
+  private static final int MAX_COUNT = (1 << COUNT_BITS) - 1;
+  private static final int ENOUGH = 24;
+
+  private final long[] slots = new long[SLOTS];
+
+  /** Counts a read, and says whether its key is sought. */
+  boolean count(int hash, long nowNanos) {
+    int at = hash & (SLOTS - 1);
+    long slot = slots[at];
+    int period = (int) (nowNanos >> PERIOD_SHIFT) << COUNT_BITS;
+    // Another thread may have read the clock later than this one.
+    int periodsSince = Math.abs((period - ((int) slot & ~MAX_COUNT)) >> COUNT_BITS);
+    int count = ((int) slot & MAX_COUNT) >> Math.min(COUNT_BITS, periodsSince);
+    int occupant = count == 0 ? hash : (int) (slot >> Integer.SIZE);
+    count = occupant == hash ? Math.min(MAX_COUNT, count + 1) : count - 1;
+    slots[at] = (long) occupant << Integer.SIZE | Integer.toUnsignedLong(period | count);
+    return occupant == hash && count >= ENOUGH;
+  }
+}
