@@ -239,7 +239,8 @@ class SnapshotTest {
       TestNode late = group.others(group.leader()).getFirst();
       late.kill();
       outrunTheLog(group);
-      Path old = Files.createFile(late.file("data/machine/old"));
+      // A new copy wants an eighth to spare, and how much log the kill left is a matter of chance.
+      Path old = Files.write(late.file("data/machine/old"), new byte[DurableDiary.TABLE_BYTES]);
       late.freeBytes = group.settings.reserveBytes() + 100;
       late.start();
 
