@@ -36,6 +36,11 @@ final class Fetched {
     this.startNanos = startNanos;
   }
 
+  /** Whether an answer that became true at {@code sinceNanos} was so when the read began. */
+  static boolean heldAt(long startNanos, long sinceNanos) {
+    return sinceNanos - startNanos <= 0;
+  }
+
   List<Key> keys() {
     return keys;
   }
@@ -80,7 +85,7 @@ final class Fetched {
   void takeOwn(Ask ask, OwnReads.@Nullable Answers own, long nowNanos) {
     if (own == null) {
       leftToClient = true;
-    } else if (keys.size() == 1 || own.sinceNanos() - startNanos <= 0) {
+    } else if (keys.size() == 1 || heldAt(startNanos, own.sinceNanos())) {
       take(ask, own.values());
     } else {
       answers = NONE;

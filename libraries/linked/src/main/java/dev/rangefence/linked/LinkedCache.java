@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +75,7 @@ public final class LinkedCache implements RangefenceClient {
     this.host = host;
     this.node = node;
     this.remote = remote;
-    this.reads = new LocalReads(node.cache(), ownReads, remote);
+    this.reads = new LocalReads(node.cache(), ownReads, remote, ThreadLocalRandom::current);
     host.failure()
         .thenAccept(cause -> {
           LOG.log(Level.ERROR, "the cache server stops; this process goes on as a client", cause);
@@ -242,7 +243,7 @@ public final class LinkedCache implements RangefenceClient {
     LocalReads current = reads;
     Cache cache = node.cache();
     if (!current.isOf(cache.shared())) {
-      current = new LocalReads(cache, ownReads, remote);
+      current = new LocalReads(cache, ownReads, remote, ThreadLocalRandom::current);
       reads = current;
     }
     return current;

@@ -13,8 +13,9 @@ import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +38,11 @@ final class LocalReads {
   private final Shards shards;
   private final OwnReads own;
   private final RangefenceClient remote;
+  private final Supplier<RandomGenerator> dice;
 
-  LocalReads(Cache server, OwnReads own, RangefenceClient remote) {
+  /** Takes dice that the calling thread may use. */
+  LocalReads(Cache server, OwnReads own, RangefenceClient remote, Supplier<RandomGenerator> dice) {
+    this.dice = dice;
     this.cache = server.shared();
     this.shards = server.shards();
     this.own = own;
@@ -149,7 +153,8 @@ final class LocalReads {
       if (i >= fetched.length || fetched[i] == null) {
         sought++;
         long place = hits.locate(keys, i);
-        if (place != NOWHERE && hits.sinceNanos(keys.get(i).position(), place) - startNanos <= 0) {
+        if (place != NOWHERE
+            && Fetched.heldAt(startNanos, hits.sinceNanos(keys.get(i).position(), place))) {
           local.set(i, cache.entries().at(place));
           found++;
         }
@@ -175,7 +180,7 @@ final class LocalReads {
   private void count(List<Key> keys, Findings local, int found) {
     cache.counters().add(Count.READS, found);
     cache.counters().add(Count.HITS, found);
-    int pick = ThreadLocalRandom.current().nextInt(SAMPLE_ONE_IN);
+    int pick = dice.get().nextInt(SAMPLE_ONE_IN);
     if (pick < local.size() && local.isHit(pick)) {
       cache.samples().record(keys.get(pick), SAMPLE_ONE_IN);
     }

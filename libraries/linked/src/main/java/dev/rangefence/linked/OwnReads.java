@@ -9,10 +9,11 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,11 @@ final class OwnReads {
   record Answers(List<Versioned> values, long sinceNanos) {}
 
   private final Loop loop;
-  private final Set<Read> open = ConcurrentHashMap.newKeySet();
+  private final AtomicLong lastNumber = new AtomicLong();
+
+  /** By number, so that a simulation sweeps them in the same order at each replay. */
+  private final Map<Long, Read> open = new ConcurrentHashMap<>();
+
   private final AtomicBoolean sweeping = new AtomicBoolean();
   private volatile boolean closed;
 
@@ -47,7 +52,7 @@ final class OwnReads {
   /** The future never fails. It gives null if the client must read these keys instead. */
   CompletableFuture<@Nullable Answers> read(Shards shards, List<Key> keys) {
     Read read = new Read(shards, keys.size());
-    open.add(read);
+    open.put(read.number, read);
     if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {
       read.end(null);
     } else {
@@ -68,7 +73,7 @@ final class OwnReads {
   private void sweep() {
     sweeping.set(false);
     long nowNanos = loop.clock().nanos();
-    for (Read read : open) {
+    for (Read read : open.values()) {
       if (nowNanos - read.askedNanos >= PATIENCE.toNanos()) {
         read.end(null);
       }
@@ -81,12 +86,13 @@ final class OwnReads {
   /** Call it before the loop ends, which would leave the open reads waiting. */
   void close() {
     closed = true;
-    open.forEach(read -> read.end(null));
+    open.values().forEach(read -> read.end(null));
   }
 
   /** Its keys may be answered on several of the server's threads. */
   private final class Read {
     private final CompletableFuture<@Nullable Answers> future = new CompletableFuture<>();
+    private final long number = lastNumber.incrementAndGet();
     private final long askedNanos = loop.clock().nanos();
     private final Shards shards;
     private final Versioned[] values;
@@ -139,7 +145,7 @@ final class OwnReads {
         shards.lateValues().release(heldBytes);
         heldBytes = 0;
       }
-      open.remove(this);
+      open.remove(number);
       future.complete(answers);
     }
   }

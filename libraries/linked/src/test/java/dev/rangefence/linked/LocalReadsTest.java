@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,12 @@ final class LocalReadsTest extends OwningServer {
               fetches.add(new Fetch(arguments[0], new CompletableFuture<>()));
               return fetches.getLast().answer();
             });
-    reads = new LocalReads(server(), new OwnReads(newLoop()), (RangefenceClient) remote);
+    reads =
+        new LocalReads(
+            server(),
+            new OwnReads(newLoop()),
+            (RangefenceClient) remote,
+            ThreadLocalRandom::current);
   }
 
   @Test

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -58,7 +57,7 @@ final class SimClient {
   CompletableFuture<List<Versioned>> read(Key first) {
     List<Key> keys = keysFrom(first);
     Observation seen = observe();
-    return checked(
+    return workload.checked(
         recorded.read(keys),
         answers -> {
           seen.read(keys, answers).require(ONE_INSTANT);
@@ -81,7 +80,7 @@ final class SimClient {
           }
           return run.whenComplete((_, _) -> record.finish()).thenRun(() -> {});
         });
-    return checked(done, _ -> tally.add("read in steps"));
+    return workload.checked(done, _ -> tally.add("read in steps"));
   }
 
   /** Pages through a prefix, and then perhaps writes on condition that it is unchanged. */
@@ -120,7 +119,8 @@ final class SimClient {
         random.nextInt(6) == 0
             ? recorded.delete(key, condition)
             : recorded.put(key, workload.valueBytes(), condition);
-    return checked(outcome, done -> tally.add("outcome " + done.getClass().getSimpleName()));
+    return workload.checked(
+        outcome, done -> tally.add("outcome " + done.getClass().getSimpleName()));
   }
 
   Condition pickCondition(Key key) {
@@ -144,7 +144,7 @@ final class SimClient {
         puts.add(key);
       }
     }
-    return checked(
+    return workload.checked(
         batch.send(api::write),
         outcome -> {
           tally.add("batch " + outcome.getClass().getSimpleName());
@@ -167,7 +167,8 @@ final class SimClient {
 
   private CompletableFuture<?> listFrom(ListCursor cursor, List<Listing> pages) {
     Observation seen = observe();
-    return checked(
+    return workload
+        .checked(
             recorded.list(cursor, workload.keysUnder(cursor.prefix())),
             page -> seen.listed(cursor, page).require(ONE_INSTANT))
         .thenCompose(page -> {
@@ -183,7 +184,7 @@ final class SimClient {
       return get(view, keysFrom(workload.pickKey()), record, seen);
     }
     ListCursor cursor = ListCursor.of(workload.pickPrefix()).limit(random.nextInt(1, 5));
-    return checked(
+    return workload.checked(
         view.listAsync(cursor),
         page -> {
           record.listed(cursor, page, workload.keysUnder(cursor.prefix()));
@@ -193,7 +194,7 @@ final class SimClient {
 
   private CompletableFuture<?> get(
       Snapshot view, List<Key> keys, RecordedRead record, Observation seen) {
-    return checked(
+    return workload.checked(
         view.getAllAsync(keys),
         answers -> {
           record.saw(keys, answers);
@@ -207,18 +208,6 @@ final class SimClient {
     long nanos = random.nextLong(MAX_THOUGHT.toNanos()) >> random.nextInt(12);
     process.loop().schedule(nanos, () -> done.complete(null));
     return done;
-  }
-
-  /** A future would swallow a violation, so that is handed on. */
-  private <T> CompletableFuture<T> checked(CompletableFuture<T> call, Consumer<T> check) {
-    return call.thenApply(result -> {
-      try {
-        check.accept(result);
-      } catch (RuntimeException | AssertionError failure) {
-        workload.wrongAnswers.accept(failure);
-      }
-      return result;
-    });
   }
 
   private Observation observe() {

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seed: a cluster starts, suffers faults under load, is healed, and must recover. Under a
- * negative seed, most faults interrupt a move.
+ * negative seed, most faults interrupt a move. Every fourth seed also has shared copies and linked
+ * reads.
  */
 public final class Simulation {
   private static final Duration FAULTS = Duration.ofSeconds(20);
@@ -50,16 +51,16 @@ public final class Simulation {
   private final Nemesis nemesis;
 
   private Simulation(
-      SimWorld world,
-      boolean aboutMoves,
-      Path disk,
-      Tally tally,
-      Consumer<Throwable> wrongAnswers) {
+      SimWorld world, long seed, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
     cluster = new SimCluster(world, disk, tally);
     recorder = new Recorder(cluster.observer.clock(), 1);
-    workload = new Workload(cluster, recorder, tally, wrongAnswers);
-    nemesis = new Nemesis(cluster, workload, tally, aboutMoves);
+    workload = new Workload(cluster, hasEveryWayIn(seed), recorder, tally, wrongAnswers);
+    nemesis = new Nemesis(cluster, workload, tally, seed < 0);
+  }
+
+  static boolean hasEveryWayIn(long seed) {
+    return seed % 4 == 0;
   }
 
   /** Says what {@code seed} breaks, or null. It takes only JDK types, for other class loaders. */
@@ -82,7 +83,7 @@ public final class Simulation {
         Thread.ofPlatform()
             .name("seed-" + seed)
             .uncaughtExceptionHandler((_, failure) -> failures.add(failure))
-            .start(() -> playOnAnEmptyDisk(world, seed < 0, tally, failures::add)));
+            .start(() -> playOnAnEmptyDisk(world, seed, tally, failures::add)));
     Throwable first = failures.isEmpty() ? null : failures.getFirst();
     if (first != null && !first.equals(failures.getLast())) {
       first.addSuppressed(failures.getLast());
@@ -91,9 +92,9 @@ public final class Simulation {
   }
 
   private static void playOnAnEmptyDisk(
-      SimWorld world, boolean aboutMoves, Tally tally, Consumer<Throwable> wrongAnswers) {
+      SimWorld world, long seed, Tally tally, Consumer<Throwable> wrongAnswers) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
-      new Simulation(world, aboutMoves, disk.getPath("/raft"), tally, wrongAnswers).play();
+      new Simulation(world, seed, disk.getPath("/raft"), tally, wrongAnswers).play();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

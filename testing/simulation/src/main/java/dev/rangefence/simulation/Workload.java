@@ -1,5 +1,6 @@
 package dev.rangefence.simulation;
 
+import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  * Clients that fight over a few keys, in bursts, so that operations on one key overlap. Half of the
  * keys are seldom written, which is what makes clients lease them. Five keys share a tag, under two
  * prefixes, and also take batches and listings.
+ *
+ * <p>With {@code everyWayIn}, each client process has two clients that share their copies, and
+ * applications inside the cache servers read the keys that are being written.
  */
 final class Workload {
   private static final int MAX_OPEN_PER_CLIENT = 12;
@@ -37,8 +41,11 @@ final class Workload {
   final RandomGenerator random;
   final Timeline timeline;
   final Tally tally;
-  final Consumer<Throwable> wrongAnswers;
 
+  private final Consumer<Throwable> wrongAnswers;
+  private final SimCluster cluster;
+  private final boolean everyWayIn;
+  private final LinkedReaders linked;
   private final List<Prefix> prefixes;
   private final List<SimClient> clients;
   private final Map<String, Integer> openCalls = new HashMap<>();
@@ -48,7 +55,15 @@ final class Workload {
   private int focus;
   private boolean stopped;
 
-  Workload(SimCluster cluster, Recorder recorder, Tally tally, Consumer<Throwable> wrongAnswers) {
+  Workload(
+      SimCluster cluster,
+      boolean everyWayIn,
+      Recorder recorder,
+      Tally tally,
+      Consumer<Throwable> wrongAnswers) {
+    this.cluster = cluster;
+    this.everyWayIn = everyWayIn;
+    this.linked = new LinkedReaders(cluster, this);
     this.wrongAnswers = wrongAnswers;
     this.random = cluster.world.random();
     this.timeline = cluster.oracle.timeline;
@@ -70,7 +85,8 @@ final class Workload {
     clients =
         clientNames.stream()
             .map(name -> cluster.newProcess(name, Role.CLIENT))
-            .map(process -> new SimClient(process, connect(process, cluster), this, recorder))
+            .flatMap(process ->
+                connect(process).stream().map(api -> new SimClient(process, api, this, recorder)))
             .toList();
   }
 
@@ -123,19 +139,38 @@ final class Workload {
     return random.nextInt(maxValueBytes);
   }
 
-  private RangefenceClient connect(SimProcess process, SimCluster cluster) {
+  /** A future would swallow a violation, so that is handed on. */
+  <T> CompletableFuture<T> checked(CompletableFuture<T> call, Consumer<T> check) {
+    return call.thenApply(result -> {
+      try {
+        check.accept(result);
+      } catch (RuntimeException | AssertionError failure) {
+        wrongAnswers.accept(failure);
+      }
+      return result;
+    });
+  }
+
+  ClientBuilder builderFor(SimProcess process) {
     return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
         .name(process.name())
         .loop(process.loop())
         .network(process)
         .copies(
-            random.nextBoolean() ? Copies.BOTH : List.of(Copies.values()).get(random.nextInt(4)))
-        .build();
+            random.nextBoolean() ? Copies.BOTH : List.of(Copies.values()).get(random.nextInt(4)));
+  }
+
+  private List<RangefenceClient> connect(SimProcess process) {
+    ClientBuilder builder = builderFor(process);
+    return everyWayIn
+        ? builder.buildOnEach(List.of(process.loop(), process.newLoop()))
+        : List.of(builder.build());
   }
 
   private void pause(SimClient client) {
     if (!stopped) {
-      client.process.loop().schedule(random.nextLong(MAX_PAUSE.toNanos()), () -> burst(client));
+      long pauseNanos = random.nextLong(MAX_PAUSE.toNanos() * clients.size() / clientNames.size());
+      client.process.loop().schedule(pauseNanos, () -> burst(client));
     }
   }
 
@@ -162,6 +197,9 @@ final class Workload {
     }
     Key key = pickKey();
     if (random.nextDouble() < writeChance / (keys.indexOf(key) % 2 == 0 ? 1 : 15)) {
+      if (everyWayIn) {
+        linked.readAround(key);
+      }
       return client.write(key, client.pickCondition(key));
     }
     return random.nextInt(5) == 0 ? client.readInSteps(key) : client.read(key);

@@ -170,6 +170,14 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAnswersNewerThanItsStartAcceptedALinkedReadIsTorn() {
+    assertCaught(
+        "ONE_INSTANT",
+        new Mutant("linked.Fetched", "heldAt", Mutant::returnTrue),
+        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasEveryWayIn));
+  }
+
+  @Test
   void withMarksIgnoredAListingIsStale() {
     assertCaught(
         "ONE_INSTANT", new Mutant("cache.keys.Listings", "hasMarkedKey", Mutant::returnFalse));

@@ -59,6 +59,7 @@ class SimulationTest {
                 "read in a second round",
                 "cache LISTING_HITS",
                 "cache STORAGE_LISTINGS",
+                "read in a linked server",
                 "read locally",
                 "read by revalidation",
                 "read through a backup",
