@@ -45,7 +45,7 @@ final class Connection implements Receiver<CacheMessage> {
   /** A link that has been silent for five seconds may be half dead, and is replaced. */
   private static final int GIVE_UP_TICKS = 250;
 
-  /** Half of the time after which a server may close a link whose replies nobody reads. */
+  /** Well short of the time after which a server may close a link whose replies nobody reads. */
   private static final long STALL_NANOS = 250_000_000;
 
   private static final int PURGE_TICKS = 50;

@@ -16,12 +16,16 @@ import java.util.concurrent.atomic.AtomicLong;
  * Counts the replies that one socket has not taken yet against a limit for the whole process. It
  * goes first in a pipeline. A socket that takes everything at once touches nothing shared.
  *
+ * <p>A slow peer looks like a stalled one for seconds, so neither may be closed soon. Instead large
+ * replies may take only an eighth of the limit in each half second. Stalled peers then need four
+ * seconds to fill it, and by that time the first of them have been closed.
+ *
  * <pre>
  * all backlogs together
- * above half the limit    a peer that has read nothing for half a second is closed
+ * above half the limit    a peer that has read nothing for 3.5 s is closed
  * near the limit          there is no room for large replies, the largest first
  * above the limit         a channel is writable only while it has no backlog at all
- * above twice the limit   a channel whose backlog grows is closed
+ * above 1.5 times that    a channel whose backlog grows is closed
  * </pre>
  */
 public final class Backlog extends ChannelOutboundHandlerAdapter {
@@ -29,25 +33,35 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
   public static final int SMALL_BYTES = 64 << 10;
 
   /** The JVM's limit on direct memory is that on its heap, unless it is set apart. */
-  private static final Pool OF_PROCESS = new Pool(MemoryBudget.bytesOfHeap(8));
+  private static final Pool OF_PROCESS = new Pool(MemoryBudget.bytesOfHeap(4));
 
   /** Above the size of a refusal, or of the empty write below. */
   private static final int TRIFLE_BYTES = 1 << 10;
 
-  private static final int LOOK_MILLIS = 100;
-  private static final int STALLED_LOOKS = 5;
+  private static final int LOOK_MILLIS = 500;
+  private static final int STALLED_LOOKS = 7;
+
+  /** Room for three of the largest replies at a time, however small the heap. */
+  private static final long MIN_RECENT_BYTES = 64 << 20;
 
   /** One of the flags by which Netty lets handlers make a channel unwritable. */
   private static final int WRITABILITY_FLAG = 1;
 
-  record Pool(long limitBytes, AtomicLong heldBytes) {
+  /** Of the bytes that are held, the recent ones have come since their links' last looks. */
+  record Pool(long limitBytes, AtomicLong heldBytes, AtomicLong recentBytes) {
     Pool(long limitBytes) {
-      this(limitBytes, new AtomicLong());
+      this(limitBytes, new AtomicLong(), new AtomicLong());
+    }
+
+    long freeBytes() {
+      long recentLimit = Math.max(MIN_RECENT_BYTES, limitBytes / (STALLED_LOOKS + 1));
+      return Math.min(limitBytes - heldBytes.get(), recentLimit - recentBytes.get());
     }
   }
 
   private final Pool pool;
   private long heldBytes;
+  private long recentBytes;
   private boolean awaitingDrain;
   private boolean looking;
   private int stalledLooks;
@@ -64,7 +78,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
   /** Whether a reply of this size may join the backlog now. On the channel's loop. */
   public boolean hasRoomFor(long bytes) {
     return bytes <= SMALL_BYTES
-        || FairShare.allows(heldBytes + bytes, pool.limitBytes - pool.heldBytes.get() - bytes);
+        || FairShare.allows(heldBytes + bytes, pool.freeBytes() - bytes);
   }
 
   /** Netty counts a buffer's contents, so one that has to wait must not be mostly empty. */
@@ -95,6 +109,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
     }
     heldBytes += grownBytes;
     long allBytes = pool.heldBytes.addAndGet(grownBytes);
+    setRecent(Math.min(heldBytes, recentBytes + Math.max(0, grownBytes)));
     if (unsent == null) {
       return;
     }
@@ -103,9 +118,14 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
     if (heldBytes > 0) {
       watch(context);
     }
-    if (grownBytes > TRIFLE_BYTES && allBytes > 2 * pool.limitBytes) {
+    if (grownBytes > TRIFLE_BYTES && allBytes > pool.limitBytes + pool.limitBytes / 2) {
       close(context);
     }
+  }
+
+  private void setRecent(long bytes) {
+    pool.recentBytes.addAndGet(bytes - recentBytes);
+    recentBytes = bytes;
   }
 
   /** An empty write ends once all before it have left, or the channel has closed. */
@@ -135,6 +155,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
   /** Counts looks and not time, so that a pause of this process is not blamed on its peers. */
   private void look(ChannelHandlerContext context) {
     looking = false;
+    setRecent(0);
     ChannelOutboundBuffer unsent = context.channel().unsafe().outboundBuffer();
     if (unsent == null || heldBytes == 0) {
       return;

@@ -8,13 +8,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest {
   private static final int MIB = 1 << 20;
 
-  private final Backlog.Pool pool = new Backlog.Pool(8 * MIB);
+  private Backlog.Pool pool = new Backlog.Pool(8 * MIB);
 
   /** A socket whose peer reads only when told to. */
   private final class Peer extends EmbeddedChannel {
@@ -45,8 +47,8 @@ class BacklogTest {
       runPendingTasks();
     }
 
-    void waitASecond(long bytesReadEachTenth) {
-      for (int i = 0; i < 10 && isOpen(); i++) {
+    void waitTenths(int tenths, long bytesReadEachTenth) {
+      for (int i = 0; i < tenths && isOpen(); i++) {
         unsafe().outboundBuffer().progress(bytesReadEachTenth);
         advanceTimeBy(100, TimeUnit.MILLISECONDS);
         runPendingTasks();
@@ -76,12 +78,12 @@ class BacklogTest {
   @Test
   void aStalledPeerIsClosedOnlyWhenMemoryIsScarceAndASlowOneNever() {
     Peer stalled = new Peer().send(3 * MIB);
-    stalled.waitASecond(0);
+    stalled.waitTenths(40, 0);
     assertThat(stalled.isOpen()).isTrue();
 
     Peer slow = new Peer().send(5 * MIB);
-    stalled.waitASecond(0);
-    slow.waitASecond(1000);
+    stalled.waitTenths(40, 0);
+    slow.waitTenths(40, 1000);
 
     assertThat(stalled.isOpen()).isFalse();
     assertThat(slow.isOpen()).isTrue();
@@ -89,7 +91,32 @@ class BacklogTest {
   }
 
   @Test
-  void pastTheLimitAPeerGetsOneReplyAtATimeAndPastTwiceTheLimitNone() {
+  void aPeerThatPausesForThreeSecondsStaysOpenThoughMemoryIsScarce() {
+    Peer paused = new Peer().send(7 * MIB);
+    paused.waitTenths(30, 0);
+
+    assertThat(paused.isOpen()).isTrue();
+  }
+
+  @Test
+  void peersThatStallOneAfterAnotherKeepOthersOutForHalfASecondAtMost() {
+    pool = new Backlog.Pool(512 * MIB);
+    byte[] largest = new byte[16 * MIB];
+    Backlog healthy = new Peer().backlog;
+    List<Peer> stalled = new ArrayList<>();
+
+    for (int wave = 0; wave < 20; wave++) {
+      assertThat(healthy.hasRoomFor(largest.length)).isTrue();
+      while (healthy.hasRoomFor(largest.length)) {
+        stalled.add(new Peer());
+        stalled.get(stalled.size() - 1).writeAndFlush(Unpooled.wrappedBuffer(largest));
+      }
+      stalled.forEach(peer -> peer.waitTenths(5, 0));
+    }
+  }
+
+  @Test
+  void pastTheLimitAPeerGetsOneReplyAtATimeAndFarPastItNone() {
     new Peer().send(8 * MIB);
     Peer behind = new Peer().send(Backlog.SMALL_BYTES);
     assertThat(behind.isWritable()).isFalse();
