@@ -3,12 +3,14 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.common.TargetedCommand;
-import dev.rangefence.cli.data.BulkWriter;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cli.data.Scan;
+import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import java.io.IOException;
@@ -130,9 +132,14 @@ public final class RestoreCommand extends TargetedCommand {
           THREADS,
           index -> {
             try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers());
-                BulkWriter writer = BulkWriter.ofDistinctKeys(client, condition, progress)) {
+                BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
               for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
-                writer.write(entry.key(), reader.valueOf(entry), 0);
+                Bytes value = reader.valueOf(entry);
+                writer.put(entry.key(), value, condition, outcome -> {
+                  if (outcome instanceof WriteOutcome.Committed) {
+                    progress.add(value.length());
+                  }
+                });
               }
             }
           });

@@ -2,8 +2,11 @@ package dev.rangefence.cli.data;
 
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
+import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
@@ -43,26 +46,45 @@ public final class ImportCommand extends TargetedCommand {
   @Option(names = "--partial", description = "Accept an export whose last line is missing.")
   private boolean partial;
 
+  private long leftAlone;
+  private String failure = "";
+  private int exitCode;
+
   @Override
   protected void run() throws IOException {
     long total = !isPiped() && Files.isRegularFile(file) ? read(_ -> {}, "Nothing was written") : 0;
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
     Progress progress = new Progress("imported", total);
-    BulkWriter writer = BulkWriter.ofAnyKeys(target.client(timeout), condition, progress);
-    try (writer) {
-      read(entry -> writer.write(entry.key(), entry.value(), entry.line()), "Its lines are in");
+    try (BulkWriter writer = BulkWriter.of(target.client(timeout))) {
+      read(
+          entry ->
+              writer.put(entry.key(), entry.value(), condition, end -> note(entry, end, progress)),
+          "Its lines are in");
     } catch (BulkWriter.Stopped e) {
       throw new CommandFailure(
-          e.exitCode,
-          "line %d: %s. All lines before it are in, and some after it may be."
-              .formatted(e.line, e.getMessage()),
+          exitCode, failure + ". All lines before it are in, and some after it may be.",
           e);
     } finally {
       progress.report();
     }
-    if (writer.leftAlone() > 0) {
-      System.err.println("left alone " + writer.leftAlone() + " keys that had a value");
+    if (leftAlone > 0) {
+      System.err.println("left alone " + leftAlone + " keys that had a value");
     }
+  }
+
+  private void note(Entry entry, WriteOutcome outcome, Progress progress) {
+    switch (outcome) {
+      case WriteOutcome.Committed _ -> progress.add(entry.value().length());
+      case WriteOutcome.Conflict _ -> leftAlone++;
+      case WriteOutcome.Refused no -> noteFailure(Exit.REFUSED, entry, "refused: " + no.detail());
+      case WriteOutcome.Unknown doubt ->
+          noteFailure(Exit.UNKNOWN, entry, "outcome unknown: " + doubt.detail());
+    }
+  }
+
+  private void noteFailure(int code, Entry entry, String why) {
+    exitCode = code;
+    failure = "line " + entry.line() + ": " + why;
   }
 
   private boolean isPiped() {

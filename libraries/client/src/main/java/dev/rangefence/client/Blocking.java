@@ -49,6 +49,15 @@ final class Blocking {
     }
   }
 
+  /** The real time for which a caller's thread has been waiting. */
+  static final class Stopwatch {
+    private final long startNanos = System.nanoTime();
+
+    long nanos() {
+      return System.nanoTime() - startNanos;
+    }
+  }
+
   /** The {@code orThrow} of an outcome. */
   interface OrThrow {
     Version get() throws WriteException;

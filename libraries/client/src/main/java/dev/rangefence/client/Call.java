@@ -42,6 +42,11 @@ abstract class Call {
   /** It was sent and then abandoned, and its reply will be ignored. */
   void onPurged() {}
 
+  /** Whether it is about a large value, which may keep the link or the server busy for long. */
+  boolean isLarge() {
+    return false;
+  }
+
   /** False if more keys can join it for as long as it waits. */
   boolean full() {
     return true;

@@ -48,6 +48,9 @@ final class Connection implements Receiver<CacheMessage> {
   /** Well short of the time after which a server may close a link whose replies nobody reads. */
   private static final long STALL_NANOS = 250_000_000;
 
+  /** Two seconds, in which the largest value crosses a link of 70 Mbit/s. */
+  private static final int TRANSFER_TICKS = 100;
+
   private static final int PURGE_TICKS = 50;
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
@@ -388,7 +391,7 @@ final class Connection implements Receiver<CacheMessage> {
         SILENT_TICKS + Math.max(2 * window.fastestReplyNanos(), slowness) / Ticker.TICK_NANOS;
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
-    } else if (quietTicks >= silentTicks && problem == null) {
+    } else if (quietTicks >= silentTicks && problem == null && !mayBeTransferring()) {
       fallSilent();
     }
     if (expecting && problem == null) {
@@ -396,6 +399,11 @@ final class Connection implements Receiver<CacheMessage> {
     }
     ticking = expecting;
     return ticking;
+  }
+
+  /** Taking this for silence would have the backups fetch the large value from storage as well. */
+  private boolean mayBeTransferring() {
+    return quietTicks < TRANSFER_TICKS && sent.values().stream().anyMatch(Call::isLarge);
   }
 
   boolean isExpecting() {

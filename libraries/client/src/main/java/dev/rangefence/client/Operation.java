@@ -24,6 +24,9 @@ abstract class Operation<T> {
   /** Whether it is a read with some key that was no hit. */
   boolean missed;
 
+  /** Whether it is a read that a server has told of a large value. */
+  boolean awaitsLarge;
+
   // The links of OpenOperations' list.
   @Nullable OpenOperations owner;
   @Nullable Operation<?> older;

@@ -29,6 +29,9 @@ final class PendingWrite<T> extends Operation<T> {
   /** A heavier write asks for room first, or a crowd would send gigabytes only to be refused. */
   private static final int LARGE_BYTES = 1 << 20;
 
+  /** A write that had to wait is sent only with so many times the usual answer's time left. */
+  private static final int TIMES_THE_USUAL = 3;
+
   private final Context context;
   private final Key key;
   private final Transaction transaction;
@@ -113,6 +116,16 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     @Override
+    long deadlineNanos() {
+      return deadlineNanos;
+    }
+
+    @Override
+    boolean isLarge() {
+      return !asking && weightBytes > LARGE_BYTES;
+    }
+
+    @Override
     void onHeld(long sinceNanos) {
       obstacle = Failure.of(connection.address(), Refusal.OVERLOADED);
       if (!connection.address().equals(heldAt)) {
@@ -123,13 +136,16 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     void onTurn() {
+      if (done()) {
+        return;
+      }
+      long nowNanos = context.clock.nanos();
+      long leftNanos = deadlineNanos - nowNanos;
       if (connection.address().equals(heldAt)
-          && !done()
-          && hasWaitedTooLong(heldSinceNanos, context.clock.nanos())) {
+          && (hasWaitedTooLong(heldSinceNanos, nowNanos)
+              || leftNanos < TIMES_THE_USUAL * connection.writes().usualNanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
-      } else if (connection.equals(keptAt)
-          && !done()
-          && deadlineNanos - context.clock.nanos() < neededNanos) {
+      } else if (connection.equals(keptAt) && leftNanos < neededNanos) {
         fail(Objects.requireNonNull(obstacle));
       }
     }

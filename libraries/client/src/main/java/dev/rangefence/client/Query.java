@@ -186,6 +186,7 @@ final class Query<T> extends Operation<T> {
 
   /** Takes the length of a large value that it {@link #needs}, which has not been asked for yet. */
   void announce(int slot, int length) {
+    awaitsLarge = true;
     try {
       set.announce(slot, length);
     } catch (RuntimeException | Error thrown) {

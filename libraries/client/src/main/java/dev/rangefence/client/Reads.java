@@ -403,6 +403,11 @@ final class Reads {
       return largeLength > 0 || wants.size() >= connection.window().keysPerRequest();
     }
 
+    @Override
+    boolean isLarge() {
+      return wants.stream().anyMatch(want -> want.query.awaitsLarge);
+    }
+
     private void stopGrowing() {
       if (equals(connection.gathering(backup))) {
         connection.gather(backup, null);

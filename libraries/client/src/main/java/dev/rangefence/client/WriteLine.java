@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * The writes that wait for one link. A surplus should stand here, where it costs the server nothing
  * and can still be refused for certain.
  *
- * <p>Writes leave as fast as the link takes them, until the server turns one away for overload.
- * From then on the bytes that are unanswered have a limit. A refusal lowers it to what the server
+ * <p>A write that is out when its time ends has an unknown outcome. So it leaves only if, at the
+ * link's pace, those that are out will be answered in a quarter of the time that it has left.
+ *
+ * <p>Once the server turns a write away for overload, the bytes that are unanswered have a limit as
+ * well. A refusal lowers it to what the server
  * has taken, and each other answer raises it. The server shares its room fairly, so a link that
  * backed off further would only wait longer than the rest. One write may always be out. If even
  * that is turned away, the line rests for longer and longer.
@@ -21,14 +24,33 @@ final class WriteLine {
   /** A round trip without a refusal raises the limit by this fraction, and by half a write. */
   private static final int GROWTH_DIVISOR = 16;
 
+  private static final int TIME_LEFT_DIVISOR = 4;
+
+  /** The pace is that of about so long a past. An idle link has none, and must earn it again. */
+  private static final double PACE_NANOS = 100e6;
+
+  /** Time beyond a second is enough to try a pace of 2,000 small writes a second on trust. */
+  private static final long SHORT_NANOS = 1_000_000_000;
+
+  private static final double TRUSTED_BYTES_PER_NANO = 2e-3;
+
+  /** A larger write counts as this much for the pace, so that small ones need not wait for it. */
+  private static final long MAX_PACED_BYTES = 64 << 10;
+
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
     abstract long weightBytes();
 
+    abstract long deadlineNanos();
+
+    private long pacedBytes() {
+      return Math.min(MAX_PACED_BYTES, weightBytes());
+    }
+
     /** The server has had no room for it since {@code sinceNanos}. */
     abstract void onHeld(long sinceNanos);
 
-    /** Its turn has come. It may end its write, and be abandoned, if that is too late. */
+    /** It is first in line. It may end its write, and be abandoned, if that is too late. */
     abstract void onTurn();
   }
 
@@ -38,6 +60,10 @@ final class WriteLine {
   private final Backoff rests = new Backoff(Duration.ofMillis(10), Duration.ofMillis(640));
   private long limitBytes = OpenOperations.MAX_WEIGHT_BYTES;
   private long openBytes;
+  private long openPacedBytes;
+  private long answeredNanos;
+  private double lastBytesPerNano;
+  private long usualNanos;
   private boolean resting;
 
   /** A write that ends runs its caller's code, which may begin another. */
@@ -55,32 +81,60 @@ final class WriteLine {
 
   /** Takes the next write that may leave, if any may. It counts until it has {@link #ended}. */
   @Nullable Attempt take() {
-    while (!resting && !taking && !waiting.isEmpty() && hasRoomFor(waiting.element())) {
+    while (!resting && !taking && !waiting.isEmpty()) {
       Attempt next = waiting.remove();
       taking = true;
       next.onTurn();
       taking = false;
-      if (!next.abandoned()) {
-        openBytes += next.weightBytes();
-        return next;
+      if (next.abandoned()) {
+        continue;
       }
+      if (!hasRoomFor(next)) {
+        waiting.addFirst(next);
+        return null;
+      }
+      openBytes += next.weightBytes();
+      openPacedBytes += next.pacedBytes();
+      return next;
     }
     return null;
   }
 
   private boolean hasRoomFor(Attempt write) {
-    return openBytes == 0 || openBytes + write.weightBytes() <= limitBytes;
+    if (openBytes == 0) {
+      return true;
+    }
+    long nowNanos = loop.clock().nanos();
+    long leftNanos = write.deadlineNanos() - nowNanos;
+    double answerableBytes =
+        Math.max(
+            bytesPerNano(nowNanos) * leftNanos, TRUSTED_BYTES_PER_NANO * (leftNanos - SHORT_NANOS));
+    return openBytes + write.weightBytes() <= limitBytes
+        && openPacedBytes <= write.pacedBytes() + answerableBytes / TIME_LEFT_DIVISOR;
+  }
+
+  private double bytesPerNano(long nowNanos) {
+    return lastBytesPerNano * StrictMath.exp(-Math.abs(nowNanos - answeredNanos) / PACE_NANOS);
+  }
+
+  /** A moving mean of the times that the server has taken over writes. */
+  long usualNanos() {
+    return usualNanos;
   }
 
   /** The write is no longer out, whatever became of it. */
   void ended(Attempt write) {
     openBytes -= write.weightBytes();
+    openPacedBytes -= write.pacedBytes();
   }
 
   /** The server did not turn the write away for overload. */
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
+    lastBytesPerNano = bytesPerNano(write.repliedNanos) + write.pacedBytes() / PACE_NANOS;
+    answeredNanos = write.repliedNanos;
+    usualNanos += (write.repliedNanos - write.sentNanos - usualNanos) / 8;
     long weight = write.weightBytes();
     long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);

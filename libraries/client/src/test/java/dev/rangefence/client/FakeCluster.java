@@ -51,6 +51,9 @@ final class FakeCluster {
   Duration leaseTime = LEASE;
   boolean offersLeases;
 
+  /** Writes are answered one after another, each so long after the last. */
+  Duration writesTake = Duration.ZERO;
+
   private final List<CacheServer> servers = new ArrayList<>();
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final List<Session> sessions = new ArrayList<>();
@@ -59,6 +62,7 @@ final class FakeCluster {
   private RangeMap map = RangeMap.EMPTY;
   private long lastVersion;
   private long lastRecall;
+  private long writingUntilNanos;
 
   FakeCluster() {
     for (String name : List.of("a", "b", "c")) {
@@ -171,6 +175,10 @@ final class FakeCluster {
         }
       } else if (message instanceof Request.Reserve) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
+      } else if (message instanceof Request.Write write && !writesTake.isZero()) {
+        writingUntilNanos = Math.max(writingUntilNanos, world.nowNanos()) + writesTake.toNanos();
+        link.loop()
+            .schedule(writingUntilNanos - world.nowNanos(), () -> link.send(call, write(write)));
       } else if (message instanceof Request.Write write) {
         link.send(call, write(write));
       } else if (message instanceof Request.ListKeys list) {

@@ -106,6 +106,18 @@ class ReadsTest {
   }
 
   @Test
+  void aLargeValueThatIsSlowToArriveIsNotAskedOfTheBackup() {
+    CompletableFuture<List<Versioned>> large = client.getAllAsync(largeValues(1));
+    world.runUntil(() -> largeValuesAskedFor() > 0, ofMillis(100));
+    world.wires().hold("a", "app");
+    world.runFor(ofMillis(1500));
+    world.wires().heal();
+
+    assertThat(world.await(large)).hasSize(1);
+    assertThat(cluster.heard(Request.Read.class)).noneMatch(Request.Read::backup);
+  }
+
+  @Test
   void largeValuesThatWaitForTheirTurnOutliveTheirOwner() {
     List<Key> keys = largeValues(10);
     CompletableFuture<List<Versioned>> large = client.getAllAsync(keys);

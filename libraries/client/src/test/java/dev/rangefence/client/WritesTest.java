@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WritesTest {
   private static final Key KEY = Key.of("key");
@@ -156,6 +158,22 @@ class WritesTest {
                 && refused.reason() == Reason.OVERLOADED);
     assertThat(cluster.heard(Request.Write.class)).hasSizeBetween(1000, 1050);
     assertThat(world.await(write())).isInstanceOf(Committed.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 20_000})
+  void aSurgeIsCommittedAtTheServersPaceOrRefusedAndNoneIsUnknown(int perSecond) {
+    cluster.writesTake = ofSeconds(1).dividedBy(perSecond);
+    List<CompletableFuture<WriteOutcome>> outcomes =
+        Stream.generate(() -> client.write(KEY, VALUE, Condition.always(), ofMillis(300)))
+            .limit(10_000)
+            .toList();
+    world.runFor(ofMillis(400));
+
+    assertThat(outcomes).noneMatch(outcome -> outcome.getNow(null) instanceof Unknown);
+    assertThat(outcomes.stream().filter(outcome -> outcome.getNow(null) instanceof Committed))
+        .hasSizeGreaterThan(perSecond / 10);
+    assertThat(outcomes).allMatch(CompletableFuture::isDone);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.rangefence.verify.scenario;
 
 import dev.rangefence.bench.load.Latencies;
+import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -23,6 +24,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -32,6 +35,7 @@ import java.util.function.Supplier;
 final class Crowd implements AutoCloseable {
   static final String DONE = "done";
   static final String OVERLOADED = "OVERLOADED";
+  static final String UNKNOWN = "unknown: ";
 
   private static final Duration TICK = Duration.ofMillis(1);
 
@@ -57,15 +61,19 @@ final class Crowd implements AutoCloseable {
   }
 
   static Action put(Supplier<Key> keys, Bytes value) {
+    return client -> put(keys, value, client.writeTimeout()).apply(client);
+  }
+
+  static Action put(Supplier<Key> keys, Bytes value, Duration timeout) {
     return client ->
         client
-            .write(keys.get(), value, Condition.always(), client.writeTimeout())
+            .write(keys.get(), value, Condition.always(), timeout)
             .thenApply(outcome ->
                 switch (outcome) {
                   case WriteOutcome.Committed _ -> DONE;
                   case WriteOutcome.Refused refused -> nameOf(refused.reason(), refused.detail());
                   case WriteOutcome.Conflict _ -> "conflict";
-                  case WriteOutcome.Unknown unknown -> "unknown: " + unknown.detail();
+                  case WriteOutcome.Unknown unknown -> UNKNOWN + unknown.detail();
                 });
   }
 
@@ -108,6 +116,42 @@ final class Crowd implements AutoCloseable {
               }
               outcomes.open.decrementAndGet();
             }));
+  }
+
+  /** Begins {@code count} operations at once, from this thread, with the clients in turn. */
+  Outcomes burst(int count, Action action) {
+    Outcomes outcomes = new Outcomes(Duration.ZERO, Duration.ZERO);
+    outcomes.open.set(count);
+    for (int i = 0; i < count; i++) {
+      outcomes
+          .count(System.nanoTime(), action.apply(clients.get(i % clients.size())))
+          .thenRun(outcomes.open::decrementAndGet);
+    }
+    return await(outcomes);
+  }
+
+  /** Has each client load its part of the keys. Each whole load counts as one operation. */
+  Outcomes load(List<Key> keys, Bytes value) {
+    Outcomes outcomes = new Outcomes(Duration.ZERO, Duration.ZERO);
+    int each = keys.size() / clients.size();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < clients.size(); i++) {
+        RangefenceClient client = clients.get(i);
+        List<Key> part = keys.subList(i * each, (i + 1) * each);
+        threads.execute(() ->
+            outcomes.add(load(client, part, value), outcomes.fromNanos, System.nanoTime()));
+      }
+    }
+    return outcomes;
+  }
+
+  private static String load(RangefenceClient client, List<Key> keys, Bytes value) {
+    try (BulkWriter writer = BulkWriter.of(client)) {
+      keys.forEach(key -> writer.put(key, value));
+      return DONE;
+    } catch (BulkWriter.Stopped stopped) {
+      return String.valueOf(stopped.getCause());
+    }
   }
 
   /** Begins operations at a steady rate, whatever becomes of them. Returns at once. */
@@ -224,6 +268,13 @@ final class Crowd implements AutoCloseable {
       if (isDone && endedNanos - fromNanos >= 0 && endedNanos - endNanos < 0) {
         doneInTime++;
       }
+    }
+
+    synchronized long count(String prefix) {
+      return counts.entrySet().stream()
+          .filter(entry -> entry.getKey().startsWith(prefix))
+          .mapToLong(Map.Entry::getValue)
+          .sum();
     }
 
     synchronized double donePerSecond() {

@@ -28,6 +28,8 @@ final class Surplus implements Scenario {
   private static final int TIMES_CAPACITY = 4;
   private static final int CROWD_THREADS = 2;
   private static final Duration NONE = Duration.ZERO;
+  private static final List<String> SHORT_EPISODES =
+      List.of("large-values", "writes", "bulk-load", "misses");
 
   @Override
   public String name() {
@@ -36,7 +38,7 @@ final class Surplus implements Scenario {
 
   @Override
   public List<String> episodes() {
-    return List.of("large-values", "writes", "bulk-load", "misses");
+    return List.of("large-values", "writes", "bulk-load", "surge", "loaders", "misses");
   }
 
   /** Without the proxy, which would be the bottleneck. A quarter of the memory is for the heap. */
@@ -55,7 +57,8 @@ final class Surplus implements Scenario {
   @Override
   public void play(Run run) {
     List<String> chosen = run.settings().episodes();
-    for (String name : chosen.isEmpty() ? episodes() : chosen) {
+    List<String> usual = run.settings().isShort() ? SHORT_EPISODES : episodes();
+    for (String name : chosen.isEmpty() ? usual : chosen) {
       run.episode(
           name,
           () -> {
@@ -63,6 +66,8 @@ final class Surplus implements Scenario {
               case "large-values" -> largeValues(run);
               case "writes" -> writes(run);
               case "bulk-load" -> bulkLoad(run);
+              case "surge" -> surge(run);
+              case "loaders" -> loaders(run);
               default -> misses(run);
             }
           });
@@ -120,6 +125,34 @@ final class Surplus implements Scenario {
       Outcomes writes = besideHits(run, "bulk_load", () -> crowd.flood(32, NONE, phase(run), put));
       run.expect("each is done or refused", writes.doneOr(OVERLOADED), writes.toString());
       run.figure("bulk_load_per_second", writes.donePerSecond());
+    }
+  }
+
+  /** A pause of the machine that outlasts these writes leaves some unknown, so none is judged. */
+  private static void surge(Run run) {
+    List<Key> keys = run.newKeys("surge").limit(40_000).toList();
+    Action put = Crowd.put(() -> anyOf(keys), noise(run, 100), Duration.ofMillis(300));
+    for (int clients : List.of(1, 16, 200)) {
+      try (Crowd crowd = new Crowd(run, "crowd", clients, CROWD_THREADS)) {
+        Outcomes writes = crowd.burst(keys.size(), put);
+        String name = "surge_from_" + clients;
+        run.figure(name + "_done", writes.count(Crowd.DONE));
+        run.figure(name + "_refused", keys.size() - writes.count(Crowd.DONE) - writes.count(Crowd.UNKNOWN));
+        run.figure(name + "_unknown", writes.count(Crowd.UNKNOWN));
+      }
+    }
+  }
+
+  private static void loaders(Run run) {
+    List<Key> keys = run.newKeys("loaded").limit(120_000).toList();
+    Bytes value = noise(run, 10_000);
+    try (Crowd crowd = new Crowd(run, "crowd", 600, CROWD_THREADS)) {
+      long startNanos = System.nanoTime();
+      Outcomes loads = besideHits(run, "loaders", () -> crowd.load(keys, value));
+      run.expect("every loader finishes", loads.doneOr(), loads.toString());
+      run.figure("loaded_per_second", keys.size() * 1e9 / (System.nanoTime() - startNanos));
+      Outcomes reads = crowd.flood(4, NONE, NONE, reading(() -> List.of(anyOf(keys)), value));
+      run.expect("their keys can be read at once", reads.doneOr(), reads.toString());
     }
   }
 

@@ -1,0 +1,157 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/**
+ * Loads many keys as fast as the cluster takes them, from one thread, which it blocks meanwhile.
+ *
+ * <pre>{@code
+ * try (BulkWriter writer = BulkWriter.of(client)) {
+ *   rows.forEach(row -> writer.put(row.key(), row.value()));
+ * }
+ * }</pre>
+ *
+ * <p>It keeps fewer writes open while they take 100 ms longer than its fastest did, so loaders share
+ * a cluster with each other and with its users. At most one is open for each key, so a key's last
+ * value wins. A refused write is tried again, for the length of the client's write timeout.
+ */
+public final class BulkWriter implements AutoCloseable {
+  private static final int FIRST_WRITES = 2;
+  private static final int MAX_WRITES = 256;
+  private static final int MAX_BYTES = 8 << 20;
+  private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A write has failed. All that were given before it are in, and some after it may be. */
+  public static final class Stopped extends RuntimeException {
+    private Stopped(Key key, WriteException cause) {
+      super(key + ": " + cause.getMessage(), cause);
+    }
+  }
+
+  private final RangefenceClient client;
+  private final boolean repeatsUnknown;
+  private final Map<Key, Write> open = new LinkedHashMap<>();
+  private int maxWrites = FIRST_WRITES;
+  private long openBytes;
+  private long fastestNanos = Long.MAX_VALUE;
+
+  private BulkWriter(RangefenceClient client, boolean repeatsUnknown) {
+    client.requireMayBlock();
+    this.client = client;
+    this.repeatsUnknown = repeatsUnknown;
+  }
+
+  /** Stops at an unknown outcome, since that write could land after a later value of its key. */
+  public static BulkWriter of(RangefenceClient client) {
+    return new BulkWriter(client, false);
+  }
+
+  /**
+   * Also repeats a write of unknown outcome, whose first attempt may yet be applied. Use it only if
+   * no key comes twice and nobody else writes these keys.
+   */
+  public static BulkWriter ofDistinctKeys(RangefenceClient client) {
+    return new BulkWriter(client, true);
+  }
+
+  /**
+   * Waits for room, and starts to set a value.
+   *
+   * @throws Stopped if an earlier write has failed
+   */
+  public void put(Key key, Bytes value) {
+    put(key, value, Condition.always(), outcome -> {});
+  }
+
+  /**
+   * As {@link #put(Key, Bytes)}. A conflict is no failure. {@code onEnd} hears the last outcome, in
+   * the order of the writes, during a later call of this writer.
+   */
+  public void put(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
+    while (open.containsKey(key) || open.size() >= maxWrites || openBytes >= MAX_BYTES) {
+      finishOldest();
+    }
+    openBytes += value.length();
+    open.put(key, new Write(key, value, condition, onEnd));
+  }
+
+  /**
+   * Waits for the open writes. The client stays open.
+   *
+   * @throws Stopped if one of them has failed
+   */
+  @Override
+  public void close() {
+    while (!open.isEmpty()) {
+      finishOldest();
+    }
+  }
+
+  private void finishOldest() {
+    Write write = open.values().iterator().next();
+    open.remove(write.key);
+    openBytes -= write.value.length();
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(client.writeTimeout());
+    WriteOutcome outcome = Blocking.outcome(write.first);
+    fastestNanos = Math.min(fastestNanos, write.tookNanos);
+    boolean quick = write.tookNanos - fastestNanos < Math.min(QUEUE_NANOS, timeoutNanos / 8);
+    maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
+    Blocking.Stopwatch repeating = new Blocking.Stopwatch();
+    while (mayRepeat(outcome) && repeating.nanos() < timeoutNanos) {
+      LockSupport.parkNanos(PAUSE_NANOS);
+      outcome = Blocking.outcome(write.attempt());
+    }
+    try {
+      write.onEnd.accept(outcome);
+      if (!(outcome instanceof WriteOutcome.Conflict)) {
+        outcome.orThrow();
+      }
+    } catch (WriteException e) {
+      open.clear();
+      openBytes = 0;
+      throw new Stopped(write.key, e);
+    }
+  }
+
+  private boolean mayRepeat(WriteOutcome outcome) {
+    return outcome instanceof WriteOutcome.Refused refused
+        ? mayPass(refused.reason())
+        : repeatsUnknown && outcome instanceof WriteOutcome.Unknown doubt && mayPass(doubt.reason());
+  }
+
+  private static boolean mayPass(Reason reason) {
+    return reason == Reason.OVERLOADED || reason == Reason.UNAVAILABLE || reason == Reason.TIMEOUT;
+  }
+
+  private final class Write {
+    final Key key;
+    final Bytes value;
+    final Condition condition;
+    final Consumer<WriteOutcome> onEnd;
+    final CompletableFuture<WriteOutcome> first;
+
+    /** Published by the completion of {@link #first}. */
+    long tookNanos;
+
+    Write(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
+      this.key = key;
+      this.value = value;
+      this.condition = condition;
+      this.onEnd = onEnd;
+      Blocking.Stopwatch watch = new Blocking.Stopwatch();
+      first = attempt().whenComplete((outcome, never) -> tookNanos = watch.nanos());
+    }
+
+    CompletableFuture<WriteOutcome> attempt() {
+      return client.write(key, value, condition);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package dev.rangefence.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class BulkWriterTest {
+  private static final WriteOutcome COMMITTED = new WriteOutcome.Committed(new Version(1));
+  private static final WriteOutcome UNKNOWN = new WriteOutcome.Unknown(Reason.TIMEOUT, "late");
+
+  /** The outcomes of the next writes. Later ones are committed. */
+  private final Queue<WriteOutcome> script = new ArrayDeque<>();
+
+  private final List<String> sent = new ArrayList<>();
+  private Duration timeout = Duration.ofDays(1);
+
+  private final RangefenceClient client =
+      (RangefenceClient)
+          Proxy.newProxyInstance(
+              RangefenceClient.class.getClassLoader(),
+              new Class<?>[] {RangefenceClient.class},
+              (proxy, method, arguments) -> {
+                if (!"write".equals(method.getName())) {
+                  return timeout;
+                }
+                sent.add(((Bytes) arguments[1]).toUtf8());
+                return CompletableFuture.completedFuture(
+                    Objects.requireNonNullElse(script.poll(), COMMITTED));
+              });
+
+  private static void load(BulkWriter writer, String... keysAndValues) {
+    try (writer) {
+      for (int i = 0; i < keysAndValues.length; i += 2) {
+        writer.put(Key.of(keysAndValues[i]), Bytes.utf8(keysAndValues[i + 1]));
+      }
+    }
+  }
+
+  @Test
+  void aRefusedWriteIsRepeatedBeforeItsKeysNextValue() {
+    script.add(new WriteOutcome.Refused(Reason.OVERLOADED, "busy"));
+
+    load(BulkWriter.of(client), "a", "a1", "b", "b1", "a", "a2");
+
+    assertThat(sent).containsExactly("a1", "b1", "a1", "a2");
+  }
+
+  @Test
+  void anUnknownOutcomeIsRepeatedOnlyIfKeysAreDistinct() {
+    script.add(UNKNOWN);
+    assertThatThrownBy(() -> load(BulkWriter.of(client), "a", "a1", "a", "a2"))
+        .isInstanceOf(BulkWriter.Stopped.class)
+        .hasCauseInstanceOf(UnknownOutcomeException.class);
+
+    script.add(UNKNOWN);
+    load(BulkWriter.ofDistinctKeys(client), "b", "b1");
+    assertThat(sent).containsExactly("a1", "b1", "b1");
+  }
+
+  @Test
+  void aRefusalThatCannotPassStopsIt() {
+    script.add(new WriteOutcome.Refused(Reason.DENIED, "no right"));
+
+    assertThatThrownBy(() -> load(BulkWriter.of(client), "a", "a1"))
+        .hasCauseInstanceOf(RefusedException.class);
+    assertThat(sent).hasSize(1);
+  }
+
+  @Test
+  void fewerWritesAreOpenWhileTheyAreSlow() {
+    BulkWriter writer = BulkWriter.of(client);
+    List<WriteOutcome> ended = new ArrayList<>();
+    for (int i = 0; i < 2000; i++) {
+      if (i == 1000) {
+        assertThat(sent.size() - ended.size()).isGreaterThan(1);
+        timeout = Duration.ZERO; // Every write is slow by that.
+      }
+      writer.put(Key.of("key" + i), Bytes.EMPTY, Condition.always(), ended::add);
+    }
+
+    assertThat(sent.size() - ended.size()).isOne();
+  }
+}
