@@ -135,11 +135,15 @@ public final class RestoreCommand extends TargetedCommand {
                 BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
               for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
                 Bytes value = reader.valueOf(entry);
-                writer.put(entry.key(), value, condition, outcome -> {
-                  if (outcome instanceof WriteOutcome.Committed) {
-                    progress.add(value.length());
-                  }
-                });
+                writer.put(
+                    entry.key(),
+                    value,
+                    condition,
+                    outcome -> {
+                      if (outcome instanceof WriteOutcome.Committed) {
+                        progress.add(value.length());
+                      }
+                    });
               }
             }
           });

@@ -62,8 +62,7 @@ public final class ImportCommand extends TargetedCommand {
           "Its lines are in");
     } catch (BulkWriter.Stopped e) {
       throw new CommandFailure(
-          exitCode, failure + ". All lines before it are in, and some after it may be.",
-          e);
+          exitCode, failure + ". All lines before it are in, and some after it may be.", e);
     } finally {
       progress.report();
     }

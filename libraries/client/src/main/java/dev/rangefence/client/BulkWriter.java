@@ -18,9 +18,9 @@ import java.util.function.Consumer;
  * }
  * }</pre>
  *
- * <p>It keeps fewer writes open while they take 100 ms longer than its fastest did, so loaders share
- * a cluster with each other and with its users. At most one is open for each key, so a key's last
- * value wins. A refused write is tried again, for the length of the client's write timeout.
+ * <p>It keeps fewer writes open while they take 100 ms longer than its fastest did, so loaders
+ * share a cluster with each other and with its users. At most one is open for each key, so a key's
+ * last value wins. A refused write is tried again, for the length of the client's write timeout.
  */
 public final class BulkWriter implements AutoCloseable {
   private static final int FIRST_WRITES = 2;
@@ -124,7 +124,9 @@ public final class BulkWriter implements AutoCloseable {
   private boolean mayRepeat(WriteOutcome outcome) {
     return outcome instanceof WriteOutcome.Refused refused
         ? mayPass(refused.reason())
-        : repeatsUnknown && outcome instanceof WriteOutcome.Unknown doubt && mayPass(doubt.reason());
+        : repeatsUnknown
+            && outcome instanceof WriteOutcome.Unknown doubt
+            && mayPass(doubt.reason());
   }
 
   private static boolean mayPass(Reason reason) {

@@ -235,7 +235,10 @@ final class Reads {
         counters.redirects.increment();
         router.awaitMapAfter(mapEpoch, () -> route(want.query, want.slot, want.refusals, false));
       }
-      case OVERLOADED -> holdBack(want.query, want.slot, want.refusals, failure);
+      case OVERLOADED -> {
+        retryWindow.shed();
+        holdBack(want.query, want.slot, want.refusals, failure);
+      }
       case UNAVAILABLE -> {
         // An owner that is cut off from storage still answers, so it is never found silent.
         // If its range has moved by the next attempt, it may itself be the backup.
@@ -543,8 +546,9 @@ final class Reads {
       }
     }
 
+    /** An owner that was taken for silent has the value at hand, where its backup may take long. */
     private void awaitTurn(Want want, int length) {
-      if (responsible && want.needed()) {
+      if ((responsible || !backup) && want.needed()) {
         want.query.announce(want.slot, length);
         largeValues.add(connection, want, length);
         askForLarge(connection);

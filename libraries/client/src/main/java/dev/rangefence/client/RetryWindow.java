@@ -95,6 +95,11 @@ final class RetryWindow {
     }
   }
 
+  /** A server has refused a key for overload. */
+  void shed() {
+    limit.shed(loop.clock().nanos());
+  }
+
   /** Makes {@code attempt} now or later, or fails the read with {@code why}. */
   void retry(Operation<?> read, Failure why, int earlierRefusals, Runnable attempt) {
     Ticket ticket = read.ticket;
@@ -253,7 +258,11 @@ final class RetryWindow {
         long nowNanos = loop.clock().nanos();
         if (read.deadlineNanos - nowNanos > 0) {
           boolean scarce = 2 * placedBytes >= limit.bytes() || !nobodyWaits();
-          limit.ended(scarce ? read.weightBytes : 0, nowNanos - sinceNanos, nowNanos);
+          limit.ended(
+              scarce ? read.weightBytes : 0,
+              nowNanos - sinceNanos,
+              overload.mayBeLasting(),
+              nowNanos);
         }
         free();
       }

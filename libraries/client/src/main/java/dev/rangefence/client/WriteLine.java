@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * link's pace, those that are out will be answered in a quarter of the time that it has left.
  *
  * <p>Once the server turns a write away for overload, the bytes that are unanswered have a limit as
- * well. A refusal lowers it to what the server
- * has taken, and each other answer raises it. The server shares its room fairly, so a link that
- * backed off further would only wait longer than the rest. One write may always be out. If even
- * that is turned away, the line rests for longer and longer.
+ * well. A refusal lowers it to what the server has taken, and each other answer raises it. The
+ * server shares its room fairly, so a link that backed off further would only wait longer than the
+ * rest. One write may always be out. If even that is turned away, the line rests for longer and
+ * longer.
  */
 final class WriteLine {
   /** A round trip without a refusal raises the limit by this fraction, and by half a write. */

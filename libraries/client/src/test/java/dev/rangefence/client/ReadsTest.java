@@ -118,6 +118,19 @@ class ReadsTest {
   }
 
   @Test
+  void anOwnerThatWasTakenForSilentIsStillAskedForItsLargeValue() {
+    cluster.process("a").pause();
+    cluster.refusing.put("b", Refusal.UNAVAILABLE);
+    cluster.refusing.put("c", Refusal.UNAVAILABLE);
+    cluster.refusalsTake = ofSeconds(10);
+    CompletableFuture<List<Versioned>> large = client.getAllAsync(largeValues(1));
+    world.runFor(ofMillis(500));
+    cluster.process("a").resume();
+
+    assertThat(world.await(large)).hasSize(1);
+  }
+
+  @Test
   void largeValuesThatWaitForTheirTurnOutliveTheirOwner() {
     List<Key> keys = largeValues(10);
     CompletableFuture<List<Versioned>> large = client.getAllAsync(keys);

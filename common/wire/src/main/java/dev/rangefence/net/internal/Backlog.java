@@ -77,8 +77,7 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
 
   /** Whether a reply of this size may join the backlog now. On the channel's loop. */
   public boolean hasRoomFor(long bytes) {
-    return bytes <= SMALL_BYTES
-        || FairShare.allows(heldBytes + bytes, pool.freeBytes() - bytes);
+    return bytes <= SMALL_BYTES || FairShare.allows(heldBytes + bytes, pool.freeBytes() - bytes);
   }
 
   /** Netty counts a buffer's contents, so one that has to wait must not be mostly empty. */

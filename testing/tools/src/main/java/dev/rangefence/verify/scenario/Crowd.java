@@ -138,8 +138,8 @@ final class Crowd implements AutoCloseable {
       for (int i = 0; i < clients.size(); i++) {
         RangefenceClient client = clients.get(i);
         List<Key> part = keys.subList(i * each, (i + 1) * each);
-        threads.execute(() ->
-            outcomes.add(load(client, part, value), outcomes.fromNanos, System.nanoTime()));
+        threads.execute(
+            () -> outcomes.add(load(client, part, value), outcomes.fromNanos, System.nanoTime()));
       }
     }
     return outcomes;

@@ -137,7 +137,9 @@ final class Surplus implements Scenario {
         Outcomes writes = crowd.burst(keys.size(), put);
         String name = "surge_from_" + clients;
         run.figure(name + "_done", writes.count(Crowd.DONE));
-        run.figure(name + "_refused", keys.size() - writes.count(Crowd.DONE) - writes.count(Crowd.UNKNOWN));
+        run.figure(
+            name + "_refused",
+            keys.size() - writes.count(Crowd.DONE) - writes.count(Crowd.UNKNOWN));
         run.figure(name + "_unknown", writes.count(Crowd.UNKNOWN));
       }
     }
