@@ -20,13 +20,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Makes one batch from its flags, and prints its version once it has committed. */
@@ -71,12 +71,7 @@ public final class BatchCommand extends TargetedCommand {
   @Option(names = "--delete", paramLabel = "KEY", description = "Remove a key's value.")
   private List<String> deletes = new ArrayList<>();
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "How long to wait for the outcome (default: ${DEFAULT-VALUE}).")
-  private Duration timeout;
+  @Mixin private TimeoutOption timeout;
 
   private final Batch batch = new Batch();
   private final Set<Key> written = new HashSet<>();
@@ -93,7 +88,7 @@ public final class BatchCommand extends TargetedCommand {
         && List.of(versions, present, empty, unchanged).stream().allMatch(List::isEmpty)) {
       throw new IllegalArgumentException("nothing to do: give a write or a check");
     }
-    System.out.println(target.client(timeout).commit(batch));
+    System.out.println(target.client(timeout.duration).commit(batch));
   }
 
   private void addChecks() throws IOException {

@@ -6,10 +6,9 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.launcher.Output;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A key without a value is an answer like any other here, with the version 0. */
@@ -18,17 +17,12 @@ public final class GetAllCommand extends TargetedCommand {
   @Parameters(paramLabel = "KEY", arity = "1..*", description = "Up to 1,024 keys, of any tags.")
   private List<String> texts;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "How long to try (default: ${DEFAULT-VALUE}).")
-  private Duration timeout;
+  @Mixin private TimeoutOption timeout;
 
   @Override
   protected void run() throws IOException {
     List<Key> keys = texts.stream().map(KeyArgument::parse).toList();
-    List<Versioned> answers = target.client(timeout).getAll(keys);
+    List<Versioned> answers = target.client(timeout.duration).getAll(keys);
     for (int i = 0; i < keys.size(); i++) {
       Versioned answer = answers.get(i);
       Output.json(

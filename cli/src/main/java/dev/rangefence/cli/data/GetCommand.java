@@ -9,7 +9,6 @@ import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Output;
 import java.io.IOException;
-import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,17 +21,12 @@ public final class GetCommand extends TargetedCommand {
   @Option(names = "--json", description = "Print key, value and version as JSON.")
   private boolean json;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "How long to try (default: ${DEFAULT-VALUE}).")
-  private Duration timeout;
+  @Mixin private TimeoutOption timeout;
 
   @Override
   protected void run() throws IOException {
     Key key = argument.key();
-    Versioned answer = target.client(timeout).get(key);
+    Versioned answer = target.client(timeout.duration).get(key);
     if (!answer.found()) {
       throw new CommandFailure(Exit.NO, "not found");
     } else if (json) {

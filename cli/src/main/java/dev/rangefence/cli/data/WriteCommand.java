@@ -8,7 +8,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.io.IOException;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,12 +22,7 @@ abstract class WriteCommand extends TargetedCommand {
       description = "Only if the key has this version. 0 means that it has no value.")
   private @Nullable Long version;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      defaultValue = "10s",
-      description = "How long to wait for the outcome (default: ${DEFAULT-VALUE}).")
-  private Duration timeout;
+  @Mixin private TimeoutOption timeout;
 
   /** The new value, or null to delete. */
   abstract @Nullable Bytes value() throws IOException;
@@ -39,6 +33,7 @@ abstract class WriteCommand extends TargetedCommand {
     Bytes value = value();
     Condition condition =
         version == null ? Condition.always() : Condition.ifVersion(new Version(version));
-    System.out.println(target.client(timeout).write(key, value, condition).join().orThrow());
+    System.out.println(
+        target.client(timeout.duration).write(key, value, condition).join().orThrow());
   }
 }
