@@ -12,7 +12,7 @@ own model, its stories and the 500 seeds of `mvn verify`. Longer runs then found
 | The simulation | 2 of 12,000 | A pause's timer ended its reader's oldest pause, not its own. When a clock's rate changed and two timers swapped, one pause held writes for ever. | Each timer ends its own |
 | The audit, on the controllers' `HistoryTest` | 1 of 1,500 | With a term of 2 s, a paused server whose link was reset lost its lease while the database was in doubt. Only it knew of a commit that a rollback had taken. | No early expiry then (L11) |
 | The audit, on real processes | Every time | An owner that was cut off from storage and controllers still answered pings, so reads waited 2 to 4 s for its storage read. | It refuses, and clients ask the backup |
-| `verify chaos` | 1 of 2 seeds, and again with that seed | A controller's twin had taken over its address, and the original then won the lead over its old links. No cache server could connect to it, and it gave way only when sessions were open but silent. Ranges that were between two owners took no writes for 131 s, while its health said "up". | It gives way after 8 s (`Solitude`) |
+| `verify chaos` | 1 of 2 seeds, and again with that seed | A controller's twin had taken over its address, and the original then won the lead over its old links. No cache server could connect to it, and it gave way only when sessions were open but silent. Ranges that were between two owners took no writes for 131 s, while its health said "up". | It gives way after 8 s (`IsolationWatch`) |
 | The simulation | 1 of 40,000 | A leader that waited for the servers to check in (M5) welcomed one, which extended its lease, and never heard it renew. It then expired that lease by the time since its own start, a second early. Two servers owned a range. | It dooms the lease, then waits out its deadline |
 | The controllers' `HistoryTest` | 2 of 1,500 | A process starts with its gate open to whichever database it finds. A controller that restarted after a rollback, and led before it had ruled, probed and fenced on a database that lacked commits. Such calls raise the counts that show the loss. | A leader first names the admitted instance (H2) |
 | The same | 1 of 1,500 | A leader began a life in the database and died before it recorded that. The next one took the higher life as proof that nothing was missing. The test's rollback is a shortcut to that state; real machines reach it by a fail-over, a fail-back and a second fail-over. | Only an admitted life counts (H3) |

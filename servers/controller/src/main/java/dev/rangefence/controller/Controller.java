@@ -24,15 +24,11 @@ import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
-import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.RangeMap;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.LogPosition;
@@ -63,9 +59,6 @@ public final class Controller {
 
   private static final Logger LOG = System.getLogger(Controller.class.getName());
 
-  /** An admin client that hears nothing for long takes the controller for stuck. */
-  private static final Duration MAX_REPLY_WAIT = Duration.ofSeconds(1);
-
   private static final Duration WATCH_PAUSE = Duration.ofMillis(100);
 
   private final Member self;
@@ -80,10 +73,10 @@ public final class Controller {
   private final ControllerSettings settings;
   private final ControllerMeters meters;
   private final ControllerMachine machine = new ControllerMachine(new Succession());
-  private final Solitude solitude = new Solitude();
+  private final IsolationWatch isolation = new IsolationWatch();
   private final Replica<Command, Long> replica;
+  private final VoterChanges voterChanges;
   private @Nullable Leader leader;
-  private volatile Supplier<Membership> placementMembers = this::ownMembers;
   private volatile @Nullable StorageWitness witness;
 
   /** This process has seen a leader at work that storage vouched for, or has been one. */
@@ -120,8 +113,9 @@ public final class Controller {
     this.settings = settings;
     this.meters = new ControllerMeters(registry);
     this.replica = consensus.open(GROUP, founders, machine, loop, witnesses);
+    this.voterChanges = new VoterChanges(replica);
     server.serve(LeaseMessage.PROTOCOL, List.of(loop), this::acceptLease);
-    server.answer(AdminMessage.PROTOCOL, loop, this::answerAdmin);
+    server.answer(AdminMessage.PROTOCOL, loop, new AdminAccess(loop, this::carryOut)::answer);
     loop.every(Duration.ofSeconds(1), this::onSecond);
     loop.every(WATCH_PAUSE, this::watchGroup);
   }
@@ -164,7 +158,7 @@ public final class Controller {
 
   /** Says where to see the members of placement's group, which follow the controllers'. */
   public void watchPlacement(Supplier<Membership> members) {
-    placementMembers = members;
+    voterChanges.watchPlacement(members);
   }
 
   /** Hears what a storage node remembers, and says what it is to remember now. For any thread. */
@@ -257,11 +251,11 @@ public final class Controller {
 
   private void onSecond() {
     meters.update(machine.state(), leader);
-    solitude.onSecond(leader);
+    isolation.onSecond(leader);
   }
 
   private Receiver<LeaseMessage> acceptLease(Link<LeaseMessage> link) {
-    solitude.onReached();
+    isolation.onReached();
     if (leader != null) {
       return leader.accept(link);
     }
@@ -278,27 +272,6 @@ public final class Controller {
     };
   }
 
-  private CompletableFuture<AdminMessage> answerAdmin(Peer caller, AdminMessage request) {
-    boolean looks = request.onlyLooks();
-    if (!(looks ? caller.mayLook() : caller.may(Right.ADMIN))) {
-      Audit.denial(caller.describe(), request);
-      return completedFuture(
-          new Refused("that needs the " + (looks ? "monitor or the read" : "admin") + " right"));
-    }
-    CompletableFuture<AdminMessage> reply = carryOut(request);
-    if (!looks && caller.user() != null) {
-      reply.thenAccept(outcome -> {
-        if (!(outcome instanceof AdminMessage.NotLeader)) {
-          Audit.act(caller.describe(), request, outcome);
-        }
-      });
-    }
-    Timer timeout =
-        loop.schedule(
-            MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));
-    return reply.whenComplete((_, _) -> timeout.cancel());
-  }
-
   private CompletableFuture<AdminMessage> carryOut(AdminMessage request) {
     StorageWitness leading = witness;
     Halt halt = halt();
@@ -308,7 +281,7 @@ public final class Controller {
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
     } else if (request instanceof SetController change) {
-      return setController(change);
+      return voterChanges.carryOut(change);
     } else if (leader != null) {
       return leader.handle(request);
     }
@@ -335,38 +308,6 @@ public final class Controller {
     }
     soleFounder.allowRecovery();
     return new NotYet(leading == null ? "waiting for an election" : leading.recover(), true);
-  }
-
-  /** It is done only once placement has followed, since the operator may then wipe that machine. */
-  private CompletableFuture<AdminMessage> setController(SetController change) {
-    Optional<Member> known = replica.membership().at(change.address());
-    Member member = known.orElse(memberAt(change.address()));
-    CompletableFuture<Boolean> changed;
-    if (change.member()) {
-      if (known.isEmpty() && replica.membership().hasVoter(member.name())) {
-        return completedFuture(
-            new Refused("a controller that has moved is still named after that address"));
-      }
-      changed = replica.add(member);
-    } else if (voters().equals(List.of(member))) {
-      return completedFuture(new Refused("the last controller cannot be removed"));
-    } else {
-      changed = known.isPresent() ? replica.remove(member.name()) : replica.barrier();
-    }
-    String waiting = "waiting for the controller at " + change.address();
-    return changed.thenApply(
-        done -> done && placementHasFollowed() ? new Done() : new NotYet(waiting, true));
-  }
-
-  private boolean placementHasFollowed() {
-    Membership theirs = placementMembers.get();
-    return theirs.learners().isEmpty()
-        && theirs.voters().size() == voters().size()
-        && voters().stream().map(Member::name).allMatch(theirs::hasVoter);
-  }
-
-  private Membership ownMembers() {
-    return replica.membership();
   }
 
   private @Nullable Address leaderHint() {
@@ -450,7 +391,7 @@ public final class Controller {
     @Override
     public void onApplied(Effects effects) {
       if (!effects.joined.isEmpty()) {
-        solitude.onReached();
+        isolation.onReached();
       }
       if (witnessState().halt() != null) {
         stopLeader();

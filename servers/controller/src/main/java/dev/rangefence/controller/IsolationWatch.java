@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * <p>From here that looks like the death of every server. So the wait doubles each time, until a
  * server is seen again, and controllers without servers seldom pass the lead around.
  */
-final class Solitude {
+final class IsolationWatch {
   private final Backoff waits = new Backoff(Duration.ofSeconds(6), Duration.ofHours(1));
   private Duration wait = Duration.ofNanos(waits.nextNanos());
   private int seconds;

@@ -1,0 +1,50 @@
+package dev.rangefence.controller;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.control.admin.AdminMessage;
+import dev.rangefence.control.admin.AdminMessage.NotYet;
+import dev.rangefence.control.admin.AdminMessage.Refused;
+import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Checks the rights for each admin request, audits it, and sees that it is answered in time. */
+final class AdminAccess {
+  /** An admin client that hears nothing for long takes the controller for stuck. */
+  private static final Duration MAX_REPLY_WAIT = Duration.ofSeconds(1);
+
+  private final Loop loop;
+  private final Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut;
+
+  AdminAccess(Loop loop, Function<AdminMessage, CompletableFuture<AdminMessage>> carryOut) {
+    this.loop = loop;
+    this.carryOut = carryOut;
+  }
+
+  CompletableFuture<AdminMessage> answer(Peer caller, AdminMessage request) {
+    boolean looks = request.onlyLooks();
+    if (!(looks ? caller.mayLook() : caller.may(Right.ADMIN))) {
+      Audit.denial(caller.describe(), request);
+      return completedFuture(
+          new Refused("that needs the " + (looks ? "monitor or the read" : "admin") + " right"));
+    }
+    CompletableFuture<AdminMessage> reply = carryOut.apply(request);
+    if (!looks && caller.user() != null) {
+      reply.thenAccept(outcome -> {
+        if (!(outcome instanceof AdminMessage.NotLeader)) {
+          Audit.act(caller.describe(), request, outcome);
+        }
+      });
+    }
+    Timer timeout =
+        loop.schedule(
+            MAX_REPLY_WAIT, () -> reply.complete(new NotYet("it has not finished", !looks)));
+    return reply.whenComplete((_, _) -> timeout.cancel());
+  }
+}
