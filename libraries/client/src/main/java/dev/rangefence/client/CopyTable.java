@@ -28,7 +28,8 @@ final class CopyTable {
   private static final int COPIES_PER_SAMPLE = 16;
 
   /**
-   * Now and then a key that has no chance is let try, which finds weaker copies and so a lower bar.
+   * One in so many keys below the bar is still compared with the copies. That samples them, and
+   * lowers the bar if weaker ones have appeared.
    */
   private static final int CANDIDATES_PER_LOOK = 128;
 
@@ -41,7 +42,7 @@ final class CopyTable {
   /** A lease costs a recall at each change, which is worth about this many requests saved. */
   private static final float READS_TO_REPAY_A_RECALL = 4;
 
-  /** In its place while the {@link LeaseAccount} is in debt. */
+  /** The same price while recalls cost more than leases save: see {@link LeaseAccount}. */
   private static final float READS_TO_REPAY_A_RECALL_ALONE = 16;
 
   /** The cost of asking for a key, in bytes that could be sent for as much CPU. */
@@ -57,7 +58,10 @@ final class CopyTable {
   private static final float MAX_MIN_READS = 4;
   private static final float MAX_GAIN = 8;
 
-  /** Lets a few keys in even so, whose fate tells whether copies have begun to pay again. */
+  /**
+   * The reads that a key needs to get in keep falling by this factor. A few keys are then always
+   * admitted, and show whether copies have begun to pay again.
+   */
   private static final float MIN_READS_DECAY = 0.99f;
 
   private final boolean revalidates;
@@ -119,7 +123,7 @@ final class CopyTable {
     if (!leases) {
       return 0;
     }
-    // A load that finds the shard takes the place of one that could be waiting for memory.
+    // A processor keeps only so many loads under way. With one shard, none is spent on finding it.
     boolean sharded = shards.length > 1;
     CopySlots firstSlots = shards[0].slots();
     CopyCells firstCells = shards[0].cells();

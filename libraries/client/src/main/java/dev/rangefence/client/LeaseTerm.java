@@ -9,7 +9,10 @@ package dev.rangefence.client;
  * threads read.
  */
 final class LeaseTerm {
-  /** More would not keep the term alive for longer, and a busy term is read with no store. */
+  /**
+   * The count stops here, since more would earn no longer keepalive. Readers of a busy term then
+   * write nothing to it.
+   */
   private static final int MAX_USES = 24;
 
   /** Given by {@link LeaseTerms} with its first lease. */

@@ -71,7 +71,7 @@ final class ReadLeases {
     return term.remainingNanos(nowNanos) - lengthNanos / 2;
   }
 
-  /** After a ping, it is the reply that has this look again. */
+  /** Sets no timer after sending a ping, since its reply calls {@link #watch}. */
   private void look() {
     looking = false;
     long nowNanos = loop.clock().nanos();

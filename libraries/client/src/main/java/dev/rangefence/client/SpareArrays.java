@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * than new keys come in. On the loop.
  *
  * <p>A new array for each version would outlive a young collection or two and then die, which is
- * what a collector is worst at: it stopped a process for 45 ms every two seconds. Where copies
- * seldom change they get arrays of their own, which callers can share with no copy.
+ * what a collector is worst at, and makes it pause for tens of milliseconds. Where copies seldom
+ * change they get arrays of their own, which callers can share with no copy.
  */
 final class SpareArrays {
   private static final int MAX_SPARES = 32;

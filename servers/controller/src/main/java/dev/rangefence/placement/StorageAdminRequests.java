@@ -39,7 +39,10 @@ final class StorageAdminRequests {
   private final NodeReports reports;
   private final Plan plan;
 
-  /** Not the leader's, whose links are replaced when its short timeouts pass. */
+  /**
+   * A caller of its own. The leader's replaces a link whenever one of its short timeouts passes,
+   * which would end these calls.
+   */
   private final Caller<NodeMessage> nodes;
 
   StorageAdminRequests(PlacementLeader leader, Caller<NodeMessage> nodes) {

@@ -104,7 +104,7 @@ final class DataCommands {
       switch (set.keyword(i)) {
         case "NX" -> ifAbsent = true;
         case "XX" -> ifPresent = true;
-        case "KEEPTTL" -> {} // There is none to keep.
+        case "KEEPTTL" -> {} // No key has an expiry.
         case "EX", "PX", "EXAT", "PXAT" ->
             throw new BadCommand("ERR SET with an expiry is not supported: " + NO_EXPIRY);
         case "GET", "IFEQ" ->

@@ -97,7 +97,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     this.replies = new Replies(channel, memory, shard.meters(), this::afterReplies);
   }
 
-  /** Those that the socket took have freed their memory. */
+  /** Replies that the socket took have freed memory, for which reads may be waiting. */
   private void afterReplies() {
     conversation.reads().startWaiting();
     advance();
@@ -205,7 +205,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private void lookAgain() {
     willLookAgain = false;
     if (running > 0 || !queue.isEmpty()) {
-      stalls.noteInput(); // Its client is waiting for us.
+      stalls.noteInput(); // A client that awaits replies has not stalled.
     }
     stalls.look(shard.clock().nanos(), replies.hasUnsent(), replies.progress());
     if (memory.isPastAllowance() && stalls.stoppedReading()) {

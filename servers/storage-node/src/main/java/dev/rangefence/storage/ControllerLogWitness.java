@@ -65,7 +65,7 @@ final class ControllerLogWitness {
     try {
       return file.read().orElse(ControllerLog.NONE);
     } catch (DamagedException e) {
-      return ControllerLog.NONE; // The other nodes remember as much.
+      return ControllerLog.NONE; // The other storage nodes remember the position too.
     }
   }
 

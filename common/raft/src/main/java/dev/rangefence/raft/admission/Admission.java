@@ -61,7 +61,7 @@ public final class Admission {
 
   public void start() {
     if (roster.disk() == DiskState.INTACT && replica.state().term() == 0) {
-      roster.mark(DiskState.BEHIND); // Only the roster is left of it.
+      roster.mark(DiskState.BEHIND); // The vote is gone, though the roster is not.
     }
     ticker = loop.every(TICK, this::tick);
     applicant.apply(false);

@@ -17,7 +17,10 @@ public record Boot(String name, long number) {
     return Math.addExact(highest, random.nextLong(LEAP, 2 * LEAP));
   }
 
-  /** Two leaps from one term land within each other's reach twice in a million times. */
+  /**
+   * Whether a term rose by a claim, and not by elections. Two claims from one term are too close to
+   * be told apart twice in a million times.
+   */
   static boolean isLeap(long fromTerm, long toTerm) {
     return toTerm - fromTerm > SMALLEST_LEAP;
   }

@@ -186,7 +186,10 @@ public final class Roster {
     return numbers.values().stream().reduce(Math.max(rival, drawn), Math::max);
   }
 
-  /** A peer that knew the number while the disk did not would take a crash for a rollback. */
+  /**
+   * Stores a new boot number, and shows it only once it is durable. If a peer learnt it sooner, a
+   * crash would look like a rollback.
+   */
   CompletableFuture<Boolean> boot(long number) {
     Invariant.check(number > highestNumber(), "boot numbers rise");
     drawn = number;

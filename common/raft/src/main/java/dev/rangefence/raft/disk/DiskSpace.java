@@ -61,7 +61,10 @@ public final class DiskSpace {
     return reserveBytes;
   }
 
-  /** Room that can be had is worth hurrying for, so that a disk does not hover at {@link #low}. */
+  /**
+   * Under twice the reserve is free. Space is then reclaimed in haste, so that the disk does not
+   * hover at {@link #low}.
+   */
   public boolean tight() {
     return freeBytes / 2 < reserveBytes;
   }

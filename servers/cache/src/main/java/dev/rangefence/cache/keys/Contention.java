@@ -11,10 +11,16 @@ final class Contention {
   /** A window is about a quarter of a second. */
   private static final int WINDOW_SHIFT = 28;
 
-  /** For each loop, in one window. Their rounds take a tenth of its time or so. */
+  /**
+   * So many pauses for each loop in one window are costly: their further rounds take about a tenth
+   * of the loop's time.
+   */
   static final int COSTLY_PAUSES = 256;
 
-  /** Taking turns halves the pauses, which must not end it. */
+  /**
+   * Bursts halve the pauses. So once they have begun, the threshold is divided by this, or they
+   * would end themselves.
+   */
   private static final int STILL_COSTLY_SHARE = 2;
 
   private static final int PLACES = 1 << 14;

@@ -129,7 +129,10 @@ final class KnownKeys {
     add(stretch.part(middle, stretch.end));
   }
 
-  /** Otherwise a prefix that is used as a queue would begin with ever more empty stretches. */
+  /**
+   * Merges a stretch that has lost its last key into the one before. Without that, a prefix that is
+   * used as a queue would begin with ever more empty stretches.
+   */
   private void joinToEarlier(Stretch empty) {
     Map.Entry<SortKey, Stretch> lower = byStart.lowerEntry(empty.start);
     if (lower != null && lower.getValue().end.equals(empty.start)) {

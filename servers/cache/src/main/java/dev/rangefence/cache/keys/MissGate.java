@@ -19,7 +19,10 @@ public final class MissGate {
   /** A queue stands if it takes longer than this to get through. */
   private static final long QUEUE_NANOS = Duration.ofMillis(20).toNanos();
 
-  /** Clients send fewer reads only when some are shed, so a closed gate sheds early. */
+  /**
+   * While the gate is closed, a queue of this length takes no more reads. It is short, because
+   * clients slow down only when reads are shed.
+   */
   private static final long FULL_QUEUE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Outlasts the dips in the queue, as clients adjust their windows. */

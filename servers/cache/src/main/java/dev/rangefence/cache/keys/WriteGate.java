@@ -62,7 +62,7 @@ public final class WriteGate {
 
   /** Returns null if there is no room, or else what gives it up unless its write has come. */
   public synchronized @Nullable Runnable tryReserve(Sender sender, long bytes) {
-    // None is small, which bounds their number.
+    // Each counts as at least a large write, so the memory limit also bounds their number.
     Reservation reservation = new Reservation(Math.max(bytes, MAX_WEIGHT_BYTES));
     if (!tryCount(sender, reservation.bytes)) {
       return null;
@@ -94,7 +94,8 @@ public final class WriteGate {
 
   private boolean tryCount(Sender sender, long bytes) {
     long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
-    // A crowd passes the limit with one write each, and an equal share is then of what it holds.
+    // Many links with one write each can pass the limit together. A link is then light if it has no
+    // more than the mean.
     boolean light =
         sender.weightBytes <= limitBytes / (2L * (senders + 1))
             || sender.weightBytes + weight <= all.weightBytes / (senders + 1);

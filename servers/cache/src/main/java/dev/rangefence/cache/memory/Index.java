@@ -38,7 +38,10 @@ final class Index {
 
   static final int MAX_SEGMENTS = 1 << SEGMENT_BITS;
 
-  /** The start of segment 0, under a hash that only keeps it from being an empty slot. */
+  /**
+   * The place of the entry that stands for absent keys: offset 0 of segment 0, which no real entry
+   * has. Its hash bit only tells it from an empty slot.
+   */
   static final long ABSENT = 1L << HASH_SHIFT;
 
   private static final long ABSENT_ADDRESS = Entry.absent();

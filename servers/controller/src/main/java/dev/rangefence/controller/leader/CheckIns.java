@@ -58,7 +58,10 @@ public final class CheckIns {
     return silent().isEmpty();
   }
 
-  /** What makes up for the silent servers, or null until their leases have run out. */
+  /**
+   * The command that expires the servers that have not checked in, and frees the released ranges.
+   * Null until those leases have run out.
+   */
   public Command.@Nullable Distrust forTheSilent() {
     List<Long> silent = silent();
     return anyHeard && leases.outwait(silent)

@@ -118,7 +118,7 @@ final class HistoryJudge {
     }
     if (!judging) {
       judging = true;
-      // Both are from before the look, or later commits would seem to be missing.
+      // These two are read before the look, or commits that came after it would seem to be missing.
       CommitMark wanted = acknowledged;
       boolean complete = isClosedToAll();
       store.look().thenAccept(sighting -> judge(sighting, wanted, complete));

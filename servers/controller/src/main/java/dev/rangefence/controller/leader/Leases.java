@@ -148,7 +148,9 @@ final class Leases {
       return false;
     }
     long now = clock.nanos();
-    // A newcomer says nothing about the others, and must not keep a crashed forerunner's ranges.
+    // When the first server is heard after a silence of all, the others get a term to follow. A
+    // server that joined during the silence does not count, or a restart would prolong its own
+    // former lease.
     if (isDeaf() && server.joinedNanos - anyHeardNanos <= 0) {
       all().forEach(this::reprieve);
     }

@@ -38,7 +38,10 @@ final class StorageMarker implements GuardInstaller.Listener {
     this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
   }
 
-  /** Call it before this leader has issued a token: the last one is then the end of its skip. */
+  /**
+   * Call it before this leader has issued a token. The state's last token is then one that the
+   * leader skipped to (I5), which nobody holds.
+   */
   void start() {
     marked = leaderTerm.controllers();
     mark(state.lastToken());
@@ -69,7 +72,7 @@ final class StorageMarker implements GuardInstaller.Listener {
     install = null;
   }
 
-  /** A higher token does as well. */
+  /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
   public void outranked(Claim claim, Token above) {
     install = null;

@@ -105,7 +105,7 @@ public final class StorageNodeSurvey implements StorageSurvey, PlacementGate {
   @Override
   public synchronized CompletableFuture<Finding> survey(@Nullable ClusterId ours) {
     if (ours != null) {
-      return completedFuture(new Finding(ours, true)); // Every handshake checks it.
+      return completedFuture(new Finding(ours, true)); // Each handshake checks the id.
     }
     forgetSilent();
     List<ClusterId> ids =

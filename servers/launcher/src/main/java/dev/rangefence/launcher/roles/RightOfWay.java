@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a cache server's other threads give way to its loops. At their full share, each
- * compilation holds hits up for milliseconds, and compilations trickle in for many minutes. But a
- * server whose cores are full would stay slow for being slow. So they give way only while some core
- * has time to spare.
+ * compilation holds hits up for milliseconds, and compilations trickle in for many minutes. But on
+ * full cores, compilers that give way get no time, and the code stays slow. So they give way only
+ * while some core has time to spare.
  *
  * <p>Without privilege a thread's rank can only be lowered. They then give way for good, but by
  * less, and not before the server is warm.
