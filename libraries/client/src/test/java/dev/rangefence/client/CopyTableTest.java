@@ -235,6 +235,20 @@ class CopyTableTest {
     CopyTable churned = new CopyTable(Copies.BOTH, 200_000);
     Map<Long, Payload> offered = new HashMap<>();
     Map<Long, Bytes> kept = new HashMap<>();
+    Map<Long, Bytes> shownToKeep = new HashMap<>();
+    ValueReader keeper =
+        new ValueReader() {
+          @Override
+          public void foundToKeep(int index, Version version, Bytes value) {
+            shownToKeep.put(version.value(), value);
+          }
+
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {}
+
+          @Override
+          public void missing(int index) {}
+        };
     Copy copy = new Copy();
     for (long version = 1; version < 3000; version++) {
       Key key = keys[random.nextInt(1 + random.nextInt(60))];
@@ -244,10 +258,13 @@ class CopyTableTest {
         if (version % 10 == 0) {
           offered.put(version, copy.offer());
         } else {
+          copy.showTo(keeper, 0);
           kept.put(version, copy.keep());
         }
       }
     }
+    assertThat(shownToKeep).isNotEmpty().hasSizeLessThan(kept.size());
+    shownToKeep.forEach((version, value) -> assertThat(value).isEqualTo(kept.get(version)));
     assertThat(offered.values()).anyMatch(ReusableValue.class::isInstance);
     offered.forEach((version, value) -> kept.put(version, ReadSet.onHeap(value)));
     kept.forEach(

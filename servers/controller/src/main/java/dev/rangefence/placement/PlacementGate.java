@@ -6,27 +6,11 @@ import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 
 /** What placement must ask of the controllers beside it. It calls from its own loop. */
 public interface PlacementGate {
-  /** For placement that runs alone. */
-  PlacementGate OPEN =
-      new PlacementGate() {
-        @Override
-        public boolean admits(Peer caller, PlacementMessage request) {
-          return true;
-        }
-
-        @Override
-        public boolean storageIsNew() {
-          return true;
-        }
-      };
-
   /** Whether the caller is known to belong to this cluster (I1). */
   boolean admits(Peer caller, PlacementMessage request);
 
   /** Hears what a storage node remembers, and says what it is to remember now (G9). */
-  default ControllerLog exchange(ControllerLog remembered) {
-    return ControllerLog.NONE;
-  }
+  ControllerLog exchange(ControllerLog remembered);
 
   /** Whether an empty plan means a new cluster. If not, empty tablets would hide lost data. */
   boolean storageIsNew();

@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.placement.Placement;
 import dev.rangefence.placement.PlacementGate;
@@ -25,6 +26,8 @@ import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.directory.PlacementMessage;
+import dev.rangefence.store.directory.PlacementMessage.ControllerLog;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
@@ -93,7 +96,7 @@ final class SimStorage {
             consensus,
             all,
             () -> all,
-            PlacementGate.OPEN,
+            new NoControllers(),
             Witnesses.NONE,
             process,
             process,
@@ -195,5 +198,23 @@ final class SimStorage {
 
   private static Member member(String name) {
     return new Member(name, SimWorld.addressOf(name));
+  }
+
+  /** Placement runs alone here. */
+  private static final class NoControllers implements PlacementGate {
+    @Override
+    public boolean admits(Peer caller, PlacementMessage request) {
+      return true;
+    }
+
+    @Override
+    public ControllerLog exchange(ControllerLog remembered) {
+      return ControllerLog.NONE;
+    }
+
+    @Override
+    public boolean storageIsNew() {
+      return true;
+    }
   }
 }

@@ -3,6 +3,7 @@ package dev.rangefence.raft.history;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Identity;
@@ -65,7 +66,8 @@ final class NodeProcess {
     Identity identity = new Identity("test", member.name(), Role.STORAGE);
     loops = new Loops(label, 2);
     machineLoop = loops.list().get(1);
-    server = NettyServer.bind(Address.loopback(0), identity, Security.none(), loops);
+    server =
+        NettyServer.bind(Address.loopback(0), identity, new Affiliation(), Security.none(), loops);
     consensus =
         JRaftConsensus.start(
             member,

@@ -2,6 +2,7 @@ package dev.rangefence.raft.jraft;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
@@ -59,7 +60,7 @@ final class TestNode {
   private void listen(Address address) throws IOException {
     Identity identity = new Identity("test", name, Role.STORAGE);
     loops = new Loops(name, 2);
-    server = NettyServer.bind(address, identity, Security.none(), loops);
+    server = NettyServer.bind(address, identity, new Affiliation(), Security.none(), loops);
     member = new Member(name, server.address());
     Wires wires =
         new Wires(

@@ -52,12 +52,6 @@ public final class NettyServer implements Server, AutoCloseable {
     return new NettyServer(address, new AccessCheck(identity, affiliation, security), loops);
   }
 
-  /** Like the above, for a server that never belongs to a cluster. */
-  public static NettyServer bind(
-      Address address, Identity identity, Security security, Loops loops) {
-    return bind(address, identity, new Affiliation(), security, loops);
-  }
-
   /** Where it listens. */
   public Address address() {
     return address;

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Protocol;
@@ -158,14 +159,16 @@ class TransportTest {
   @Test
   void aBusyPortIsNamed() {
     Address taken = echoes.start(NODE, Security.none());
-    assertThatThrownBy(() -> NettyServer.bind(taken, NODE, Security.none(), echoes.loops))
+    assertThatThrownBy(
+            () -> NettyServer.bind(taken, NODE, new Affiliation(), Security.none(), echoes.loops))
         .hasMessageContaining("cannot listen on " + taken);
   }
 
   @Test
   void withoutCertificatesOnlyLoopbackIsAllowed() {
-    assertThatThrownBy(
-            () -> NettyServer.bind(new Address("0.0.0.0", 0), NODE, Security.none(), echoes.loops))
+    assertThatThrownBy(() ->
+            NettyServer.bind(
+                new Address("0.0.0.0", 0), NODE, new Affiliation(), Security.none(), echoes.loops))
         .hasMessageContaining("without certificates");
   }
 }
