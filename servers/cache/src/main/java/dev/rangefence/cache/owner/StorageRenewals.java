@@ -28,11 +28,15 @@ final class StorageRenewals {
   /** Questions overlap, so that one slow answer need not end in a lapse. */
   private static final int MAX_OPEN = 4;
 
+  /** Questions about more than this are slow by their own size, and do not overlap. */
+  private static final int MAX_OPEN_INTERVALS = 4096;
+
   private final Clock clock;
   private final Store store;
   private final Supplier<List<Interval>> served;
   private final Fallbacks fallbacks;
   private int open;
+  private int openIntervals;
   private boolean lastFailed;
   private volatile boolean cutOff;
 
@@ -55,9 +59,13 @@ final class StorageRenewals {
       return;
     }
     cutOff = !lease.isValid() && (open == MAX_OPEN || lastFailed);
+    if (open == MAX_OPEN || openIntervals > MAX_OPEN_INTERVALS) {
+      return;
+    }
     List<Interval> fallenBack = fallbacks.intervals();
-    List<Interval> intervals = without(served.get(), fallenBack);
-    if (open < MAX_OPEN && intervals.size() + fallenBack.size() > 0 && !intervals.equals(denied)) {
+    List<Interval> intervals =
+        fallenBack.isEmpty() ? served.get() : without(served.get(), fallenBack);
+    if (intervals.size() + fallenBack.size() > 0 && !intervals.equals(denied)) {
       ask(lease, holder, intervals);
     }
   }
@@ -79,6 +87,7 @@ final class StorageRenewals {
   private void ask(HeldLease lease, HolderId holder, List<Interval> intervals) {
     Moment sent = Moment.now(clock);
     open++;
+    openIntervals += intervals.size();
     CompletableFuture<Boolean> own =
         intervals.isEmpty()
             ? CompletableFuture.completedFuture(true)
@@ -95,6 +104,7 @@ final class StorageRenewals {
             })
         .whenComplete((_, failure) -> {
           open--;
+          openIntervals -= intervals.size();
           lastFailed = failure != null;
         });
   }

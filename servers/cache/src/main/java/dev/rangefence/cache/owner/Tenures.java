@@ -20,6 +20,9 @@ final class Tenures {
   private volatile PositionTable<HeldTenure> table = PositionTable.empty();
   private long lastId;
 
+  /** Null after a change. It is asked for ten times a second while the controllers are late. */
+  private @Nullable List<Interval> unbroken;
+
   /** Set after a slice's positions have begun to serve, and cleared before any of them stops. */
   private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
 
@@ -65,6 +68,7 @@ final class Tenures {
     boolean[] began = {false};
     table.forEach(interval, (part, tenure) -> began[0] |= tenure.guarded(part, nowNanos));
     table.forEach(interval, this::noteServing);
+    unbroken = null;
     return began[0];
   }
 
@@ -79,6 +83,13 @@ final class Tenures {
 
   /** Where a tenure is {@linkplain Tenure#isUnbroken unbroken}, with neighbours joined. */
   List<Interval> unbroken() {
+    if (unbroken == null) {
+      unbroken = findUnbroken();
+    }
+    return unbroken;
+  }
+
+  private List<Interval> findUnbroken() {
     List<Interval> runs = new ArrayList<>();
     forEach((held, tenure) -> {
       for (Interval part : tenure.unbrokenIn(held)) {
@@ -103,6 +114,7 @@ final class Tenures {
     forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.end(part));
     table = table.with(interval, null);
+    unbroken = null;
     return true;
   }
 }

@@ -11,6 +11,7 @@ import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.RangeMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.Map;
  * and bounds and ends the pauses as it does any client's. On the client's link's loop.
  */
 final class RelayedPauses {
+  private static final Duration REDIAL_PAUSE = Duration.ofSeconds(1);
+
   private final Ownership ownership;
   private final Network network;
   private final Loop loop;
@@ -89,7 +92,9 @@ final class RelayedPauses {
 
     @Override
     public void onClosed(Closure why) {
-      owners.remove(address, this);
+      // A dead owner would otherwise be dialled again for every pause.
+      open = false;
+      loop.schedule(REDIAL_PAUSE, () -> owners.remove(address, this));
     }
   }
 }

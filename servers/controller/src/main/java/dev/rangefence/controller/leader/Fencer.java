@@ -13,12 +13,12 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.map.CacheServer;
-import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -33,26 +33,31 @@ import java.util.function.Function;
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final int RANGES_PER_PATIENCE = 4096;
 
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final GuardInstaller installer;
   private final Batch<Claim> fenced;
+  private final Batch<Claim> inGrace;
   private final Batch<Claim> outranked;
   private Token highestInStorage = Token.NONE;
 
   /**
-   * The unfenced positions that may have a former owner, and for how long that stays out. There is
-   * no such time for those of ended leases, nor for those that this leader found unfenced, since
-   * restored controllers may have forgotten that a grant was fenced and served.
+   * The unfenced positions that this leader saw leave their last owner, and for how long that stays
+   * out. Those of ended leases are not among them. Nor are those that this leader found unfenced,
+   * since restored controllers may have forgotten that a grant was fenced and served.
    */
-  private final IntervalMap<ReleaseWindow> contested = new IntervalMap<>();
+  private final IntervalMap<ReleaseWindow> vacated = new IntervalMap<>();
 
   private final Function<Range, ReleaseWindow> windows;
 
-  /** For each unfenced range, by its first position: what calls off the wait or the install. */
-  private final Map<Long, Timer> pending = new TreeMap<>();
+  /**
+   * The ranges whose guards are not known to be in, by first position, and what calls off the
+   * leader's install.
+   */
+  private final Map<Long, Timer> pending = new HashMap<>();
 
   Fencer(
       LeaderTerm leaderTerm,
@@ -68,36 +73,65 @@ final class Fencer implements GuardInstaller.Listener {
     this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
     this.fenced =
         new Batch<>(leaderTerm.loop(), claims -> leaderTerm.commit(new Command.Fenced(claims)));
+    this.inGrace =
+        new Batch<>(
+            leaderTerm.loop(),
+            claims ->
+                leaderTerm.after(
+                    LeaseMessage.FENCE_GRACE, () -> leaderTerm.commit(new Command.Fenced(claims))));
     this.outranked =
         new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
-    for (Range range : state.ranges().unfenced()) {
-      contested.put(range.interval(), ReleaseWindow.CLOSED);
-      watch(range, PATIENCE);
-    }
+    watch(List.copyOf(state.ranges().unfenced()), patience());
   }
 
   void onApplied(Effects effects) {
-    effects.removed.forEach(this::callOff);
+    for (Range old : effects.removed) {
+      callOff(old);
+      if (old.isFenced() && effects.ended.isEmpty()) {
+        noteVacated(old);
+      }
+    }
+    List<Range> awaited = new ArrayList<>();
+    List<Range> unwanted = new ArrayList<>();
     boolean anyTaker = leases.all().stream().anyMatch(t -> leases.stateOf(t) == State.UP);
     for (Range range : effects.added) {
-      if (range.isFenced()) {
-        contested.remove(range.interval());
-      } else {
-        if (!effects.ended.isEmpty()) {
-          contested.put(range.interval(), ReleaseWindow.CLOSED);
-        } else if (range.shownOwner() != CacheServer.NOBODY) {
-          contested.gaps(range.interval()).forEach(gap -> contested.put(gap, windows.apply(range)));
-        }
-        watch(range, anyTaker || range.owner() != CacheServer.NOBODY ? PATIENCE : Duration.ZERO);
+      if (!vacated.isEmpty() && (range.isFenced() || !effects.ended.isEmpty())) {
+        vacated.remove(range.interval());
       }
+      if (!range.isFenced()) {
+        (anyTaker || range.owner() != CacheServer.NOBODY ? awaited : unwanted).add(range);
+      }
+    }
+    watch(awaited, patience());
+    watch(unwanted, Duration.ZERO);
+  }
+
+  private void noteVacated(Range old) {
+    Range range = state.ranges().at(old.first());
+    if (!range.isFenced()) {
+      boolean unowned = old.owner() == CacheServer.NOBODY;
+      vacated.put(old.interval(), unowned ? ReleaseWindow.OPEN : windows.apply(range));
     }
   }
 
-  private void watch(Range range, Duration patience) {
-    HolderId holder = state.holderIdOf(range);
-    Runnable install =
-        () -> pending.put(range.first(), installer.install(range.claim(), holder)::cancel);
-    pending.put(range.first(), leaderTerm.after(patience, install));
+  /** Heirs with thousands of guards to install are not helped by a leader that sends them too. */
+  private Duration patience() {
+    return PATIENCE.multipliedBy(1 + state.ranges().unfenced().size() / RANGES_PER_PATIENCE);
+  }
+
+  /** All the ranges of one change share a timer. */
+  private void watch(List<Range> ranges, Duration patience) {
+    if (!ranges.isEmpty()) {
+      ranges.forEach(range -> pending.put(range.first(), Timer.NONE));
+      leaderTerm.after(patience, () -> ranges.forEach(this::installIfOverdue));
+    }
+  }
+
+  private void installIfOverdue(Range range) {
+    if (Timer.NONE.equals(pending.get(range.first()))
+        && state.ranges().at(range.first()).equals(range)) {
+      pending.put(range.first(), installer.install(range.claim(), state.holderIdOf(range))::cancel);
+    }
   }
 
   @Override
@@ -107,15 +141,13 @@ final class Fencer implements GuardInstaller.Listener {
 
   void installed(Claim claim) {
     state.ranges().under(claim).forEach(this::callOff);
-    if (needsGrace(claim)) {
-      leaderTerm.after(LeaseMessage.FENCE_GRACE, () -> fenced.add(claim));
-    } else {
-      fenced.add(claim);
-    }
+    (needsGrace(claim) ? inGrace : fenced).add(claim);
   }
 
   private boolean needsGrace(Claim claim) {
-    return contested.spans(claim.interval()).stream().anyMatch(span -> !span.value().isOpen());
+    return vacated.isEmpty()
+        || !vacated.gaps(claim.interval()).isEmpty()
+        || vacated.spans(claim.interval()).stream().anyMatch(span -> !span.value().isOpen());
   }
 
   private void callOff(Range range) {

@@ -180,6 +180,9 @@ public final class Leader {
         leases.retireIfEmpty(server);
       }
     }
+    if (effects.tookOver) {
+      mapFeed.pushToAllSoon();
+    }
     if (effects.added.stream().anyMatch(range -> range.owner() == CacheServer.NOBODY)) {
       spreader.planSoon();
     }

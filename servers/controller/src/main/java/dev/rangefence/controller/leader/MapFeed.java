@@ -27,12 +27,18 @@ final class MapFeed {
   private static final int REFERRALS_PER_RENEWAL = 4;
   private static final int MAX_SOURCES = 1024;
 
+  /** A takeover has a commit for each heir, so the more servers, the longer its news gathers. */
+  private static final Duration PAUSE_PER_SERVER = Duration.ofMillis(1);
+
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final Deque<ServerRecord> sources = new ArrayDeque<>();
   private int budget = CHANGES_PER_PERIOD;
+  private boolean pushDue;
 
   MapFeed(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leaderTerm = leaderTerm;
     this.state = state;
     this.leases = leases;
     leaderTerm.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
@@ -42,6 +48,19 @@ final class MapFeed {
   void push(ServerRecord server) {
     if (budget > 0 && server.renewing && server.mapEpoch < state.epoch()) {
       send(server, state.maps().since(server.mapEpoch));
+    }
+  }
+
+  /** For the end of an outage, which clients may hear of from any server. */
+  void pushToAllSoon() {
+    if (!pushDue) {
+      pushDue = true;
+      leaderTerm.after(
+          PAUSE_PER_SERVER.multipliedBy(leases.all().size()),
+          () -> {
+            pushDue = false;
+            leases.all().forEach(this::push);
+          });
     }
   }
 

@@ -16,6 +16,9 @@ interface ReleaseWindow {
   /** For a range whose former owner has promised nothing. */
   ReleaseWindow CLOSED = () -> false;
 
+  /** For a range that had no owner. */
+  ReleaseWindow OPEN = () -> true;
+
   Duration LENGTH = LeaseMessage.RELEASE_PROMISE.multipliedBy(4).dividedBy(5);
 
   boolean isOpen();

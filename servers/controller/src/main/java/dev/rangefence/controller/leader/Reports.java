@@ -64,7 +64,7 @@ final class Reports {
         leader.leases.timeLeft(server));
   }
 
-  /** It is asked most when the leader is busiest, so it does not visit a lost server's ranges. */
+  /** It is asked most when the leader is busiest, so it visits only the ranges that are moving. */
   int unsettled() {
     RangeTable ranges = state.ranges();
     Set<Long> present = new HashSet<>();
@@ -72,11 +72,8 @@ final class Reports {
     for (ServerRecord server : leader.leases.all()) {
       if (leader.leases.isPresent(server)) {
         present.add(server.id());
-        settled += ranges.ownedBy(server.id()).size();
+        settled += ranges.fencedOf(server.id());
       }
-    }
-    for (Range range : ranges.unfenced()) {
-      settled -= present.contains(range.owner()) ? 1 : 0;
     }
     for (Move move : leader.mover.all()) {
       settled -= present.contains(move.from) && ranges.at(move.interval.first()).isFenced() ? 1 : 0;

@@ -1,9 +1,12 @@
 package dev.rangefence.controller.leader;
 
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
+import static java.util.stream.Gatherers.windowFixed;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.controller.leader.Mover.Move;
+import dev.rangefence.controller.state.Command;
+import dev.rangefence.controller.state.Command.Handover;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.protocol.map.CacheServer;
@@ -44,10 +47,15 @@ final class Spreader {
   private static final int MAX_MOVES_PER_SERVER = 16;
   private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
   private static final int MAX_EVENING_MOVES = 256;
+  private static final int GRANTS_PER_COMMIT = 1024;
 
   private final Leader leader;
   private final RangeTable ranges;
   private boolean planDue;
+
+  /** Lists of grants that the state does not show yet. A plan would place their ranges again. */
+  private int uncommitted;
+
   private boolean evening;
   private int allowance;
   private int ticksSincePlan;
@@ -74,9 +82,22 @@ final class Spreader {
           () -> {
             planDue = false;
             ticksSincePlan = 0;
-            new Plan().carryOut();
+            if (uncommitted == 0) {
+              new Plan().carryOut();
+            }
           });
     }
+  }
+
+  private void commit(List<Handover> grants) {
+    uncommitted++;
+    leader
+        .leaderTerm
+        .commit(new Command.Transfer(grants))
+        .thenRun(() -> {
+          uncommitted--;
+          planSoon();
+        });
   }
 
   private void tick() {
@@ -136,7 +157,10 @@ final class Spreader {
       }
       // Evening out can wait until a failure, or an overload of this controller, is over.
       boolean calm = leader.leases.all().stream().allMatch(leader.leases::isPresent);
-      if (leader.state.sharderOn() && sound.size() > 1 && calm) {
+      if (leader.state.sharderOn()
+          && sound.size() > 1
+          && calm
+          && ranges.unfenced().size() < MAX_EVENING_MOVES) {
         evenOut();
       }
     }
@@ -154,11 +178,16 @@ final class Spreader {
       if (takers.isEmpty() || assembling) {
         return;
       }
+      // A range with no owner needs none of the steps of a move, only its grant.
+      List<Handover> grants = new ArrayList<>();
       for (Range range : vacant) {
         if (leader.mover.of(range) == null) {
-          move(range, heirOf(range), Duration.ZERO);
+          long heir = heirOf(range).server.id();
+          grants.add(new Handover(range.claim(), heir));
+          adjust(heir, range.interval().share());
         }
       }
+      grants.stream().gather(windowFixed(GRANTS_PER_COMMIT)).forEach(Spreader.this::commit);
     }
 
     /** A dead owner's backup has been reading the range since (C2), and so has its hot entries. */

@@ -394,6 +394,7 @@ public final class ControllerState {
     // Even if the owner is the same, clients need a new epoch to write in the new tenure (C8).
     effects.spans.add(shown(range));
     effects.remapped.add(former);
+    effects.tookOver |= former != NOBODY && holder(former) == null;
     effects.remapped.add(range.owner());
     forgetIfUnnamed(former);
   }
@@ -435,8 +436,9 @@ public final class ControllerState {
   }
 
   private void replace(Range old, Range range) {
-    remove(old);
-    add(range);
+    ranges.replace(old, range);
+    effects.removed.add(old);
+    announce(range);
   }
 
   private void remove(Range range) {
@@ -446,6 +448,10 @@ public final class ControllerState {
 
   private void add(Range range) {
     ranges.add(range);
+    announce(range);
+  }
+
+  private void announce(Range range) {
     effects.added.add(range);
     if (range.owner() != NOBODY) {
       assignment(range.owner()).grants().add(range.grant());

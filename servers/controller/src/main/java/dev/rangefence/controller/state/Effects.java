@@ -26,6 +26,9 @@ public final class Effects {
   /** The leases that gained or lost positions in the map, and should hear of it first. */
   public final SortedSet<Long> remapped = new TreeSet<>();
 
+  /** Whether the map has stopped naming an ended lease somewhere. */
+  public boolean tookOver;
+
   public final List<CacheServer> joined = new ArrayList<>();
   public final List<Long> ended = new ArrayList<>();
 

@@ -5,6 +5,7 @@ import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,11 +19,16 @@ public final class RangeTable {
     final NavigableMap<Long, Range> owned = new TreeMap<>();
     double share;
     int shown;
+    int unfenced;
+
+    boolean isEmpty() {
+      return owned.isEmpty() && shown == 0;
+    }
   }
 
   private final NavigableMap<Long, Range> all = new TreeMap<>();
   private final NavigableMap<Long, Range> unfenced = new TreeMap<>();
-  private final Map<Long, Portion> portions = new TreeMap<>();
+  private final Map<Long, Portion> portions = new HashMap<>();
 
   RangeTable() {}
 
@@ -62,6 +68,12 @@ public final class RangeTable {
     return portion == null ? 0 : portion.share;
   }
 
+  /** How many of the ranges that {@code lease} owns are fenced. */
+  public int fencedOf(long lease) {
+    Portion portion = portions.get(lease);
+    return portion == null ? 0 : portion.owned.size() - portion.unfenced;
+  }
+
   /** Whether {@code lease} owns a range, or is still shown to. */
   public boolean names(long lease) {
     return portions.containsKey(lease);
@@ -73,6 +85,10 @@ public final class RangeTable {
 
   /** The ranges for which {@code claim} still stands: more than one if its range was split. */
   public List<Range> under(Claim claim) {
+    Range whole = all.get(claim.interval().first());
+    if (whole != null && whole.interval().equals(claim.interval())) {
+      return whole.token().equals(claim.token()) ? List.of(whole) : List.of();
+    }
     return all
         .subMap(claim.interval().first(), true, claim.interval().last(), true)
         .values()
@@ -101,6 +117,8 @@ public final class RangeTable {
     Invariant.check(next == Long.MIN_VALUE, "the last range ends at the last position");
     int owned = portions.values().stream().mapToInt(portion -> portion.owned.size()).sum();
     Invariant.check(owned == all.size(), "only current ranges are indexed");
+    int counted = portions.values().stream().mapToInt(portion -> portion.unfenced).sum();
+    Invariant.check(counted == unfenced.size(), "unfenced ranges are counted");
     portions.forEach((lease, portion) ->
         Invariant.check(portion.shown == shown.getOrDefault(lease, 0), "shown ranges are counted"));
   }
@@ -110,28 +128,48 @@ public final class RangeTable {
     if (!range.isFenced()) {
       unfenced.put(range.first(), range);
     }
-    Portion portion = portion(range.owner());
-    portion.owned.put(range.first(), range);
-    portion.share += range.interval().share();
-    portion(range.shownOwner()).shown++;
+    portion(range.owner()).owned.put(range.first(), range);
+    count(range, 1);
   }
 
   void remove(Range range) {
-    Invariant.check(all.remove(range.first(), range), "only a current range is replaced");
+    Invariant.check(range.equals(all.remove(range.first())), "only a current range is removed");
     unfenced.remove(range.first());
-    Portion portion = portion(range.owner());
-    portion.owned.remove(range.first());
-    portion.share -= range.interval().share();
-    portion(range.shownOwner()).shown--;
-    dropIfEmpty(range.owner());
-    dropIfEmpty(range.shownOwner());
+    portion(range.owner()).owned.remove(range.first());
+    count(range, -1);
+  }
+
+  /** Both start at one position. A takeover does this three times to each range. */
+  void replace(Range old, Range range) {
+    Invariant.check(old.equals(all.put(range.first(), range)), "only a current range is replaced");
+    if (!range.isFenced()) {
+      unfenced.put(range.first(), range);
+    } else if (!old.isFenced()) {
+      unfenced.remove(range.first());
+    }
+    portion(range.owner()).owned.put(range.first(), range);
+    if (old.owner() != range.owner()) {
+      portion(old.owner()).owned.remove(range.first());
+    }
+    count(range, 1);
+    count(old, -1);
+  }
+
+  private void count(Range range, int sign) {
+    Portion owners = portion(range.owner());
+    owners.share += sign * range.interval().share();
+    owners.unfenced += range.isFenced() ? 0 : sign;
+    Portion shown = portion(range.shownOwner());
+    shown.shown += sign;
+    if (owners.isEmpty()) {
+      portions.remove(range.owner());
+    }
+    if (shown.isEmpty()) {
+      portions.remove(range.shownOwner());
+    }
   }
 
   private Portion portion(long lease) {
     return portions.computeIfAbsent(lease, _ -> new Portion());
-  }
-
-  private void dropIfEmpty(long lease) {
-    portions.computeIfPresent(lease, (_, p) -> p.owned.isEmpty() && p.shown == 0 ? null : p);
   }
 }
