@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,16 +139,65 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void aGuardThatWouldAdmitAnAbandonedWriteIsNotUsedAgain() {
+  void aGuardIsUsedAgainOnlyOnceNoWriteUnderItIsOut() {
     Token token = cluster.storage.guard(POSITION);
-    a.agent.writeAbandoned(POSITION, token);
+    a.writesSettle = new CompletableFuture<>();
     moveUntil(LeaseMessage.FenceEarly.class);
+
+    killControllers();
+    cluster.runFor(seconds(10));
+    assertThat(cluster.ownerAt(POSITION)).isNull();
+    assertThat(a.agent.mayServeAgain(POSITION)).isTrue();
+
+    a.writesSettle.complete(null);
+    cluster.runUntil(() -> a.writes(POSITION), seconds(0.5));
+    assertThat(cluster.storage.guard(POSITION)).isEqualTo(token);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTargetThatNeverHeardOfTheCommitLearnsOfItFromTheOldOwner(boolean grantedFirst) {
+    var wires = cluster.world.wires();
+    if (grantedFirst) {
+      wires.holdAt("*", "*", LeaseMessage.FencedEarly.class::isInstance);
+    }
+    wires.holdAt(
+        "*",
+        b.name(),
+        message ->
+            message instanceof LeaseMessage.Assigned assigned
+                && assigned.grants().getFirst().fenced());
+    cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(0.15));
+    wires.release(b.name(), "controller-*");
+    cluster.runUntil(() -> b.agent.self().equals(a.agent.map().ownerAt(POSITION)), seconds(2));
+    killControllers();
+    assertThat(cluster.ownerAt(POSITION)).isNull();
+
+    cluster.runUntil(() -> b.writes(POSITION), seconds(4));
+    assertThat(b.agent.map().ownerAt(POSITION)).isEqualTo(b.agent.self());
+    cluster.runFor(seconds(60));
+    assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
+
+    wires.heal();
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
+    cluster.runFor(seconds(5));
+    cluster.settle(seconds(1));
+  }
+
+  @Test
+  void aTargetThatNeverHeardFromStorageStillGivesTheRangeBack() {
+    cluster.world.wires().holdAt(a.name(), "*", LeaseMessage.Released.class::isInstance);
+    cluster.wires.get(b.name()).cut = true;
+    Token before = cluster.storage.guard(POSITION);
+    cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(0.05));
     killControllers();
 
-    cluster.runFor(seconds(10));
+    cluster.runFor(seconds(4));
 
-    assertThat(cluster.storage.guard(POSITION)).isEqualTo(token);
-    assertThat(cluster.ownerAt(POSITION)).isNull();
+    assertThat(a.writes(POSITION)).isTrue();
+    assertThat(cluster.storage.guard(POSITION)).isGreaterThan(before);
   }
 
   private void moveUntil(Class<?> lost) {

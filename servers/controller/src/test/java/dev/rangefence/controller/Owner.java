@@ -3,6 +3,7 @@ package dev.rangefence.controller;
 import dev.rangefence.cache.owner.DataPath;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
@@ -19,6 +20,7 @@ final class Owner implements DataPath {
   final List<String> events = new ArrayList<>();
   boolean finishesPrefetches = true;
   boolean finishesRecalls = true;
+  CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
   Owner(
       SimProcess process, List<Address> controllers, Store store, CompletableFuture<Void> warmUp) {
@@ -74,6 +76,11 @@ final class Owner implements DataPath {
   public void drain(Interval interval, Runnable done) {
     events.add("drain");
     done.run();
+  }
+
+  @Override
+  public void returning(Claim claim, Runnable done) {
+    writesSettle.thenRun(done);
   }
 
   @Override

@@ -55,7 +55,7 @@ public final class GuardInstaller {
   }
 
   /**
-   * Whether the guard, which must have gone in before, still stands throughout {@code claim}. Fails
+   * Installs the guard unless it is in, and says whether it stands throughout {@code claim}. Fails
    * if storage does not say.
    */
   public static CompletableFuture<Boolean> stands(Store store, Claim claim, HolderId holder) {

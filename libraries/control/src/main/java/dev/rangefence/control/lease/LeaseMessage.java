@@ -143,7 +143,7 @@ public sealed interface LeaseMessage {
 
   /** Asks the target of a move to install the reserved token. It grants nothing (M4). */
   @Tag(43)
-  record FenceEarly(Claim claim) implements LeaseMessage {}
+  record FenceEarly(Grant intended) implements LeaseMessage {}
 
   @Tag(37)
   record MapChanged(MapUpdate update) implements LeaseMessage {}

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * sent (C4), and storage applies it whole or not at all (B1).
  *
  * <p>It stands for one or more writes of the same keys, of which only the last is stored; the
- * others took effect just before it (C5). It ends when no attempt can still land, or with the
- * tenure:
+ * others took effect just before it (C5). It ends when no attempt can still land, or once the range
+ * cannot come back under this token (M6):
  *
  * <pre>
  * storage says   no attempt was doubtful     after a doubtful one
@@ -156,9 +156,10 @@ final class Commit {
   }
 
   private void resend() {
-    if (!shard.isUnbroken(tenure, write.position())) {
+    boolean unbroken = shard.isUnbroken(tenure, write.position());
+    if (!unbroken && (shard.isClosed() || !shard.ownership().mayServeAgain(write.position()))) {
       giveUp("storage did not answer before the range moved");
-    } else if (shard.mayAnswer(tenure, write.position())) {
+    } else if ((unbroken ? tenure.lease() : shard.ownership().lease()).isValid()) {
       attempt();
     } else {
       resendLater(); // No write is sent under a lapsed lease (L4).
@@ -166,7 +167,6 @@ final class Commit {
   }
 
   private void giveUp(String reason) {
-    shard.ownership().writeAbandoned(write.position(), write.version().token());
     shard.counters().add(Count.UNKNOWN_WRITES, members.size());
     members.forEach(member -> member.write().pending().reply(new Reply.Unknown(reason)));
     end(Outcome.UNKNOWN);

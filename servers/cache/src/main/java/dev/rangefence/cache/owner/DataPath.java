@@ -38,7 +38,7 @@ public interface DataPath {
 
   /**
    * A range that was released may be served again (M6). What was said of it in {@link #leaving} no
-   * longer holds. Run {@code done} once each write there has had its outcome, or was abandoned.
+   * longer holds. Run {@code done} once each write there has had its outcome.
    */
   default void returning(Claim claim, Runnable done) {
     done.run();

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
@@ -8,8 +9,6 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +21,13 @@ final class EarlyFence implements GuardInstaller.Listener {
   /** By then the controllers have long gone on without it. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  /** Several times the moves that one server is the target of at once. */
-  private static final int MAX_GUARDS = 64;
-
   private final Loop loop;
   private final GuardInstaller installer;
   private final Consumer<Claim> report;
   private GuardInstaller.@Nullable Install install;
-  private @Nullable Interval ungranted;
-
-  /** The claim whose guard went in last. A grant may use only that one. */
-  private @Nullable Claim latest;
-
-  /** What each early guard replaced, while its range's own install may still be out. */
-  private final SequencedMap<Claim, Token> replaced = new LinkedHashMap<>();
+  private @Nullable Grant ungranted;
+  private @Nullable Claim standing;
+  private Token replaced = Token.NONE;
 
   EarlyFence(Loop loop, Store store, Consumer<Claim> report) {
     this.loop = loop;
@@ -43,62 +35,54 @@ final class EarlyFence implements GuardInstaller.Listener {
     this.report = report;
   }
 
-  void install(Claim claim, HolderId holder) {
-    dropLatest();
-    ungranted = claim.interval();
-    install = installer.install(claim, holder);
+  void install(Grant intended, HolderId holder) {
+    forget();
+    ungranted = intended;
+    install = installer.install(intended.claim(), holder);
     loop.schedule(PATIENCE, install::cancel);
   }
 
   /** Returns the guard that was replaced, if the guard of {@code granted} went in here. */
   @Nullable Token take(Claim granted) {
-    return granted.equals(latest) ? replaced.remove(granted) : null;
-  }
-
-  /**
-   * The guard that {@code installed} replaced, looking through an early one that came to nothing.
-   */
-  Token guardBefore(Claim installed, Token displaced) {
-    Token before = replaced.remove(new Claim(installed.interval(), displaced));
-    replaced.remove(installed);
-    return before == null ? displaced : before;
+    if (!granted.equals(standing)) {
+      return null;
+    }
+    standing = null;
+    return replaced;
   }
 
   void onGranted(Interval interval) {
-    if (ungranted != null && ungranted.intersection(interval) != null) {
+    if (ungranted != null && ungranted.claim().interval().intersection(interval) != null) {
       ungranted = null;
     }
   }
 
   /**
-   * The claim whose guard went in here, if no grant has followed. After one, even under another
-   * token, this server or the next may serve there with no grace (M7).
+   * Gives up the lent token, if no grant has followed. After one, even under another token, this
+   * server or the next may serve there with no grace (M7).
    */
-  @Nullable Claim unused() {
-    return ungranted != null && replaced.containsKey(latest) ? latest : null;
+  @Nullable Grant giveUp() {
+    Grant unused = ungranted;
+    if (unused != null) {
+      forget();
+    }
+    return unused;
   }
 
   /** For when the guard, in or on its way, may be another lease's or another history's. */
   void forget() {
-    replaced.clear();
-    dropLatest();
-  }
-
-  private void dropLatest() {
     if (install != null) {
       install.cancel();
     }
     install = null;
-    latest = null;
+    standing = null;
+    ungranted = null;
   }
 
   @Override
   public void installed(Claim claim, Token guard) {
-    latest = claim;
-    replaced.putLast(claim, guard);
-    if (replaced.size() > MAX_GUARDS) {
-      replaced.pollFirstEntry();
-    }
+    standing = claim;
+    replaced = guard;
     report.accept(claim);
   }
 

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes back the ranges that this server has released, if the controllers fall silent before they
- * have finished the move (M6). The map still names this server, so clients need hear nothing.
+ * have finished the move (M6). The map still names this server, so clients need hear nothing. If
+ * the map names the move's target, which never heard of the commit, the same steps let that one
+ * serve (M7).
  *
  * <pre>
  * waiting --the promise and the term are over--> settling --no write is out--> asking
@@ -78,6 +80,8 @@ final class Fallbacks {
   /** Where this server has fallen back or offered its guard, and under which token. */
   private final IntervalMap<Token> improvised = new IntervalMap<>();
 
+  private final IntervalMap<Token> taken = new IntervalMap<>();
+
   Fallbacks(Loop loop, Store store, Tenures tenures, Supplier<DataPath> dataPath) {
     this.loop = loop;
     this.store = store;
@@ -94,8 +98,8 @@ final class Fallbacks {
   }
 
   /**
-   * The move's target has replaced the range's guard with {@code offered}, and gives that up. A
-   * token is taken only once, or its versions could repeat (G5).
+   * The move's target gives up {@code offered}, which may or may not have gone in. A token is taken
+   * only once, or its versions could repeat (G5).
    */
   boolean take(HeldRange range, Guard offered) {
     Attempt attempt = attemptAt(range);
@@ -104,9 +108,22 @@ final class Fallbacks {
     }
     boolean fresh = isFresh(new Claim(range.claim.interval(), offered.token()));
     if (fresh) {
+      taken.put(range.claim.interval(), offered.token());
       begin(range, offered);
     }
     return fresh;
+  }
+
+  /** Whether this server has ever taken that token, or a later one, from an offer. */
+  boolean hasTaken(Claim offered) {
+    return taken.spans(offered.interval()).stream()
+        .anyMatch(span -> !offered.token().isAbove(span.value()));
+  }
+
+  /** The old owner has turned down this server's offer for good, since the map names this one. */
+  void takeBack(HeldRange range, HolderId self) {
+    stayOut(range);
+    begin(range, new Guard(range.claim.token(), self));
   }
 
   private void begin(HeldRange range, Guard guard) {
@@ -173,6 +190,7 @@ final class Fallbacks {
   void onLeaseEnded() {
     forget(Interval.ALL);
     improvised.clear();
+    taken.clear();
   }
 
   /** Ends every fallback. Call it before acting on any word from the controllers. */
@@ -199,15 +217,11 @@ final class Fallbacks {
     return loop.clock().nanos() - range.leftNanos >= LeaseMessage.RELEASE_PROMISE.toNanos();
   }
 
-  private void onSettled(Attempt attempt) {
-    if (attempt.step == Step.SETTLING) {
-      attempt.step = mayStillLand(attempt) ? Step.OVER : Step.ASKING;
-    }
-  }
-
   /** The guard would not fence a write that an earlier tenure sent under the same token (C4). */
-  private static boolean mayStillLand(Attempt attempt) {
-    return !attempt.guard.token().isAbove(attempt.range.abandonedUnder);
+  private static void onSettled(Attempt attempt) {
+    if (attempt.step == Step.SETTLING) {
+      attempt.step = Step.ASKING;
+    }
   }
 
   /** The positions that {@link #ask} speaks for. */
@@ -232,7 +246,10 @@ final class Fallbacks {
         .thenApply(_ -> () -> asked.forEach(attempt -> serve(attempt, lease)));
   }
 
-  /** It asks by token, since an offered guard names the target, which may install another. */
+  /**
+   * It asks by an install, since an offered guard may not be in yet, and names the target, which
+   * may install another.
+   */
   private CompletableFuture<Void> ask(Attempt attempt) {
     Claim claim = new Claim(attempt.interval(), attempt.guard.token());
     return GuardInstaller.stands(store, claim, attempt.guard.holder())
@@ -260,7 +277,7 @@ final class Fallbacks {
             own.revoke();
             lease.replaceView();
           };
-      tenures.begin(attempt.interval(), range.firstEpoch, own);
+      tenures.begin(attempt.interval(), range.grant.firstEpoch(), own);
       tenures.guarded(attempt.interval(), loop.clock().nanos());
       dataPath.get().writable(attempt.interval());
     }

@@ -1,6 +1,9 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.control.lease.MapHistory;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
@@ -9,18 +12,21 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
+import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
-import dev.rangefence.store.Guard;
+import dev.rangefence.store.HolderId;
 import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
- * Carries a guard from the target of an unfinished move back to the old owner (M7). An offer is
- * final, so it may arrive late or twice. One loop only.
+ * Settles an unfinished move between its two servers (M7). The target offers its token to the old
+ * owner. That one takes it, unless its map shows that the move was recorded, and then it turns the
+ * offer down for good. So at most one of them ever serves under the token, and an offer may arrive
+ * late or twice. One loop only.
  */
 final class GuardOffers {
   private static final Protocol<Message> PROTOCOL =
@@ -30,34 +36,84 @@ final class GuardOffers {
 
   sealed interface Message {}
 
-  /** The sender put {@code guard} in place of {@code replaced}, and will never serve under it. */
+  /** The sender will not serve under the token of {@code grant}, unless this is turned down. */
   @Tag(1)
-  record Offer(Claim replaced, Guard guard) implements Message {}
+  record Offer(Grant grant, long target, HolderId holder, long mapEpoch) implements Message {}
 
   @Tag(2)
   record Answer(boolean taken) implements Message {}
 
+  /** Turns an offer down, with the map that names its sender. */
+  @Tag(3)
+  record Recorded(MapUpdate update) implements Message {}
+
   private final Loop loop;
   private final Caller<Message> caller;
+  private final LeaseKeeper keeper;
+  private final Holdings holdings;
+  private final Fallbacks fallbacks;
+  private final MapHistory maps;
+  private final Consumer<MapUpdate> onMap;
   private final Set<Offer> open = new LinkedHashSet<>();
 
-  GuardOffers(Network network, Server server, Loop loop, Predicate<Offer> taker) {
+  GuardOffers(
+      Network network,
+      Server server,
+      Loop loop,
+      LeaseKeeper keeper,
+      Holdings holdings,
+      Fallbacks fallbacks,
+      MapHistory maps,
+      Consumer<MapUpdate> onMap) {
     this.loop = loop;
+    this.keeper = keeper;
+    this.holdings = holdings;
+    this.fallbacks = fallbacks;
+    this.maps = maps;
+    this.onMap = onMap;
     this.caller = new Caller<>(network, PROTOCOL, loop);
     server.answer(
         PROTOCOL,
         loop,
         (peer, request) ->
             CompletableFuture.completedFuture(
-                new Answer(request instanceof Offer offer && taker.test(offer))));
+                request instanceof Offer offer ? answer(offer) : new Answer(false)));
   }
 
-  /** Repeats each offer to the owner that {@code map} names, until that takes it. */
-  void make(List<Offer> offers, RangeMap map) {
-    for (Offer offer : offers) {
-      CacheServer owner = map.ownerAt(offer.replaced().interval().first());
-      if (owner != null && open.add(offer)) {
-        send(offer, owner);
+  private Message answer(Offer offer) {
+    CacheServer self = keeper.self();
+    Claim claim = offer.grant().claim();
+    if (self == null || self.id() != offer.grant().shownOwner()) {
+      return new Answer(false);
+    } else if (!isRecorded(offer)) {
+      return new Answer(keeper.isTermOver() && holdings.take(claim, offer.holder()));
+    }
+    return fallbacks.hasTaken(claim)
+        ? new Answer(true)
+        : new Recorded(maps.since(offer.mapEpoch()));
+  }
+
+  /** An older map may name the target for an earlier tenure. */
+  private boolean isRecorded(Offer offer) {
+    RangeMap map = maps.map();
+    Interval interval = offer.grant().claim().interval();
+    return map.epoch() >= offer.grant().firstEpoch()
+        && LongStream.of(interval.first(), interval.last())
+            .mapToObj(map::ownerAt)
+            .allMatch(owner -> owner != null && owner.id() == offer.target());
+  }
+
+  /** Offers the token of each unfinished move, until its old owner takes it or turns it down. */
+  void make() {
+    CacheServer self = keeper.self();
+    RangeMap map = maps.map();
+    for (Grant grant : holdings.giveUpUnfinished()) {
+      for (CacheServer owner : map.servers()) {
+        if (self != null && owner.id() == grant.shownOwner() && !owner.equals(self)) {
+          Offer offer = new Offer(grant, self.id(), keeper.holder(), map.epoch());
+          open.add(offer);
+          send(offer, owner);
+        }
       }
     }
   }
@@ -69,6 +125,9 @@ final class GuardOffers {
           .whenComplete((reply, _) -> {
             if (reply instanceof Answer(boolean taken) && taken) {
               open.remove(offer);
+            } else if (reply instanceof Recorded(MapUpdate update) && open.remove(offer)) {
+              onMap.accept(update);
+              holdings.takeBack(offer.grant());
             } else {
               loop.schedule(RESEND_PAUSE, () -> send(offer, owner));
             }
@@ -76,7 +135,7 @@ final class GuardOffers {
     }
   }
 
-  /** The controllers are back, and will place the ranges. */
+  /** The controllers are back and will place the ranges, or the lease has ended. */
   void stopRepeating() {
     open.clear();
   }

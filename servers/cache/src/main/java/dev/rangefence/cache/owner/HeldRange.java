@@ -19,28 +19,16 @@ final class HeldRange {
     RESUMED
   }
 
+  final Grant grant;
   final Claim claim;
 
   /** Shared by all ranges with this token, which splits make. */
   final AtomicLong sequence;
 
   final long issuedNanos;
-  final long firstEpoch;
 
   /** The claim's token, or one that was offered for a fallback (M7). */
   volatile Token writeToken;
-
-  /** The highest token under which a write was given up that may still land. */
-  Token abandonedUnder = Token.NONE;
-
-  /** The last guard that this server had in here, under this token or an earlier one. */
-  Token lastGuard = Token.NONE;
-
-  /** It comes from a live owner, which could take it back (M7). */
-  boolean moved;
-
-  /** The guard that this one replaced, if it went in here. */
-  Token replaced = Token.NONE;
 
   /** The controllers have asked for the release in this session, and have had no answer yet. */
   boolean prompted;
@@ -66,7 +54,7 @@ final class HeldRange {
   HeldRange(Grant grant, AtomicLong sequence, long issuedNanos) {
     this.issuedNanos = issuedNanos;
     this.claim = grant.claim();
-    this.firstEpoch = grant.firstEpoch();
+    this.grant = grant;
     this.writeToken = claim.token();
     this.sequence = sequence;
   }

@@ -1,6 +1,5 @@
 package dev.rangefence.cache.owner;
 
-import dev.rangefence.cache.owner.GuardOffers.Offer;
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.control.lease.Claim;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -63,6 +61,9 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** What this server was asked to copy from a live owner, and has yet to be granted. */
   private final IntervalMap<Boolean> expected = new IntervalMap<>();
+
+  /** Those that have been granted, until their fences are recorded. */
+  private final Set<HeldRange> arriving = new LinkedHashSet<>();
 
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
   private volatile PositionTable<HeldRange> ranges = PositionTable.empty();
@@ -215,9 +216,9 @@ final class Holdings implements GuardInstaller.Listener {
     expected.put(interval, true);
   }
 
-  void fenceEarly(Claim claim) {
-    if (fallbacks.admitFence(claim)) {
-      earlyFence.install(claim, holder.get());
+  void fenceEarly(Grant intended) {
+    if (fallbacks.admitFence(intended.claim())) {
+      earlyFence.install(intended, holder.get());
     }
   }
 
@@ -233,8 +234,13 @@ final class Holdings implements GuardInstaller.Listener {
   /** Drops {@code interval} with no recall: it was released before, or the lease is over. */
   private void revoke(Interval interval) {
     endTenures(interval);
-    ranges.values(interval).forEach(HeldRange::cancelInstall);
+    ranges.values(interval).forEach(this::drop);
     ranges = ranges.with(interval, null);
+  }
+
+  private void drop(HeldRange range) {
+    range.cancelInstall();
+    arriving.remove(range);
   }
 
   private void accept(Grant grant, List<HeldRange> replaced, Lease lease) {
@@ -249,11 +255,12 @@ final class Holdings implements GuardInstaller.Listener {
       boolean news = grant.fenced() && !same.controllerKnowsFenced;
       same.controllerKnowsFenced = grant.fenced();
       if (news) {
+        arriving.remove(same);
         serveIfFenced(same);
       }
       return;
     }
-    replaced.forEach(HeldRange::cancelInstall);
+    replaced.forEach(this::drop);
     fallbacks.forget(claim.interval());
     earlyFence.onGranted(claim.interval());
     HeldRange range =
@@ -263,10 +270,9 @@ final class Holdings implements GuardInstaller.Listener {
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
-    range.abandonedUnder = same == null ? Token.NONE : same.abandonedUnder;
-    range.lastGuard =
-        replaced.size() == 1 && grant.fenced() ? replaced.getFirst().lastGuard : Token.NONE;
-    range.moved = expected.gaps(claim.interval()).isEmpty();
+    if (!grant.fenced() && expected.gaps(claim.interval()).isEmpty()) {
+      arriving.add(range);
+    }
     expected.remove(claim.interval());
     ranges = ranges.with(claim.interval(), range);
 
@@ -296,8 +302,6 @@ final class Holdings implements GuardInstaller.Listener {
       range.install = null;
       range.guardIn = true;
       range.wasGuarded = true;
-      range.lastGuard = claim.token();
-      range.replaced = earlyFence.guardBefore(claim, replaced);
       confirm(range);
       dataPath.get().installed(claim.interval(), replaced);
       serveIfFenced(range);
@@ -330,40 +334,38 @@ final class Holdings implements GuardInstaller.Listener {
     ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
   }
 
-  /** Gives up, for good, the guards that went in for moves which were never recorded (M7). */
-  List<Offer> giveUpUnfinished() {
-    List<Offer> offers = new ArrayList<>();
-    Claim early = earlyFence.unused();
+  /** Gives up, for good, the tokens of the moves that are not known to be recorded (M7). */
+  List<Grant> giveUpUnfinished() {
+    List<Grant> unfinished = new ArrayList<>();
+    Grant early = earlyFence.giveUp();
     if (early != null) {
-      offers.add(offer(early, Objects.requireNonNull(earlyFence.take(early))));
+      unfinished.add(early);
     }
-    for (HeldRange range : ranges.values(Interval.ALL)) {
-      if (range.stage == Stage.HELD
-          && range.moved
-          && range.guardIn
-          && !range.controllerKnowsFenced) {
+    for (HeldRange range : arriving) {
+      if (range.stage == Stage.HELD) {
         range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
-        offers.add(offer(range.claim, range.replaced));
+        unfinished.add(range.grant);
         recall(range);
       }
     }
-    return offers;
+    arriving.clear();
+    unfinished.forEach(grant -> fallbacks.onOffering(grant.claim()));
+    return unfinished;
   }
 
-  private Offer offer(Claim claim, Token replaced) {
-    fallbacks.onOffering(claim);
-    return new Offer(new Claim(claim.interval(), replaced), new Guard(claim.token(), holder.get()));
-  }
-
-  /** Takes a guard that replaced this server's own, so that nobody can have served in between. */
-  boolean take(Offer offer) {
-    HeldRange range = heldOrReleasedAt(offer.replaced().interval().first());
+  /**
+   * Takes a token that was lent or granted to another server while the map named this one, so that
+   * nobody can have served in between.
+   */
+  boolean take(Claim offered, HolderId target) {
+    HeldRange range = heldOrReleasedAt(offered.interval().first());
     // A write that the offered guard fenced may have earned the range that very token.
     if (range == null
         || !range.controllerKnowsFenced
-        || !offer.replaced().equals(new Claim(range.claim.interval(), range.lastGuard))
-        || range.claim.token().isAbove(offer.guard().token())
-        || !fallbacks.take(range, offer.guard())) {
+        || !range.claim.interval().equals(offered.interval())
+        || range.claim.token().isAbove(offered.token())
+        || (range.claim.equals(offered) && range.wasGuarded)
+        || !fallbacks.take(range, new Guard(offered.token(), target))) {
       return false;
     }
     if (range.stage == Stage.HELD) {
@@ -372,11 +374,23 @@ final class Holdings implements GuardInstaller.Listener {
     return true;
   }
 
-  void writeAbandoned(long position, Token token) {
-    HeldRange range = heldOrReleasedAt(position);
-    if (range != null) {
-      range.abandonedUnder = range.abandonedUnder.max(token);
+  /** Takes back a token that this server has offered, since its move was recorded after all. */
+  void takeBack(Grant offered) {
+    List<HeldRange> held = ranges.values(offered.claim().interval());
+    if (held.stream()
+        .allMatch(range -> range.claim.equals(offered.claim()) && range.stage == Stage.RELEASED)) {
+      HeldRange range =
+          held.isEmpty()
+              ? new HeldRange(offered, new AtomicLong(), loop.clock().nanos())
+              : held.getFirst();
+      range.stage = Stage.RELEASED;
+      fallbacks.takeBack(range, holder.get());
     }
+  }
+
+  /** Whether a fallback could begin at {@code position}, or a tenure is there. For any thread. */
+  boolean mayServeAgain(long position) {
+    return heldOrReleasedAt(position) != null;
   }
 
   @Override

@@ -100,8 +100,7 @@ public final class OwnerAgent implements Ownership {
             tenures,
             fallbacks);
     this.offers =
-        new GuardOffers(
-            network, server, loop, offer -> keeper.isTermOver() && holdings.take(offer));
+        new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
@@ -222,8 +221,8 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
-  public void writeAbandoned(long position, Token token) {
-    loop.execute(() -> holdings.writeAbandoned(position, token));
+  public boolean mayServeAgain(long position) {
+    return holdings.mayServeAgain(position);
   }
 
   @Override
@@ -278,6 +277,16 @@ public final class OwnerAgent implements Ownership {
     left.complete(null);
   }
 
+  private void applyMap(MapUpdate update) {
+    if (maps.apply(update)) {
+      fallbacks.retain(position -> Objects.equals(maps.map().ownerAt(position), keeper.self()));
+      dataPath().mapChanged();
+      if (warmth != null) {
+        warmth.onMap(maps.map());
+      }
+    }
+  }
+
   private DataPath dataPath() {
     DataPath path = dataPath;
     if (path == null) {
@@ -320,7 +329,7 @@ public final class OwnerAgent implements Ownership {
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
-        case LeaseMessage.FenceEarly early -> holdings.fenceEarly(early.claim());
+        case LeaseMessage.FenceEarly early -> holdings.fenceEarly(early.intended());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->
@@ -347,16 +356,6 @@ public final class OwnerAgent implements Ownership {
           .prefetch(request.interval(), request.from(), () -> loop.run(() -> ready.complete(true)));
     }
 
-    private void applyMap(MapUpdate update) {
-      if (maps.apply(update)) {
-        fallbacks.retain(position -> Objects.equals(maps.map().ownerAt(position), keeper.self()));
-        dataPath().mapChanged();
-        if (warmth != null) {
-          warmth.onMap(maps.map());
-        }
-      }
-    }
-
     @Override
     public boolean isOutOfDate(Welcome welcome) {
       return welcome.number() < lastChange || welcome.grants().stream().anyMatch(holdings::isPast);
@@ -369,7 +368,7 @@ public final class OwnerAgent implements Ownership {
 
     @Override
     public void whileTermIsOver() {
-      offers.make(holdings.giveUpUnfinished(), maps.map());
+      offers.make();
       fallbacks.tick();
     }
 
@@ -387,6 +386,7 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onLeaseEnded() {
       lastChange = 0;
+      offers.stopRepeating();
       holdings.endLease();
       if (leaving) {
         stop();

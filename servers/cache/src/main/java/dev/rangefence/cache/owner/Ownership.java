@@ -68,8 +68,13 @@ public interface Ownership extends AutoCloseable {
   /** Storage lost the guards of {@code interval} (G6). As above, for every range there at once. */
   void guardsLost(Interval interval, Token floor);
 
-  /** A write under {@code token} is no longer resent, though an attempt may still land (C6). */
-  default void writeAbandoned(long position, Token token) {}
+  /**
+   * Whether a tenure that has ended at {@code position} could be followed by one under the same
+   * token (M6). If so, its writes must be seen through, since no guard would fence them.
+   */
+  default boolean mayServeAgain(long position) {
+    return false;
+  }
 
   /** Storage did not answer for {@code position}. The agent then keeps checking it (L8). */
   void storageFailed(long position);

@@ -124,7 +124,7 @@ final class ScriptedController {
     }
 
     void grant(Claim claim, boolean fenced) {
-      assign(List.of(), List.of(new Grant(claim, 1, fenced)));
+      assign(List.of(), List.of(new Grant(claim, 1, CacheServer.NOBODY, fenced)));
     }
 
     void assign(List<Interval> revoked, List<Grant> grants) {

@@ -109,14 +109,14 @@ class OwnerAgentTest {
   void aTenureDoesNotBeginOnStoragesWordAboutOtherRanges() {
     Claim low = new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100));
     Claim high = new Claim(new Interval(1, Long.MAX_VALUE), new Token(200));
-    tell(new Assigned(++changes, List.of(high.interval()), List.of(new Grant(low, 1, true))));
+    tell(new Assigned(++changes, List.of(high.interval()), List.of(new Grant(low, 1, CacheServer.NOBODY, true))));
     vouched = false;
     server.pause();
     run(6);
     server.resume();
     run(1);
 
-    tell(new Assigned(++changes, List.of(), List.of(new Grant(high, 1, true))));
+    tell(new Assigned(++changes, List.of(), List.of(new Grant(high, 1, CacheServer.NOBODY, true))));
     assertThat(agent.lease().isValid()).isTrue();
     assertThat(serves()).isFalse();
 
@@ -237,7 +237,7 @@ class OwnerAgentTest {
   }
 
   private static Grant grant(long token, boolean fenced) {
-    return new Grant(new Claim(Interval.ALL, new Token(token)), 1, fenced);
+    return new Grant(new Claim(Interval.ALL, new Token(token)), 1, CacheServer.NOBODY, fenced);
   }
 
   /** A cache with nothing to recall or to finish. */

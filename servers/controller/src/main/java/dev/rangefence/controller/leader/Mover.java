@@ -4,6 +4,7 @@ import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Prefetch;
 import dev.rangefence.control.lease.LeaseMessage.Release;
@@ -150,7 +151,9 @@ final class Mover {
       if (!tokenIsLent && state.ranges().at(interval.first()).isFenced()) {
         tokenIsLent = true;
         move.lent = state.reservedToken();
-        sender.send(new LeaseMessage.FenceEarly(new Claim(move.interval, move.lent)));
+        Claim claim = new Claim(move.interval, move.lent);
+        sender.send(
+            new LeaseMessage.FenceEarly(new Grant(claim, state.epoch() + 1, move.from, false)));
       }
     }
   }

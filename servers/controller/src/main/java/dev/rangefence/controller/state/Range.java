@@ -35,7 +35,7 @@ public record Range(
   }
 
   public Grant grant() {
-    return new Grant(claim(), firstEpoch, isFenced());
+    return new Grant(claim(), firstEpoch, shownOwner, isFenced());
   }
 
   Range grantedTo(long lease, Token fresh, long epoch) {
