@@ -22,7 +22,7 @@ byte writes;
 
 /* ---- Controllers ---- */
 byte last = FIRST, token = FIRST;  /* the range is A's while its token is FIRST, and then B's */
-bool fenced = true;
+bool fenced = true, showsA = true;
 bool asked, lent, heard, failedOver;
 bool windowOpen, trusted;
 
@@ -33,15 +33,20 @@ bool inTerm = true, word;
 bool promiseCoversWindow, promiseOver;
 byte fallback = FIRST;         /* the token that it would fall back under */
 byte abandoned;                /* the token of a write that may still land */
+bool mapNamesB;
+byte lastUsed;                 /* the highest token that it has served under */
 byte cachedA;
 
 /* ---- B ---- */
-byte held, replaced;
+byte held;
 bool guardIn, recorded, earlyAsked, earlyIn, earlyReported;
-byte offered, offerReplaced;   /* the guard that it has given up */
+byte offered;                  /* the token that it has given up */
+byte back;                     /* the token that A has turned down */
+bool wordB;                    /* it serves under that, whatever a next owner does */
+bool heldFromA, offeredFromA;  /* the map named A when that token was issued */
 bool wary;                     /* it has offered one, and has had no unfenced grant since */
 byte forsaken;                 /* the token that it has released unprompted */
-byte cachedB;
+byte cachedB, cachedBack;
 
 #define servesA (stage == Held || stage == Resumed && (word || inTerm))
 #define servesB (guardIn && recorded)
@@ -70,7 +75,17 @@ byte cachedB;
 #define mayFallBack (!inTerm && isSettled && promiseOver)
 #endif
 
-#define isOffered (offered > fallback && offerReplaced == FIRST)
+#ifdef BUG_OLD_MAP_TURNS_OFFER_DOWN
+#define isRecorded true
+#else
+#define isRecorded mapNamesB
+#endif
+
+#ifdef BUG_TAKEN_OFFER_TURNED_DOWN
+#define isUntaken (offered > 0)
+#else
+#define isUntaken (offered > fallback)
+#endif
 
 #ifdef BUG_OFFERED_GUARD_USED
 #define mustForsake false
@@ -86,7 +101,7 @@ byte cachedB;
 
 inline write(cached) { writes++; stored = writes; cached = stored }
 
-inline offer(t) { offered = t; offerReplaced = replaced; wary = true }
+inline offer(t, fromA) { offered = t; offeredFromA = fromA; wary = true }
 
 inline grantAnew() { last++; token = last; fenced = false }
 
@@ -100,9 +115,11 @@ end:
   :: d_step { release != 0 && token == FIRST ->
        heard = true; trusted = (release == Prompted); release = 0 }
   :: d_step { token == FIRST && lent && earlyReported && heard && isPrompt ->
-       last = RESERVED; token = RESERVED }
+       last = RESERVED; token = RESERVED; showsA = false }
   :: d_step { token == FIRST && heard -> last = RESERVED; grantAnew() }        /* L6 */
-  :: d_step { !fenced && guard == token && (isPrompt || !word) -> fenced = true }  /* L10 */
+  :: d_step { !fenced && guard < token -> guard = token }                      /* L7 */
+  :: d_step { !fenced && guard == token &&                                     /* L10 */
+       (isPrompt || (!word || fallback == token) && !wordB) -> fenced = true; showsA = false }
   :: d_step { forsaken == token && last < TOKENS ->
        trusted = (trusted && !fenced); grantAnew() }
   :: d_step { token > FIRST && last < TOKENS -> last++; token = last }         /* a fresh token */
@@ -127,9 +144,13 @@ end:
        stage = (stage == Resumed -> Released : stage)
 #endif
      }
-  :: d_step { stage != Resumed && isOffered -> fallback = offered }            /* M7 */
-  :: d_step { stage == Released && mayFallBack && guard == fallback ->         /* M6 */
-       stage = Resumed; word = true; cachedA = stored }
+  :: d_step { token > FIRST && fenced && !mapNamesB ->
+       mapNamesB = true; stage = (stage == Resumed -> Released : stage) }
+  :: d_step { stage != Resumed && offered > fallback && !mapNamesB && offeredFromA ->  /* M7 */
+       fallback = offered }
+  :: d_step { isRecorded && isUntaken && offeredFromA && back == 0 -> back = offered }
+  :: d_step { stage == Released && mayFallBack && guard <= fallback && !mapNamesB ->  /* M6 */
+       guard = fallback; lastUsed = fallback; stage = Resumed; word = true; cachedA = stored }
   :: d_step { stage == Resumed && guard == fallback -> word = true }
   :: d_step { word -> word = false }
   :: d_step { stage == Resumed && guard != fallback -> stage = Released }
@@ -139,6 +160,7 @@ end:
        abandoned = (stage == Held -> FIRST : fallback);
        release = (stage == Held -> Unprompted : release); stage = Released }
   :: d_step { abandoned == guard && writes < WRITES -> writes++; stored = writes }
+  :: d_step { abandoned > 0 -> abandoned = 0 }                    /* A resend is answered. */
   :: d_step { servesA -> assert(cachedA == stored) }
   od
 }
@@ -146,10 +168,12 @@ end:
 active proctype Target() {
 end:
   do
-  :: d_step { earlyAsked && guard < RESERVED ->
-       earlyAsked = false; earlyIn = true; earlyReported = true; replaced = guard; guard = RESERVED }
+  :: d_step { earlyAsked && guard < RESERVED ->           /* It may land late, or go unanswered. */
+       guard = RESERVED }
+  :: d_step { earlyAsked && guard == RESERVED && offered == 0 && held == 0 ->
+       earlyIn = true; earlyReported = true }
   :: d_step { token > FIRST && token > held ->                    /* It hears of a grant. */
-       held = token; guardIn = false; recorded = fenced;
+       held = token; heldFromA = showsA; guardIn = false; recorded = fenced;
        if
        :: mustForsake -> forsaken = held
        :: else -> wary = false;
@@ -160,10 +184,17 @@ end:
        fi }
   :: d_step { held == token && fenced && held != forsaken -> recorded = true }
   :: d_step { held > FIRST && held >= guard && !guardIn && held != forsaken ->
-       replaced = (earlyIn && guard == RESERVED -> replaced : guard); earlyIn = false;
+       earlyIn = false;
        guard = held; guardIn = true; cachedB = stored }
-  :: d_step { earlyIn && mayOfferEarly -> earlyIn = false; offer(RESERVED) }   /* M7 */
-  :: d_step { guardIn && !recorded -> guardIn = false; forsaken = held; offer(held) }
+  :: d_step { earlyAsked && offered == 0 && mayOfferEarly ->                   /* M7 */
+       earlyIn = false; offer(RESERVED, true) }
+  :: d_step { held > FIRST && !recorded && held != forsaken ->
+       guardIn = false; forsaken = held; offer(held, heldFromA) }
+  :: d_step { back > 0 && guard <= back && !wordB ->
+       assert(lastUsed != back); guard = back; wordB = true; cachedBack = stored }
+  :: d_step { wordB -> wordB = false }
+  :: d_step { wordB && writes < WRITES && guard == back -> write(cachedBack) }
+  :: d_step { wordB -> assert(cachedBack == stored && !servesA && !servesB) }
   :: d_step { servesB && writes < WRITES && guard == held -> write(cachedB) }
   :: d_step { servesB -> assert(cachedB == stored && !servesA) }
   od

@@ -26,6 +26,7 @@ final class ScriptedOwner implements Ownership {
   private volatile long leaseNanosLeft = Duration.ofSeconds(5).toNanos();
   private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
+  boolean mayFallBack;
   private volatile Held tenure;
   private volatile Token token;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -149,6 +150,11 @@ final class ScriptedOwner implements Ownership {
     cutOff = true;
     setLeaseLeft(Duration.ZERO);
   }
+
+  @Override
+  public boolean mayServeAgain(long position) {
+ return mayFallBack;
+}
 
   @Override
   public boolean isCutOff() {
