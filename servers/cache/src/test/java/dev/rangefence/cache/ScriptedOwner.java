@@ -153,8 +153,8 @@ final class ScriptedOwner implements Ownership {
 
   @Override
   public boolean mayServeAgain(long position) {
- return mayFallBack;
-}
+    return mayFallBack;
+  }
 
   @Override
   public boolean isCutOff() {

@@ -2,6 +2,7 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheMessage;
@@ -148,6 +149,25 @@ final class WritesTest extends Story {
 
     assertThat(await(write)).isInstanceOf(Reply.Unknown.class);
     assertThat(await(client.get("k"))).isEqualTo("absent");
+  }
+
+  @Test
+  void aDoubtfulWriteIsSeenThroughWhileItsRangeCouldFallBack() {
+    storage.holdWrites();
+    CompletableFuture<CacheMessage> write = client.put("k", "late");
+    settle();
+    a.owner().mayFallBack = true;
+    world.await(a.owner().beginRelease());
+    a.owner().release();
+    CompletableFuture<Void> settled = a.cache().shards().awaitWrites(Interval.ALL);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(settled).isNotDone();
+
+    storage.releaseWrites();
+
+    world.await(settled);
+    committed(write);
+    assertThat(stored("k")).isEqualTo("late");
   }
 
   @Test

@@ -67,6 +67,14 @@ final class RequestCounts {
           partialInstalls.increment();
         }
       }
+      case StorageMessage.InstallEach each
+          when reply instanceof StorageMessage.InstalledEach done -> {
+        for (int i = 0; i < done.results().size(); i++) {
+          if (!(done.results().get(i) instanceof InstallResult.Retry)) {
+            note(sender, each.installs().get(i), new Installed(done.results().get(i)));
+          }
+        }
+      }
       case Read _ when reply instanceof StorageMessage.Found -> reads.increment();
       case ReadVersions _ when reply instanceof StorageMessage.Versions(List<Stamp> all) ->
           reads.increment(all.size());

@@ -4,17 +4,22 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.FromLeader;
 import dev.rangefence.store.replicated.StorageMessage.InDoubt;
+import dev.rangefence.store.replicated.StorageMessage.InstallEach;
+import dev.rangefence.store.replicated.StorageMessage.Installed;
+import dev.rangefence.store.replicated.StorageMessage.InstalledEach;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
 import dev.rangefence.store.replicated.StorageMessage.Standing;
 import dev.rangefence.store.replicated.StorageMessage.ToGroup;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -70,6 +75,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   private long probedNanos;
   private boolean searching;
 
+  /** The installs of one turn of the loop share messages, since a takeover has thousands. */
+  private boolean gathering;
+
   GroupChannel(
       int group, Loop loop, Caller<StorageMessage> caller, Witness witness, Listener listener) {
     this.witness = witness;
@@ -87,8 +95,19 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   void submit(PendingRequest pending) {
-    (pending.isRead() ? reads : pending.isWrite() ? writes : installs).add(pending);
-    flush();
+    if (pending.isRead() || pending.isWrite()) {
+      (pending.isRead() ? reads : writes).add(pending);
+      flush();
+      return;
+    }
+    installs.add(pending);
+    if (!gathering) {
+      gathering = true;
+      loop.execute(() -> {
+        gathering = false;
+        flush();
+      });
+    }
   }
 
   /**
@@ -159,8 +178,12 @@ final class GroupChannel implements LeaderSearch.Listener {
       }
       return;
     }
-    while (!installs.isEmpty()) {
-      send(installs.remove(), leader);
+    while (!installs.isEmpty() && !gathering) {
+      List<PendingRequest> some = new ArrayList<>();
+      while (!installs.isEmpty() && some.size() < InstallEach.MAX_INSTALLS) {
+        some.add(installs.remove());
+      }
+      send(PendingRequest.together(some, loop.clock().nanos()), leader);
     }
     while (!writes.isEmpty() && window.hasRoom()) {
       window.sent(writes.element().writeBytes());
@@ -196,16 +219,31 @@ final class GroupChannel implements LeaderSearch.Listener {
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
       search.confirm(from);
       // A write that was reported doubtful is its sender's again, and must not be routed on.
-      if (!pending.reply.isDone()) {
+      if (answer instanceof InstalledEach(List<InstallResult> results)) {
+        for (int i = 0; i < results.size(); i++) {
+          hearPart(pending.parts.get(i), results.get(i), from);
+        }
+      } else if (!pending.parts.isEmpty()) {
+        abandon(pending, true);
+      } else if (!pending.reply.isDone()) {
         listener.answered(pending, answer);
       }
-    } else if (reply instanceof Shed shed) {
+    } else if (reply instanceof Shed shed && pending.parts.isEmpty()) {
       pending.reply.complete(shed); // The node had no memory for it, and so asked no group.
     } else {
       search.doubt(from);
       abandon(
           pending,
           reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));
+    }
+  }
+
+  /** Asked alone, the group says where the tablet has gone, or why else it did not install. */
+  private void hearPart(PendingRequest install, InstallResult result, LeaderPath from) {
+    if (result instanceof InstallResult.Retry) {
+      send(install, from);
+    } else {
+      listener.answered(install, new Installed(result));
     }
   }
 
@@ -253,6 +291,8 @@ final class GroupChannel implements LeaderSearch.Listener {
   private void abandon(PendingRequest pending, boolean hadNoEffect) {
     if (pending.isWrite() && !hadNoEffect) {
       pending.reply.complete(new InDoubt());
+    } else if (!pending.parts.isEmpty()) {
+      pending.parts.forEach(listener::retry);
     } else if (!pending.reply.isDone()) {
       listener.retry(pending);
     }

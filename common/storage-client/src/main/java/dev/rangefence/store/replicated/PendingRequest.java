@@ -4,9 +4,11 @@ import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Install;
+import dev.rangefence.store.replicated.StorageMessage.InstallEach;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Request;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** One request on its way to an answer, through any number of redirects. */
@@ -24,11 +26,24 @@ final class PendingRequest {
   private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(50));
   private boolean retried;
 
+  /** The installs that this request carries, if it is an {@link InstallEach}. */
+  List<PendingRequest> parts = List.of();
+
   PendingRequest(long position, Request request, long nowNanos) {
     this.position = position;
     this.request = request;
     this.writeBytes = request instanceof Apply(Write write) ? write.cost() : 0;
     this.deadlineNanos = nowNanos + PATIENCE_NANOS;
+  }
+
+  static PendingRequest together(List<PendingRequest> installs, long nowNanos) {
+    if (installs.size() == 1) {
+      return installs.getFirst();
+    }
+    Request each = new InstallEach(installs.stream().map(part -> (Install) part.request).toList());
+    PendingRequest all = new PendingRequest(installs.getFirst().position, each, nowNanos);
+    all.parts = installs;
+    return all;
   }
 
   boolean isWrite() {
@@ -41,7 +56,7 @@ final class PendingRequest {
   }
 
   boolean isRead() {
-    return !isWrite() && !(request instanceof Install);
+    return !isWrite() && !(request instanceof Install || request instanceof InstallEach);
   }
 
   /** Whether it is too late to send it, or to send it again. */

@@ -102,6 +102,12 @@ public sealed interface StorageMessage {
   @Tag(5)
   record Install(Interval interval, Guard guard) implements Request {}
 
+  /** Independent installs that share a message. */
+  @Tag(21)
+  record InstallEach(@AtMost(InstallEach.MAX_INSTALLS) List<Install> installs) implements Request {
+    public static final int MAX_INSTALLS = 1024;
+  }
+
   @Tag(7)
   record ListKeys(Key prefix, @Nullable Key after, int limit, boolean stamped) implements Request {
     public ListKeys {
@@ -141,6 +147,12 @@ public sealed interface StorageMessage {
 
   @Tag(5)
   record Installed(InstallResult result) implements Reply {}
+
+  /**
+   * Has {@code Retry} for each install that would have had another reply than {@link Installed}.
+   */
+  @Tag(21)
+  record InstalledEach(List<InstallResult> results) implements Reply {}
 
   /**
    * What a replica believes of itself. In answer to anything but {@link WhoLeads}, it means that

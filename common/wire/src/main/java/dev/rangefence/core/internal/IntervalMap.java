@@ -59,11 +59,15 @@ public final class IntervalMap<V> {
   }
 
   public void put(Interval interval, V value) {
-    remove(interval);
+    Span<V> old = byFirst.get(interval.first());
+    if (old == null || !old.interval().equals(interval)) {
+      remove(interval);
+    }
     long first = interval.first();
     long last = interval.last();
     Span<V> before = first == Long.MIN_VALUE ? null : spanAt(first - 1);
     if (before != null && before.value().equals(value)) {
+      byFirst.remove(first);
       first = before.interval().first();
     }
     Span<V> after = last == Long.MAX_VALUE ? null : spanAt(last + 1);
@@ -105,6 +109,9 @@ public final class IntervalMap<V> {
 
   private List<Span<V>> touching(Interval window) {
     Span<V> leftmost = spanAt(window.first());
+    if (byFirst.isEmpty() || (leftmost != null && leftmost.interval().contains(window))) {
+      return leftmost == null ? List.of() : List.of(leftmost);
+    }
     long from = leftmost == null ? window.first() : leftmost.interval().first();
     return new ArrayList<>(byFirst.subMap(from, true, window.last(), true).values());
   }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * last reply ended until its whole interval is covered (G3). One loop only.
  */
 public final class GuardInstaller {
-  private static final int MAX_IN_FLIGHT = 1024;
+  private static final int MAX_IN_FLIGHT = 8192;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
 
   /** Hears how installs end. It hears nothing of one that was cancelled. */

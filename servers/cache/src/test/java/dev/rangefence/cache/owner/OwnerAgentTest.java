@@ -109,7 +109,11 @@ class OwnerAgentTest {
   void aTenureDoesNotBeginOnStoragesWordAboutOtherRanges() {
     Claim low = new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100));
     Claim high = new Claim(new Interval(1, Long.MAX_VALUE), new Token(200));
-    tell(new Assigned(++changes, List.of(high.interval()), List.of(new Grant(low, 1, CacheServer.NOBODY, true))));
+    tell(
+        new Assigned(
+            ++changes,
+            List.of(high.interval()),
+            List.of(new Grant(low, 1, CacheServer.NOBODY, true))));
     vouched = false;
     server.pause();
     run(6);

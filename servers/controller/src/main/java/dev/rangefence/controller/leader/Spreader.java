@@ -1,7 +1,6 @@
 package dev.rangefence.controller.leader;
 
 import static dev.rangefence.protocol.map.CacheServer.NOBODY;
-import static java.util.stream.Gatherers.windowFixed;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.controller.leader.Mover.Move;
@@ -47,14 +46,16 @@ final class Spreader {
   private static final int MAX_MOVES_PER_SERVER = 16;
   private static final int MAX_MOVES_PER_UNFIT_SERVER = 1024;
   private static final int MAX_EVENING_MOVES = 256;
-  private static final int GRANTS_PER_COMMIT = 1024;
+
+  /** Heirs install these while the next are planned, and renewals get their turn in between. */
+  private static final int GRANTS_PER_PLAN = 4096;
 
   private final Leader leader;
   private final RangeTable ranges;
   private boolean planDue;
 
-  /** Lists of grants that the state does not show yet. A plan would place their ranges again. */
-  private int uncommitted;
+  /** The state does not show the last plan's grants yet, so a plan would make them again. */
+  private boolean granting;
 
   private boolean evening;
   private int allowance;
@@ -82,7 +83,7 @@ final class Spreader {
           () -> {
             planDue = false;
             ticksSincePlan = 0;
-            if (uncommitted == 0) {
+            if (!granting) {
               new Plan().carryOut();
             }
           });
@@ -90,12 +91,12 @@ final class Spreader {
   }
 
   private void commit(List<Handover> grants) {
-    uncommitted++;
+    granting = true;
     leader
         .leaderTerm
         .commit(new Command.Transfer(grants))
         .thenRun(() -> {
-          uncommitted--;
+          granting = false;
           planSoon();
         });
   }
@@ -181,13 +182,17 @@ final class Spreader {
       // A range with no owner needs none of the steps of a move, only its grant.
       List<Handover> grants = new ArrayList<>();
       for (Range range : vacant) {
-        if (leader.mover.of(range) == null) {
+        if (grants.size() == GRANTS_PER_PLAN) {
+          break;
+        } else if (leader.mover.of(range) == null) {
           long heir = heirOf(range).server.id();
           grants.add(new Handover(range.claim(), heir));
           adjust(heir, range.interval().share());
         }
       }
-      grants.stream().gather(windowFixed(GRANTS_PER_COMMIT)).forEach(Spreader.this::commit);
+      if (!grants.isEmpty()) {
+        commit(grants);
+      }
     }
 
     /** A dead owner's backup has been reading the range since (C2), and so has its hot entries. */

@@ -5,10 +5,13 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.storage.tablet.Command.Changes;
 import dev.rangefence.storage.tablet.Command.Result;
+import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.InDoubt;
 import dev.rangefence.store.replicated.StorageMessage.Install;
+import dev.rangefence.store.replicated.StorageMessage.Installed;
+import dev.rangefence.store.replicated.StorageMessage.InstalledEach;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Shed;
 import java.time.Duration;
@@ -72,6 +75,18 @@ final class Committer {
     return installs.size() < MAX_QUEUED_INSTALLS
         ? enqueue(installs, install)
         : completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
+  }
+
+  CompletableFuture<Reply> installEach(List<Install> all) {
+    List<CompletableFuture<Reply>> replies = all.stream().map(this::install).toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> new InstalledEach(replies.stream().map(Committer::resultOf).toList()));
+  }
+
+  private static InstallResult resultOf(CompletableFuture<Reply> reply) {
+    return reply.resultNow() instanceof Installed(InstallResult result)
+        ? result
+        : new InstallResult.Retry();
   }
 
   /** Submits what there is room for, and sheds writes that have waited too long. */

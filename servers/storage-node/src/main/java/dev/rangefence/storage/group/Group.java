@@ -137,6 +137,7 @@ public final class Group {
           case ReadGuards read -> now.reads().guards(read);
           case Apply(Write write) -> now.committer().write(write);
           case Install install -> now.committer().install(install);
+          case StorageMessage.InstallEach each -> now.committer().installEach(each.installs());
           case WhoLeads _ -> completedFuture(standing(true));
         };
   }
