@@ -34,7 +34,6 @@ bool promiseCoversWindow, promiseOver;
 byte fallback = FIRST;         /* the token that it would fall back under */
 byte abandoned;                /* the token of a write that may still land */
 bool mapNamesB;
-byte lastUsed;                 /* the highest token that it has served under */
 byte cachedA;
 
 /* ---- B ---- */
@@ -136,29 +135,30 @@ end:
   :: d_step { stage == Held && asked ->
        stage = Released; release = Prompted; promiseCoversWindow = true }
   :: d_step { stage == Held && fallback > FIRST -> stage = Released; release = Unprompted }
-  :: d_step { stage == Released && failedOver && release == 0 && !heard -> release = repeated }
+  :: d_step { stage == Released && failedOver && release == 0 && !heard && token == FIRST -> release = repeated }
   :: d_step { stage != Held && !(promiseCoversWindow && windowOpen) -> promiseOver = true }
   :: d_step { inTerm -> inTerm = false }
-  :: d_step { !inTerm -> inTerm = true;
+  :: d_step { !inTerm && !mapNamesB -> inTerm = true;
 #ifndef BUG_FALLBACK_OUTLASTS_RENEWAL
        stage = (stage == Resumed -> Released : stage)
 #endif
      }
   :: d_step { token > FIRST && fenced && !mapNamesB ->
-       mapNamesB = true; stage = (stage == Resumed -> Released : stage) }
+       mapNamesB = true; stage = Released;
+       cachedA = 0; inTerm = false; word = false; promiseOver = true; release = 0 }
   :: d_step { stage != Resumed && offered > fallback && !mapNamesB && offeredFromA ->  /* M7 */
        fallback = offered }
   :: d_step { isRecorded && isUntaken && offeredFromA && back == 0 -> back = offered }
   :: d_step { stage == Released && mayFallBack && guard <= fallback && !mapNamesB ->  /* M6 */
-       guard = fallback; lastUsed = fallback; stage = Resumed; word = true; cachedA = stored }
+       guard = fallback; stage = Resumed; word = true; cachedA = stored }
   :: d_step { stage == Resumed && guard == fallback -> word = true }
   :: d_step { word -> word = false }
-  :: d_step { stage == Resumed && guard != fallback -> stage = Released }
+  :: d_step { stage == Resumed && guard != fallback -> stage = Released; cachedA = 0 }
   :: d_step { servesA && writes < WRITES && guard == (stage == Held -> FIRST : fallback) ->
        write(cachedA) }
   :: d_step { servesA && abandoned == 0 ->                        /* It ends with a write out. */
        abandoned = (stage == Held -> FIRST : fallback);
-       release = (stage == Held -> Unprompted : release); stage = Released }
+       release = (stage == Held -> Unprompted : release); stage = Released; cachedA = 0 }
   :: d_step { abandoned == guard && writes < WRITES -> writes++; stored = writes }
   :: d_step { abandoned > 0 -> abandoned = 0 }                    /* A resend is answered. */
   :: d_step { servesA -> assert(cachedA == stored) }
@@ -173,7 +173,7 @@ end:
   :: d_step { earlyAsked && guard == RESERVED && offered == 0 && held == 0 ->
        earlyIn = true; earlyReported = true }
   :: d_step { token > FIRST && token > held ->                    /* It hears of a grant. */
-       held = token; heldFromA = showsA; guardIn = false; recorded = fenced;
+       held = token; heldFromA = showsA; guardIn = false; cachedB = 0; recorded = fenced;
        if
        :: mustForsake -> forsaken = held
        :: else -> wary = false;
@@ -189,10 +189,10 @@ end:
   :: d_step { earlyAsked && offered == 0 && mayOfferEarly ->                   /* M7 */
        earlyIn = false; offer(RESERVED, true) }
   :: d_step { held > FIRST && !recorded && held != forsaken ->
-       guardIn = false; forsaken = held; offer(held, heldFromA) }
+       guardIn = false; cachedB = 0; forsaken = held; offer(held, heldFromA) }
   :: d_step { back > 0 && guard <= back && !wordB ->
-       assert(lastUsed != back); guard = back; wordB = true; cachedBack = stored }
-  :: d_step { wordB -> wordB = false }
+       assert(fallback != back); guard = back; wordB = true; cachedBack = stored }
+  :: d_step { wordB -> wordB = false; cachedBack = 0 }
   :: d_step { wordB && writes < WRITES && guard == back -> write(cachedBack) }
   :: d_step { wordB -> assert(cachedBack == stored && !servesA && !servesB) }
   :: d_step { servesB && writes < WRITES && guard == held -> write(cachedB) }

@@ -29,10 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class BackupReads {
   private static final int CONCURRENT_CHECKS = 2;
 
-  /**
-   * Each batch costs every storage group a quorum round, and each link a wake-up, however small it
-   * is.
-   */
+  /** Each batch costs every storage group a message and a wake-up, however small it is. */
   private static final long CHECK_GAP_NANOS = 5_000_000;
 
   private final Shard shard;
@@ -43,7 +40,7 @@ final class BackupReads {
   BackupReads(Shard shard, ReadBudget values) {
     this.shard = shard;
     this.values = values;
-    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS, false);
+    this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
   }
 
   void read(Key key, Reader reader) {

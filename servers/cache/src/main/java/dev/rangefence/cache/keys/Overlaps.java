@@ -19,7 +19,7 @@ final class Overlaps {
   private long keptBytes;
 
   Overlaps(Shard shard) {
-    this.versions = new VersionChecks(shard, CONCURRENT_BATCHES, 0, true);
+    this.versions = new VersionChecks(shard, CONCURRENT_BATCHES, 0);
   }
 
   void ask(VersionChecks.Check check) {

@@ -69,7 +69,7 @@ final class Shard {
     this.sightings = new Sightings(loop.clock());
     this.fills = budget(store::readByLease, CONCURRENT_FILLS, missGate);
     this.backupReads =
-        new BackupReads(this, budget(store::read, CONCURRENT_BACKUP_READS, missGate));
+        new BackupReads(this, budget(store::readByLease, CONCURRENT_BACKUP_READS, missGate));
     this.overlaps = new Overlaps(this);
     this.misses = new StalledMisses(loop, shared.ownership());
     this.listings = new Listings(this, listingMemory);

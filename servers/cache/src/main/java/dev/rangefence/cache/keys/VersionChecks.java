@@ -42,7 +42,6 @@ final class VersionChecks {
   private final Shard shard;
   private final int maxBatches;
   private final long gapNanos;
-  private final boolean byLease;
   private final Queue<Check> queue = new ArrayDeque<>();
 
   /** Those that are out, and one that is about to be sent. */
@@ -53,10 +52,8 @@ final class VersionChecks {
 
   /**
    * @param gapNanos the least time from one batch to the next, unless that is full
-   * @param byLease whether storage may rely on its clocks (G14)
    */
-  VersionChecks(Shard shard, int maxBatches, long gapNanos, boolean byLease) {
-    this.byLease = byLease;
+  VersionChecks(Shard shard, int maxBatches, long gapNanos) {
     this.maxBatches = maxBatches;
     this.gapNanos = gapNanos;
     this.shard = shard;
@@ -95,7 +92,9 @@ final class VersionChecks {
     CompletableFuture<@Nullable List<Stamp>> first = new CompletableFuture<>();
     Timer stall = shard.loop().schedule(ReadBudget.STALLED_NANOS, () -> first.complete(null));
     List<Key> keys = batch.stream().map(Check::key).toList();
-    (byLease ? shard.store().stampsByLease(keys) : shard.store().stamps(keys))
+    shard
+        .store()
+        .stampsByLease(keys)
         .whenComplete((stamps, _) -> {
           if (!first.complete(stamps) && stamps != null) {
             shard.loop().execute(() -> reportLate(batch, stamps));
