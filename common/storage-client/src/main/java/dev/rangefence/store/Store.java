@@ -45,7 +45,7 @@ public interface Store extends AutoCloseable {
 
   /**
    * Like {@link #stamps}, but quicker where storage can rely on its clocks instead of a quorum
-   * (G14). It is for a caller whose own answer rests on a lease anyway.
+   * (G14). It is for cache servers, whose hits rest on the same bound on clocks.
    */
   default CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
     return stamps(keys);
