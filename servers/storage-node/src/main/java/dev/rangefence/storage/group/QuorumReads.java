@@ -132,13 +132,19 @@ final class QuorumReads {
         });
   }
 
+  /**
+   * A lease that lapses sends all its server's reads here (L10). So its question has room of its
+   * own, and waits for no thread.
+   */
   CompletableFuture<Reply> guards(ReadGuards read) {
-    return admit(
-        List.of(read.intervals().getFirst().first()),
+    List<Long> position = List.of(read.intervals().getFirst().first());
+    Supplier<Function<Records, Reply>> plan =
         () -> {
           Reply reply = term.tablets().answer(read);
           return _ -> reply;
-        });
+        };
+    return admit(
+        new Open(position, true, plan, new CompletableFuture<>()), false, 2 * MAX_OPEN_KEYS);
   }
 
   CompletableFuture<Reply> scan(Scan scan) {
@@ -170,10 +176,15 @@ final class QuorumReads {
       boolean brief,
       boolean byLease,
       Supplier<Function<Records, Reply>> plan) {
-    if (openKeys + positions.size() > MAX_OPEN_KEYS) {
+    return admit(
+        new Open(positions, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
+  }
+
+  private CompletableFuture<Reply> admit(Open open, boolean byLease, int maxOpenKeys) {
+    List<Long> positions = open.positions();
+    if (openKeys + positions.size() > maxOpenKeys) {
       return completedFuture(new Shed(WriteResult.Reason.OVERLOADED));
     }
-    Open open = new Open(positions, brief, plan, new CompletableFuture<>());
     openKeys += positions.size();
     if (byLease && term.replica.leadsByLease()) {
       answerOrQueue(open);
