@@ -52,6 +52,9 @@ final class GroupChannel implements LeaderSearch.Listener {
   /** A write is reported doubtful much sooner, but keeps its place in the window for this long. */
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Sending thousands of installs again would only lengthen the queue that they wait in. */
+  private static final Duration INSTALLS_TIMEOUT = Duration.ofSeconds(6);
+
   private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
   private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
@@ -199,16 +202,20 @@ final class GroupChannel implements LeaderSearch.Listener {
     long id = ++lastAttempt;
     inFlight.put(id, new Attempt(pending, leader, loop.clock().nanos()));
     caller
-        .call(
-            leader.member(),
-            leader.wrap(new ToGroup(group, pending.request)),
-            pending.isWrite() ? WRITE_TIMEOUT : CALL_TIMEOUT)
+        .call(leader.member(), leader.wrap(new ToGroup(group, pending.request)), timeoutOf(pending))
         .whenComplete((reply, failure) -> {
           if (end(id)) {
             hear(pending, leader, reply, failure);
             flush();
           }
         });
+  }
+
+  private static Duration timeoutOf(PendingRequest pending) {
+    if (pending.isWrite()) {
+      return WRITE_TIMEOUT;
+    }
+    return pending.parts.isEmpty() ? CALL_TIMEOUT : INSTALLS_TIMEOUT;
   }
 
   private void hear(

@@ -33,7 +33,8 @@ import java.util.function.Function;
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
-  private static final int RANGES_PER_PATIENCE = 4096;
+  private static final int RANGES_PER_WAIT = 1024;
+  private static final int MAX_WAITS = 15;
 
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
@@ -81,7 +82,7 @@ final class Fencer implements GuardInstaller.Listener {
                     LeaseMessage.FENCE_GRACE, () -> leaderTerm.commit(new Command.Fenced(claims))));
     this.outranked =
         new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
-    watch(List.copyOf(state.ranges().unfenced()), patience());
+    watch(List.copyOf(state.ranges().unfenced()), PATIENCE);
   }
 
   void onApplied(Effects effects) {
@@ -102,7 +103,7 @@ final class Fencer implements GuardInstaller.Listener {
         (anyTaker || range.owner() != CacheServer.NOBODY ? awaited : unwanted).add(range);
       }
     }
-    watch(awaited, patience());
+    watch(awaited, PATIENCE);
     watch(unwanted, Duration.ZERO);
   }
 
@@ -114,16 +115,20 @@ final class Fencer implements GuardInstaller.Listener {
     }
   }
 
-  /** Heirs with thousands of guards to install are not helped by a leader that sends them too. */
-  private Duration patience() {
-    return PATIENCE.multipliedBy(1 + state.ranges().unfenced().size() / RANGES_PER_PATIENCE);
-  }
-
   /** All the ranges of one change share a timer. */
   private void watch(List<Range> ranges, Duration patience) {
     if (!ranges.isEmpty()) {
       ranges.forEach(range -> pending.put(range.first(), Timer.NONE));
-      leaderTerm.after(patience, () -> ranges.forEach(this::installIfOverdue));
+      leaderTerm.after(patience, () -> review(ranges, patience.isZero() ? MAX_WAITS : 1));
+    }
+  }
+
+  /** Heirs with thousands of guards to install are not helped by a leader that sends them too. */
+  private void review(List<Range> ranges, int waits) {
+    if (waits < MAX_WAITS && waits <= state.ranges().unfenced().size() / RANGES_PER_WAIT) {
+      leaderTerm.after(PATIENCE, () -> review(ranges, waits + 1));
+    } else {
+      ranges.forEach(this::installIfOverdue);
     }
   }
 
