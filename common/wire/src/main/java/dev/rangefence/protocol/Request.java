@@ -19,9 +19,11 @@ public sealed interface Request extends CacheMessage {
    *     redirect (C2)
    * @param smallOnly whether a value of {@link #LARGE_BYTES} or more is declined as {@link
    *     Refusal#LARGE}, so that the client can choose when it takes up the link
+   * @param takesLeases whether the client would use a lease that it has not asked for (R5)
    */
   @Tag(1)
-  record Read(long mapEpoch, boolean backup, boolean smallOnly, AskBatch asks) implements Request {
+  record Read(long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks)
+      implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
     /** By hand, as the derived codec boxes each component. The format is the same. */
@@ -32,14 +34,19 @@ public sealed interface Request extends CacheMessage {
                     read.asks,
                     out.writeLong(read.mapEpoch)
                         .writeBoolean(read.backup)
-                        .writeBoolean(read.smallOnly)),
+                        .writeBoolean(read.smallOnly)
+                        .writeBoolean(read.takesLeases)),
             in ->
                 new Read(
-                    in.readLong(), in.readBoolean(), in.readBoolean(), AskBatch.CODEC.read(in)));
+                    in.readLong(),
+                    in.readBoolean(),
+                    in.readBoolean(),
+                    in.readBoolean(),
+                    AskBatch.CODEC.read(in)));
 
-    /** A read that takes values of any size. */
+    /** A read that takes values of any size, and no lease unasked. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
-      this(mapEpoch, backup, false, asks);
+      this(mapEpoch, backup, false, false, asks);
     }
   }
 

@@ -39,6 +39,10 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   private static final int PROBE_TICKS = 2;
+
+  /** A ping cannot pass a read that has no reply, and hundreds of clients may wait in one queue. */
+  private static final int PROBE_TICKS_BEHIND_READ = 4;
+
   private static final int SILENT_TICKS = 7;
   private static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
 
@@ -382,7 +386,7 @@ final class Connection implements Receiver<CacheMessage> {
         waitingReads.size(), backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
-    if (quietTicks >= PROBE_TICKS) {
+    if (quietTicks >= (window.isAnswered() ? PROBE_TICKS : PROBE_TICKS_BEHIND_READ)) {
       ping();
     }
     // A distant server gets two round trips more, and a slow one four times its usual wait.

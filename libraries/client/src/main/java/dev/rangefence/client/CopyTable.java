@@ -185,6 +185,10 @@ final class CopyTable {
     return recalled;
   }
 
+  boolean takesLeases() {
+    return leases && limitBytes > 0;
+  }
+
   LeaseAccount leaseAccount() {
     return leaseAccount;
   }

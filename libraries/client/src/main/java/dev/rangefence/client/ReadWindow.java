@@ -92,6 +92,11 @@ final class ReadWindow {
     }
   }
 
+  /** Whether every read that has left has had a reply. */
+  boolean isAnswered() {
+    return unanswered.isEmpty();
+  }
+
   /** How long the oldest read with no reply has been out, or 0 if there is none. */
   long longestWaitNanos(long nowNanos) {
     Read oldest = unanswered.peek();

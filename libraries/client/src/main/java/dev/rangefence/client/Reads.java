@@ -426,7 +426,7 @@ final class Reads {
       source = new Source(connection.number(), router.opened());
       // A backup that stands in would have to read a declined value from storage again.
       boolean smallOnly = backup ? !responsible : largeLength == 0;
-      return new Request.Read(mapEpoch, backup, smallOnly, asks);
+      return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks);
     }
 
     @Override

@@ -39,6 +39,7 @@ final class RawClient implements Receiver<CacheMessage> {
   long lastLeaseNanos;
   private boolean retrying;
   int sharedValues;
+  boolean takesLeases;
   boolean acknowledges = true;
   private final Link<CacheMessage> link;
   private final Map<Long, Consumer<CacheMessage>> calls = new HashMap<>();
@@ -101,7 +102,7 @@ final class RawClient implements Receiver<CacheMessage> {
       batch.markRetried();
     }
     send(
-        new Request.Read(mapEpoch, backup, batch),
+        new Request.Read(mapEpoch, backup, false, takesLeases, batch),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();

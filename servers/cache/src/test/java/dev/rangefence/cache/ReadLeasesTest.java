@@ -243,23 +243,25 @@ final class ReadLeasesTest extends Story {
 
   @Test
   void aSettledKeyThatManySeekIsLeasedUnaskedToLinksThatTakeLeases() {
-    await(holder.lease("other"));
+    RawClient crowd = clientOf(a);
+    crowd.takesLeases = true;
+    holder.takesLeases = true;
     committed(client.put("k", "v"));
-    seek("k");
+    seek(crowd, "k");
     assertThat(isLeasedUnasked(holder, "k")).as("just written").isFalse();
 
     world.runFor(Duration.ofSeconds(1));
     assertThat(isLeasedUnasked(holder, "k")).as("no longer sought").isFalse();
 
-    seek("k");
-    assertThat(isLeasedUnasked(client, "k")).as("never asked for a lease").isFalse();
+    seek(crowd, "k");
+    assertThat(isLeasedUnasked(client, "k")).as("takes no leases").isFalse();
     assertThat(isLeasedUnasked(holder, "k")).isTrue();
     committed(client.put("k", "w"));
     assertThat(holder.recalls).hasSize(1);
   }
 
-  private void seek(String key) {
-    Stream.generate(() -> client.get(key)).limit(100).toList().forEach(this::await);
+  private void seek(RawClient crowd, String key) {
+    Stream.generate(() -> crowd.get(key)).limit(100).toList().forEach(this::await);
   }
 
   private boolean isLeasedUnasked(RawClient reader, String key) {

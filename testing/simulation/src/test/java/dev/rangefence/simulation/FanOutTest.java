@@ -1,23 +1,57 @@
 package dev.rangefence.simulation;
 
+import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.simulation.Fleet.Figures;
+import dev.rangefence.simulation.Fleet.Shape;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** Read leases where each link carries about four keys a second, as in a large cluster. */
+/** Read leases where each link carries a few keys a second, as in a large cluster. */
 class FanOutTest {
+  /** What a cache server of two small cores handled, with a network in software. */
+  private static final int MESSAGES_PER_SECOND = 17_600;
+
   @Test
   void quietLinksKeepTheirLeasesWithNoMessagesOfTheirOwn() throws IOException {
-    try (Fleet fleet =
-        new Fleet(new Fleet.Shape(10, 16, 5000, 100, 8, 17_600, ofMillis(3000)), 1)) {
+    Shape shape = new Shape(10, 16, 5000, 100, 8, MESSAGES_PER_SECOND, ofSeconds(3));
+    try (Fleet fleet = new Fleet(shape, 1)) {
       fleet.runFor(ofSeconds(40));
-      Fleet.Figures figures = fleet.runFor(ofSeconds(20));
+      Figures figures = fleet.runFor(ofSeconds(20));
 
       assertThat(figures.localShare()).isGreaterThan(0.3);
       assertThat(figures.messagesPerQuery()).isLessThan(14);
+    }
+  }
+
+  @Test
+  void leasesRelieveTheOwnerOfAKeyThatAllClientsTurnToAtOnce() throws IOException {
+    Shape shape = new Shape(300, 2, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(4));
+      fleet.turnToOneKey(24);
+      Figures figures = fleet.runFor(ofMillis(500));
+
+      assertThat(figures.p99Millis()).isLessThan(100);
+    }
+  }
+
+  /** Takes five minutes and 5 GB of heap. The first 10 s fill the clients. */
+  @Test
+  @EnabledIfSystemProperty(named = "fleet", matches = "full")
+  void sixHundredClientsOnAHundredServers() throws IOException {
+    Shape shape = new Shape(600, 100, 100_000, 500, 50, MESSAGES_PER_SECOND, ofMillis(500));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(10));
+      Figures figures = fleet.runFor(ofSeconds(20));
+      System.out.println(figures);
+
+      assertThat(figures.localShare()).isGreaterThan(0.3);
+      assertThat(figures.p99Millis()).isLessThan(100);
     }
   }
 }

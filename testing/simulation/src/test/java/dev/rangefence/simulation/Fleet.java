@@ -145,6 +145,16 @@ final class Fleet implements AutoCloseable {
         });
   }
 
+  /** From now on each client also reads, so often, a key that none has read before. */
+  void turnToOneKey(int readsPerSecond) {
+    Key key = Key.of("sought");
+    world.await(any(clients).putAsync(key, VALUE));
+    world.runFor(ofSeconds(1));
+    atRandom(
+        (double) shape.clients() * readsPerSecond,
+        () -> time(any(clients).getAsync(key), queryMillis));
+  }
+
   private Key key(long number) {
     return Key.of("k" + Math.floorMod(number, shape.keys()));
   }

@@ -49,7 +49,7 @@ public final class ReadLeaseHolder {
   private static final int MAX_WITHHELD = 64;
 
   /** A lease on a key that keeps changing would only be recalled. */
-  private static final long SETTLED_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long SETTLED_NANOS = Duration.ofMillis(100).toNanos();
 
   /** Bounds one task's work when many leases end at once. */
   private static final int MAX_TRIM = 1024;
@@ -75,7 +75,6 @@ public final class ReadLeaseHolder {
   private long lastNumber;
   private long expiryNanos;
   private long barredUntilNanos;
-  private boolean takesLeases;
   private boolean closed;
   private boolean active;
   private boolean trimQueued;
@@ -91,7 +90,7 @@ public final class ReadLeaseHolder {
 
   /** Counts a read that asks for no lease, and says whether it should get one even so (R5). */
   public boolean isOffered(int hash, long ageNanos, long nowNanos) {
-    return table.sought().count(hash, nowNanos) && takesLeases && ageNanos >= SETTLED_NANOS;
+    return table.sought().count(hash, nowNanos) && ageNanos >= SETTLED_NANOS;
   }
 
   /**
@@ -99,7 +98,6 @@ public final class ReadLeaseHolder {
    * current, and sends the grant in this same turn of the loop (R3).
    */
   public boolean register(long position, int hash, long nowNanos) {
-    takesLeases = true;
     long id = ReadLeases.idAt(position, hash);
     Grant grant = isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
     if (grant == Grant.REFUSED) {

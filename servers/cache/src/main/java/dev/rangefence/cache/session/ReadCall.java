@@ -228,6 +228,7 @@ final class ReadCall {
   private boolean isToLease(AskTable keys, int row, long ageNanos) {
     return keys.wantsLease(row)
         || (keys.size() <= FEW_KEYS
+            && request.takesLeases()
             && session.holder().isOffered(keys.hash(row), ageNanos, startNanos));
   }
 
