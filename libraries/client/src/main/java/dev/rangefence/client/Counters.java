@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The running totals behind {@link ClientStats}. */
 final class Counters {
   private final LongAdder local = new LongAdder();
-  final LoopCounter localOnLoop = new LoopCounter();
+  private final LoopCounter localOnLoop = new LoopCounter();
   final LoopCounter revalidated = new LoopCounter();
   final LoopCounter sentWhole = new LoopCounter();
   final LoopCounter throughBackup = new LoopCounter();

@@ -170,21 +170,6 @@ final class Query<T> extends Operation<T> {
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
   }
 
-  /**
-   * Takes the leased copy, if there is one, of a key that it {@link #needs}. The reply to {@code
-   * call} must have come after this query began.
-   */
-  boolean answerByLease(int slot, Call call) {
-    Copy copy = new Copy();
-    if (!reads.copies().isLeased(set.key(slot), call.repliedNanos, call.repliedMillis, copy)) {
-      return false;
-    }
-    reads.counters().localOnLoop.add(1);
-    record(slot, copy, call.repliedNanos);
-    answered(slot, done() ? 0 : set.value(slot).length(), call);
-    return true;
-  }
-
   /** Takes a copy that was found leased after {@code nowNanos}. */
   private void record(int slot, Copy leased, long nowNanos) {
     record(slot, leased.version, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);

@@ -153,10 +153,6 @@ final class ReadWindow {
   }
 
   private boolean isLate(Read read, long nowNanos) {
-    return isLate(read.sentNanos, nowNanos);
-  }
-
-  boolean isLate(long sentNanos, long nowNanos) {
-    return nowNanos - sentNanos > Math.max(MIN_LATE_NANOS, 2 * fastestReplyNanos);
+    return nowNanos - read.sentNanos > Math.max(MIN_LATE_NANOS, 2 * fastestReplyNanos);
   }
 }

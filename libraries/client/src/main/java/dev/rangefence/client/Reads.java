@@ -30,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A key goes to its owner, or to its backup while the owner is silent (C2), or to both while it
  * is slow. Any answer is fresh, because its request left after the query began. So a key may be
  * asked for twice, and the first answer wins. For the same reason a key never joins a request that
- * has already left. It may <em>follow</em> one that is late, though: wait for it in the hope of a
- * lease, since the key may be what everybody is asking that server for (R5).
+ * has already left.
  */
 final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
@@ -85,9 +84,6 @@ final class Reads {
 
   /** By hash, a copy's index in the request that last offered it. Only a guess. */
   private final byte[] lastIndexes = new byte[LAST_INDEXES];
-
-  /** By hash, the unanswered requests that others may follow. */
-  private final @Nullable ReadCall[] leaders = new ReadCall[LAST_INDEXES];
 
   private final Queue<Runnable> untold = new ArrayDeque<>();
   private List<ReadCall> unsent = new ArrayList<>();
@@ -163,10 +159,7 @@ final class Reads {
         holdBack(query, slot, refusals, behind);
         return;
       }
-      ReadCall leader = leaders[key.hashCode() & (LAST_INDEXES - 1)];
-      if (leader == null || !leader.takeFollower(owner, query, slot, refusals)) {
-        ask(owner, false, query, slot, refusals);
-      }
+      ask(owner, false, query, slot, refusals);
       if (owner.isSlow()) {
         askSecond(owner, query, slot);
       }
@@ -348,7 +341,6 @@ final class Reads {
     private Source source = Source.UNSENT;
     private int answered;
     private int sharers;
-    private List<Want> followers = List.of();
 
     /** If it asks for one large value in its turn, how long that was said to be. */
     private int largeLength;
@@ -401,35 +393,6 @@ final class Reads {
           && asks.key(index).equals(key);
     }
 
-    private boolean takeFollower(Connection owner, Query<?> query, int slot, int refusals) {
-      boolean follows =
-          owner.equals(connection)
-              && query.round() == 1
-              && followers.size() < MAX_SHARERS
-              && connection.window().isLate(sentNanos, clock().nanos())
-              && asks.key(0).equals(query.set().key(slot));
-      if (follows) {
-        followers = followers.isEmpty() ? new ArrayList<>() : followers;
-        followers.add(new Want(query, slot, 1, refusals, null, 0, false, null));
-      }
-      return follows;
-    }
-
-    /** Those whom no lease answers now are routed anew. */
-    private void dismissFollowers(boolean replied) {
-      int bucket = wants.get(0).keyHash & (LAST_INDEXES - 1);
-      if (equals(leaders[bucket])) {
-        leaders[bucket] = null;
-      }
-      List<Want> waited = followers;
-      followers = List.of();
-      for (Want want : waited) {
-        if (want.needed() && !(replied && want.query.answerByLease(want.slot, this))) {
-          route(want.query, want.slot, want.refusals, false);
-        }
-      }
-    }
-
     private void forEachWant(Consumer<Want> action) {
       for (Want last : wants) {
         for (Want want = last; want != null; want = want.sharer) {
@@ -460,9 +423,6 @@ final class Reads {
       expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
       secondReads.askedOwner(backup ? 0 : wants.size());
       copies.leaseAccount().countRequest(wants.size());
-      if (wants.size() == 1 && !backup && largeLength == 0 && copies.takesLeases()) {
-        leaders[wants.get(0).keyHash & (LAST_INDEXES - 1)] = this;
-      }
       source = new Source(connection.number(), router.opened());
       // A backup that stands in would have to read a declined value from storage again.
       boolean smallOnly = backup ? !responsible : largeLength == 0;
@@ -479,7 +439,6 @@ final class Reads {
         forEachWant(want -> onDeclined(want, why, ""));
         answered = wants.size();
       }
-      dismissFollowers(true);
       boolean last = answered >= wants.size();
       if (last) {
         resign();
@@ -604,14 +563,11 @@ final class Reads {
 
     @Override
     void onSlow() {
-      forEachWant(this::askSecondFor);
-      followers.forEach(this::askSecondFor);
-    }
-
-    private void askSecondFor(Want want) {
-      if (!backup && largeLength == 0 && want.needed()) {
-        askSecond(connection, want.query, want.slot);
-      }
+      forEachWant(want -> {
+        if (!backup && largeLength == 0 && want.needed()) {
+          askSecond(connection, want.query, want.slot);
+        }
+      });
     }
 
     @Override
@@ -642,7 +598,6 @@ final class Reads {
 
     private void resign() {
       stopGrowing();
-      dismissFollowers(false);
       if (responsible && backup) {
         keysAtBackups -= wants.size();
       }
