@@ -20,6 +20,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
@@ -162,6 +163,33 @@ class SecurityIT {
       assertThatThrownBy(() -> client.get(KEY)).isInstanceOf(ReadException.class);
       assertThat(client.write(KEY, Bytes.EMPTY, Condition.always()).join())
           .isInstanceOf(WriteOutcome.Refused.class);
+    }
+  }
+
+  @Test
+  void aLinkedServerFollowsChangesToTheUsers() {
+    try (PortClaim port = PortClaim.any(1);
+        LinkedCache linked =
+            LinkedCache.builder("linked", Address.loopback(port.port(0)).toString())
+                .cluster(CLUSTER.name())
+                .tls(KEYRING.of(Role.CACHE).path())
+                .join(CACHE.toString())) {
+      assertThat(linked.get(KEY).value()).isEqualTo(Bytes.utf8(VALUE));
+      Address address = Address.loopback(port.port(0));
+
+      ADMIN.ok("user", "add", "guest", "--rights", "read");
+      Security guest = KEYRING.ofUser("guest").forClient();
+      assertThat(Waiting.until(PATIENCE, () -> letsIn(address, guest))).isTrue();
+
+      ADMIN.ok("user", "remove", "guest");
+      assertThat(Waiting.until(PATIENCE, () -> !letsIn(address, guest))).isTrue();
+      assertThat(letsIn(address, KEYRING.ofUser("reader").forClient())).isTrue();
+    }
+  }
+
+  private static boolean letsIn(Address node, Security login) {
+    try (ClusterAccess access = CLUSTER.accessWith(login)) {
+      return succeeds(access.about(node));
     }
   }
 

@@ -8,7 +8,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.NettyNetwork;
@@ -17,10 +16,13 @@ import dev.rangefence.node.About;
 import dev.rangefence.node.HostSettings;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.StartupException;
+import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.node.security.TlsReloader;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +41,7 @@ public final class LinkedBuilder {
   private int threads = Math.min(2, CacheSettings.defaults().loops());
   private String zone = "";
   private Security security = Security.none();
+  private @Nullable TlsFolder tlsFolder;
   private MeterRegistry meters = new CompositeMeterRegistry();
   private Consumer<ClientBuilder> clientOptions = _ -> {};
   private Store.@Nullable Opener store;
@@ -79,9 +82,26 @@ public final class LinkedBuilder {
     return this;
   }
 
-  /** A cache server's certificate, from {@link Security#node}. Without it, only loopback works. */
+  /**
+   * A cache server's folder from {@code rangefence certs}. The server follows changes to its users
+   * and its certificate. Without TLS, only loopback works.
+   *
+   * @throws IllegalArgumentException if the folder's files are missing or do not fit
+   */
+  public LinkedBuilder tls(Path folder) {
+    TlsFolder files = new TlsFolder(folder);
+    security = files.forNode(Role.CACHE);
+    tlsFolder = files;
+    return this;
+  }
+
+  /**
+   * In place of {@link #tls}, if you keep users yourself: {@link Security#node}. Its files are read
+   * only once.
+   */
   public LinkedBuilder security(Security security) {
     this.security = security;
+    tlsFolder = null;
     return this;
   }
 
@@ -129,7 +149,14 @@ public final class LinkedBuilder {
         new NodeHost(
             new HostSettings(identity, security, listen, advertise, cluster.controllers(), zone),
             meters);
+    List<Runnable> afterClose = new ArrayList<>();
+    Runnable cleanUp = () -> afterClose.forEach(Runnable::run);
     try {
+      if (tlsFolder != null) {
+        TlsReloader reloader = new TlsReloader(tlsFolder, Role.CACHE, security);
+        reloader.start();
+        afterClose.add(reloader::close);
+      }
       host.server();
       CacheNode node =
           CacheNode.start(
@@ -140,14 +167,14 @@ public final class LinkedBuilder {
                       ? store
                       : ReplicatedStore.opener(host.network(), host.controllers()));
       host.markStarted();
-      Loop chosen = client.loop().orElse(null);
-      if (chosen != null) {
-        return new LinkedCache(host, node, client.build(), chosen, () -> {});
+      if (client.loop().isEmpty()) {
+        Loops own = new Loops("rangefence-" + identity.name(), 1);
+        client.loop(own.next());
+        afterClose.add(own::close);
       }
-      Loops own = new Loops("rangefence-" + identity.name(), 1);
-      Loop loop = own.next();
-      return new LinkedCache(host, node, client.loop(loop).build(), loop, own::close);
+      return new LinkedCache(host, node, client.build(), client.loop().orElseThrow(), cleanUp);
     } catch (RuntimeException e) {
+      cleanUp.run();
       host.close();
       throw e;
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
@@ -13,16 +14,21 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * Follows the changes to a running node's {@link TlsFolder}. Files that do not work are ignored.
  */
-public final class TlsReloader {
+public final class TlsReloader implements AutoCloseable {
   private static final Logger LOG = System.getLogger(TlsReloader.class.getName());
 
   private final TlsFolder folder;
   private final Role role;
   private final Tls tls;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("tls-files").daemon().factory());
   private List<String> lastSeen = List.of();
   private volatile Instant expiry;
 
@@ -38,8 +44,17 @@ public final class TlsReloader {
     return expiry;
   }
 
-  /** It blocks. Call it from one thread. */
-  public void reload() {
+  /** Looks at the files each second, until it is closed. */
+  public void start() {
+    thread.scheduleWithFixedDelay(this::reload, 1, 1, SECONDS);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void reload() {
     if (tls.accounts() instanceof FileAccounts users) {
       users.reload();
     }

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,11 +80,7 @@ final class NodeProcess {
     monitoring.serve(http, host);
     http.listen(httpAddress);
     if (reloader != null) {
-      Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name("tls-files").daemon().factory())
-          .scheduleWithFixedDelay(reloader::reload, 1, 1, SECONDS);
-    }
-    if (reloader != null) {
+      reloader.start();
       host.addHealthNote(
           "certificate",
           () ->
