@@ -10,8 +10,7 @@ import dev.rangefence.store.directory.PlacementMessage.Duty;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
+import dev.rangefence.store.replicated.Lane;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -72,13 +71,13 @@ final class Groups {
           new Group(
               id,
               peers,
-              Collections.min(loops, Comparator.comparingLong(this::groupsOn)),
+              loopOfLane(Lane.numberOf(id)),
               context,
               outside));
     }
   }
 
-  private long groupsOn(Loop loop) {
-    return all().stream().filter(group -> group.loop().equals(loop)).count();
+  Loop loopOfLane(int lane) {
+    return loops.get(lane % loops.size());
   }
 }

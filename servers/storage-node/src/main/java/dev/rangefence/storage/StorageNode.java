@@ -17,6 +17,7 @@ import dev.rangefence.raft.jraft.RaftSettings;
 import dev.rangefence.storage.engine.RocksEngines;
 import dev.rangefence.storage.engine.RocksLibrary;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.store.replicated.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +26,6 @@ import java.util.concurrent.Executors;
 
 /** A {@link StorageServer} on a real machine: JRaft, RocksDB and threads. */
 public final class StorageNode implements RunningNode {
-  /** A node holds about three replicas, and one more while they are being moved. */
-  private static final int GROUP_THREADS = 4;
-
   private static final int LINK_THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
@@ -73,7 +71,7 @@ public final class StorageNode implements RunningNode {
                 settings.faultTesting(),
                 host.zone()),
             host.server(),
-            new StorageServer.Threads(links, host.newLoops("groups", GROUP_THREADS)),
+            new StorageServer.Threads(links, host.newLoops("groups", Lane.COUNT)),
             host.controllers(),
             host.meters());
 

@@ -4,7 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.store.replicated.Lane;
+import java.util.function.Function;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -46,7 +50,7 @@ public final class StorageServer {
    * Where a node's work runs. All may be one and the same loop.
    *
    * @param links read and write the network, and never wait for the disk
-   * @param groups apply log entries, and may
+   * @param groups apply log entries, and may. They also serve each {@link Lane}
    */
   public record Threads(List<Loop> links, List<Loop> groups) {}
 
@@ -84,10 +88,12 @@ public final class StorageServer {
       MeterRegistry meters) {
     StorageServer node = new StorageServer(context, threads, controllers, meters);
     DataLink.Budgets budgets = new DataLink.Budgets();
-    server.serve(
-        StorageMessage.PROTOCOL,
-        threads.links(),
-        link -> new DataLink(link, context.network(), node.groups, node.counts, budgets));
+    Function<Link<StorageMessage>, Receiver<StorageMessage>> accept =
+        link -> new DataLink(link, context.network(), node.groups, node.counts, budgets);
+    server.serve(StorageMessage.PROTOCOL, threads.links(), accept);
+    for (int lane = 0; lane < Lane.COUNT; lane++) {
+      server.serve(Lane.protocol(lane), List.of(node.groups.loopOfLane(lane)), accept);
+    }
     server.answer(NodeMessage.PROTOCOL, node.loop, (_, request) -> node.answer(request));
     server.answer(
         TransferMessage.PROTOCOL, threads.links().getLast(), (_, request) -> node.receive(request));

@@ -64,6 +64,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final int group;
   private final Loop loop;
   private final Caller<StorageMessage> caller;
+  private final Lane lane;
   private final Witness witness;
   private final Listener listener;
   private final LeaderSearch search;
@@ -82,7 +83,8 @@ final class GroupChannel implements LeaderSearch.Listener {
   private boolean gathering;
 
   GroupChannel(
-      int group, Loop loop, Caller<StorageMessage> caller, Witness witness, Listener listener) {
+      int group, Loop loop, Caller<StorageMessage> caller, Caller<StorageMessage> laneCaller, Witness witness, Listener listener) {
+    this.lane = new Lane(group, laneCaller, loop.clock());
     this.witness = witness;
     this.group = group;
     this.loop = loop;
@@ -123,6 +125,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     boolean slow =
         !inFlight.isEmpty() && now - inFlight.values().iterator().next().sentNanos() > SLOW_NANOS;
     if (slow) {
+      lane.doubt();
       reviewAttempts(now);
     }
     LeaderPath leader = search.leader();
@@ -201,7 +204,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private void send(PendingRequest pending, LeaderPath leader) {
     long id = ++lastAttempt;
     inFlight.put(id, new Attempt(pending, leader, loop.clock().nanos()));
-    caller
+    (lane.carries(pending.request, leader) ? lane.caller : caller)
         .call(leader.member(), leader.wrap(new ToGroup(group, pending.request)), timeoutOf(pending))
         .whenComplete((reply, failure) -> {
           if (end(id)) {
@@ -239,6 +242,7 @@ final class GroupChannel implements LeaderSearch.Listener {
       pending.reply.complete(shed); // The node had no memory for it, and so asked no group.
     } else {
       search.doubt(from);
+      lane.doubt();
       abandon(
           pending,
           reply instanceof Standing || (failure != null && !CallFailure.mayHaveArrived(failure)));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Takes each request to the group that has its tablet, and follows the tablet if it has moved. */
 final class GroupRouter implements GroupChannel.Listener {
@@ -30,6 +31,7 @@ final class GroupRouter implements GroupChannel.Listener {
   private final Loop loop;
   private final Witness witness;
   private final Caller<StorageMessage> caller;
+  private final List<Caller<StorageMessage>> lanes;
   private final Map<Integer, GroupChannel> channels = new TreeMap<>();
   private int openRequests;
   private long openWriteBytes;
@@ -40,6 +42,7 @@ final class GroupRouter implements GroupChannel.Listener {
     this.witness = witness;
     this.loop = loop;
     this.caller = new Caller<>(network, StorageMessage.PROTOCOL, loop);
+    this.lanes = IntStream.range(0, Lane.COUNT).mapToObj(lane -> new Caller<>(network, Lane.protocol(lane), loop)).toList();
     this.routes =
         new Routes(
             loop,
@@ -101,6 +104,7 @@ final class GroupRouter implements GroupChannel.Listener {
     closed = true;
     routes.close();
     caller.close();
+    lanes.forEach(Caller::close);
     channels.values().forEach(GroupChannel::handBack);
   }
 
@@ -139,6 +143,6 @@ final class GroupRouter implements GroupChannel.Listener {
 
   private GroupChannel channel(int group) {
     return channels.computeIfAbsent(
-        group, _ -> new GroupChannel(group, loop, caller, witness, this));
+        group, _ -> new GroupChannel(group, loop, caller, lanes.get(Lane.numberOf(group)), witness, this));
   }
 }

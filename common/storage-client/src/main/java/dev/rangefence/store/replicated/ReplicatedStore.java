@@ -2,7 +2,6 @@ package dev.rangefence.store.replicated;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Gatherers.windowFixed;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
@@ -49,10 +48,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} on Rangefence's own storage nodes. */
@@ -118,52 +115,58 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<List<Stamp>> stamps(List<Key> keys) {
-    return stamps(keys, false);
+    return stamps(keys, false, MAX_REGROUPINGS);
   }
 
   @Override
   public CompletableFuture<List<Stamp>> stampsByLease(List<Key> keys) {
-    return stamps(keys, true);
+    return stamps(keys, true, MAX_REGROUPINGS);
   }
 
-  private CompletableFuture<List<Stamp>> stamps(List<Key> keys, boolean byLease) {
+  /** Nearly every question about marked keys is for one group, and takes the short way. */
+  private CompletableFuture<List<Stamp>> stamps(List<Key> keys, boolean byLease, int regroupings) {
+    List<List<Key>> parts = partByGroup(keys);
+    if (parts.size() == 1) {
+      return askGroup(parts.getFirst(), byLease, regroupings);
+    }
     Map<Key, Stamp> found = new HashMap<>();
-    return gather(keys, byLease, found, MAX_REGROUPINGS)
-        .thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
+    CompletableFuture<Void> all = new CompletableFuture<>();
+    CompletableFuture<Void> notInsideTheCall = all;
+    loop.execute(() -> notInsideTheCall.complete(null));
+    for (List<Key> part : parts) {
+      all = all.thenAcceptBoth(askGroup(part, byLease, regroupings), (_, stamps) -> {
+        for (int i = 0; i < part.size(); i++) {
+          found.put(part.get(i), stamps.get(i));
+        }
+      });
+    }
+    return all.thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
   }
 
-  private CompletableFuture<Void> gather(
-      List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
-    Map<Integer, List<Key>> byGroup = new TreeMap<>();
+  private List<List<Key>> partByGroup(List<Key> keys) {
+    List<List<Key>> parts = new ArrayList<>(1);
+    Map<Integer, List<Key>> latest = new HashMap<>();
     for (Key key : keys) {
       TabletRoute route = router.routes.directory.at(key.position());
-      byGroup.computeIfAbsent(route == null ? -1 : route.group(), _ -> new ArrayList<>()).add(key);
+      int group = route == null ? -1 : route.group();
+      List<Key> part = latest.get(group);
+      if (part == null || part.size() == Limits.MAX_KEYS_PER_READ) {
+        part = new ArrayList<>();
+        latest.put(group, part);
+        parts.add(part);
+      }
+      part.add(key);
     }
-    CompletableFuture<Void> notInsideTheCall = new CompletableFuture<>();
-    loop.execute(() -> notInsideTheCall.complete(null));
-    return CompletableFuture.allOf(
-        Stream.concat(
-                Stream.of(notInsideTheCall),
-                byGroup.values().stream()
-                    .flatMap(all -> all.stream().gather(windowFixed(Limits.MAX_KEYS_PER_READ)))
-                    .map(part -> askGroup(part, byLease, found, regroupings)))
-            .toArray(CompletableFuture<?>[]::new));
+    return parts;
   }
 
-  private CompletableFuture<Void> askGroup(
-      List<Key> keys, boolean byLease, Map<Key, Stamp> found, int regroupings) {
+  private CompletableFuture<List<Stamp>> askGroup(List<Key> keys, boolean byLease, int regroupings) {
     return router
         .send(keys.getFirst().position(), new ReadVersions(keys, byLease))
-        .thenCompose(reply -> {
-          if (reply instanceof Elsewhere && regroupings > 0) {
-            return gather(keys, byLease, found, regroupings - 1);
-          }
-          List<Stamp> stamps = expect(Versions.class, reply).stamps();
-          for (int i = 0; i < keys.size(); i++) {
-            found.put(keys.get(i), stamps.get(i));
-          }
-          return completedFuture(null);
-        });
+        .thenCompose(reply ->
+            reply instanceof Elsewhere && regroupings > 0
+                ? stamps(keys, byLease, regroupings - 1)
+                : completedFuture(expect(Versions.class, reply).stamps()));
   }
 
   @Override

@@ -7,8 +7,10 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Read;
@@ -27,23 +29,26 @@ import org.junit.jupiter.api.Test;
 
 final class GroupChannelTest implements GroupChannel.Listener {
   private static final Key KEY = Key.of("door");
+  private static final Protocol<StorageMessage> LANE = Lane.protocol(Lane.numberOf(1));
 
   private final SimWorld world = new SimWorld(1);
   private final SimProcess node = world.process("storage-1", Role.STORAGE);
   private final SimProcess cache = world.process("cache-1", Role.CACHE);
   private final List<PendingRequest> retried = new ArrayList<>();
+  private final GroupChannel channel =
+      new GroupChannel(
+          1,
+          cache.loop(),
+          new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
+          new Caller<>(cache, LANE, cache.loop()),
+          new Witness(),
+          this);
+  private boolean laneIsSilent;
   private Standing standing = new Standing(true, 1, List.of());
 
   @Test
   void aReadLeftWithAGroupThatEndsIsRoutedAnewButAWriteIsNot() {
     node.answer(StorageMessage.PROTOCOL, node.loop(), (_, message) -> answerOnlyProbes(message));
-    GroupChannel channel =
-        new GroupChannel(
-            1,
-            cache.loop(),
-            new Caller<>(cache, StorageMessage.PROTOCOL, cache.loop()),
-            new Witness(),
-            this);
     PendingRequest read = pending(new Read(KEY, false));
     PendingRequest write = pending(new Apply(Write.of(KEY, Version.of(new Token(1), 1), null)));
     cache.run(() -> {
@@ -62,6 +67,36 @@ final class GroupChannelTest implements GroupChannel.Listener {
     world.runFor(Duration.ofSeconds(2));
     assertThat(retried).containsExactly(read);
     assertThat(write.reply).isCompletedWithValue(new StorageMessage.InDoubt());
+  }
+
+  @Test
+  void writesTakeALaneWhileItAnswersAndGoAroundItWhileItIsSilent() {
+    List<String> ways = new ArrayList<>();
+    node.answer(StorageMessage.PROTOCOL, node.loop(), (_, message) -> shed(message, "main", ways));
+    node.answer(
+        LANE,
+        node.loop(),
+        (_, message) -> laneIsSilent ? new CompletableFuture<>() : shed(message, "lane", ways));
+    Request write = new Apply(Write.of(KEY, Version.of(new Token(1), 1), null));
+    cache.run(() -> {
+      channel.suggest(List.of(node.address()));
+      cache.loop().every(Duration.ofMillis(25), channel::tick);
+      cache.loop().every(Duration.ofMillis(100), () -> channel.submit(pending(write)));
+    });
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(ways).startsWith("main").endsWith("lane");
+
+    laneIsSilent = true;
+    world.runFor(Duration.ofMillis(500));
+    assertThat(ways).endsWith("main");
+  }
+
+  private CompletableFuture<StorageMessage> shed(StorageMessage message, String way, List<String> ways) {
+    if (message instanceof ToGroup(_, WhoLeads _)) {
+      return completedFuture(standing);
+    }
+    ways.add(way);
+    return completedFuture(new StorageMessage.Shed(WriteResult.Reason.OVERLOADED));
   }
 
   private CompletableFuture<StorageMessage> answerOnlyProbes(StorageMessage message) {

@@ -45,6 +45,10 @@ public record Protocol<M>(
     return new Protocol<>(name, version, codec, callers, Set.of(roles), audience, maxFrameBytes);
   }
 
+  public Protocol<M> named(String other) {
+    return new Protocol<>(other, version, codec, callers, servers, audience, maxFrameBytes);
+  }
+
   public Protocol<M> openTo(Audience wider) {
     return new Protocol<>(name, version, codec, callers, servers, wider, maxFrameBytes);
   }

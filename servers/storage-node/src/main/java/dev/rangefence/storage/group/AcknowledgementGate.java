@@ -20,7 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * on without, and only live witnesses cover its entries until they do.
  */
 final class AcknowledgementGate {
-  private static final Duration GRACE = Duration.ofMillis(5);
+  private static final long LEAST_GRACE_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MOST_GRACE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration PATIENCE = Duration.ofMillis(500);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
@@ -31,6 +32,7 @@ final class AcknowledgementGate {
   private final Replica<?, ?> replica;
   private final PlacementQueries placement;
   private final Deque<Held> held = new ArrayDeque<>();
+  private long graceNanos;
   private boolean watching;
   private boolean voterLags;
   private boolean saving;
@@ -43,8 +45,14 @@ final class AcknowledgementGate {
     this.placement = placement;
   }
 
-  /** Completes once all that the replica has applied may be acknowledged. */
-  CompletableFuture<Void> pass() {
+  /**
+   * Completes once all that the replica has applied may be acknowledged.
+   *
+   * @param commitNanos how long the quorum took. The last voter gets as long again, since on a busy
+   *     machine the controllers would be no quicker, and asking them makes it busier
+   */
+  CompletableFuture<Void> pass(long commitNanos) {
+    graceNanos = Math.clamp(commitNanos, LEAST_GRACE_NANOS, MOST_GRACE_NANOS);
     Held entry =
         new Held(Group.positionOf(group, replica), loop.clock().nanos(), new CompletableFuture<>());
     held.add(entry);
@@ -72,7 +80,7 @@ final class AcknowledgementGate {
     voterLags = false;
     Timer grace =
         loop.schedule(
-            GRACE,
+            graceNanos,
             () -> {
               voterLags = true;
               advance();

@@ -67,11 +67,12 @@ final class LeaderTerm {
 
   /** Like {@link Replica#submit}, but an applied outcome comes only once it may be acted on. */
   CompletableFuture<Outcome<Result>> submit(Command command) {
+    long startNanos = loop.clock().nanos();
     CompletableFuture<Outcome<Result>> submitted = replica.submit(command);
     loop.execute(() -> prepare(command));
     return submitted.thenCompose(outcome ->
         outcome instanceof Outcome.Applied
-            ? gate.pass().thenApply(_ -> outcome)
+            ? gate.pass(loop.clock().nanos() - startNanos).thenApply(_ -> outcome)
             : CompletableFuture.completedFuture(outcome));
   }
 

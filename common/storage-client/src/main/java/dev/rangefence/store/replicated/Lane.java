@@ -1,0 +1,85 @@
+package dev.rangefence.store.replicated;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.Protocol;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.store.replicated.StorageMessage.Apply;
+import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
+import dev.rangefence.store.replicated.StorageMessage.Request;
+import dev.rangefence.store.replicated.StorageMessage.ToGroup;
+import dev.rangefence.store.replicated.StorageMessage.WhoLeads;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A second connection to a group's leader, which ends on that group's own loop. Writes and
+ * questions about marked keys (C5) go that way, which spares them a change of threads in each
+ * direction. Reads of values do not, since copying those would hold up the group's commits.
+ *
+ * <p>Any connection can carry any request, so this bears only on speed. A lane is used only after
+ * it has answered a probe, and until something is slow or fails.
+ */
+public final class Lane {
+  /** Groups whose numbers are this far apart share a loop, which a node's few seldom do. */
+  public static final int COUNT = 8;
+
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
+  private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
+  private static final List<Protocol<StorageMessage>> PROTOCOLS =
+      IntStream.range(0, COUNT)
+          .mapToObj(lane -> StorageMessage.PROTOCOL.named("storage-lane-" + lane))
+          .toList();
+
+  final Caller<StorageMessage> caller;
+
+  private final int group;
+  private final Clock clock;
+  private @Nullable Address openTo;
+  private long nextProbeNanos;
+
+  /** {@code caller} must speak the protocol of the group's lane. */
+  Lane(int group, Caller<StorageMessage> caller, Clock clock) {
+    this.group = group;
+    this.caller = caller;
+    this.clock = clock;
+    this.nextProbeNanos = clock.nanos();
+  }
+
+  public static int numberOf(int group) {
+    return Math.floorMod(group, COUNT);
+  }
+
+  public static Protocol<StorageMessage> protocol(int number) {
+    return PROTOCOLS.get(number);
+  }
+
+  /** Whether to send {@code request} this way. If it could have gone, the lane is tried. */
+  boolean carries(Request request, LeaderPath leader) {
+    boolean urgent =
+        request instanceof Apply || (request instanceof ReadVersions read && read.byLease());
+    if (!urgent || leader.relayed()) {
+      return false;
+    }
+    boolean open = leader.member().equals(openTo);
+    if (!open && clock.nanos() - nextProbeNanos >= 0) {
+      probe(leader.member());
+    }
+    return open;
+  }
+
+  void doubt() {
+    openTo = null;
+  }
+
+  /** A probe that times out also gets a dead connection replaced. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure leaves the lane unused.
+  private void probe(Address leader) {
+    nextProbeNanos = clock.nanos() + PROBE_PAUSE_NANOS;
+    caller
+        .call(leader, new ToGroup(group, new WhoLeads(0)), PROBE_TIMEOUT)
+        .thenRun(() -> openTo = leader);
+  }
+}
