@@ -90,12 +90,6 @@ record LinuxThread(long id) {
         .join();
   }
 
-  static BitSet only(int core) {
-    BitSet one = new BitSet();
-    one.set(core);
-    return one;
-  }
-
   static List<LinuxThread> all() throws IOException {
     try (Stream<Path> listing = Files.list(THREADS)) {
       return listing

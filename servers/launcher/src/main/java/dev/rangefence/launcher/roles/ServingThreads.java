@@ -80,7 +80,7 @@ final class ServingThreads {
     }
 
     boolean isOnlyCoreOf(LinuxThread other) {
-      return home != HomeCore.NONE && other.cores().equals(LinuxThread.only(home));
+      return home != HomeCore.NONE && other.cores().equals(only(home));
     }
 
     /** Returns the share of the period in which it ran. */
@@ -96,7 +96,7 @@ final class ServingThreads {
               new HomeCore.Period(core, ran, waited, cores.useSince(before, core, nanos).busy()));
       if (next != home && (next == HomeCore.NONE || isFree(next))) {
         home = next;
-        BitSet allowed = home == HomeCore.NONE ? LinuxThread.first().cores() : LinuxThread.only(home);
+        BitSet allowed = home == HomeCore.NONE ? LinuxThread.first().cores() : only(home);
         LOG.log(Level.DEBUG, () -> thread + " runs on cores " + allowed);
         thread.confineTo(allowed);
       }
@@ -105,6 +105,12 @@ final class ServingThreads {
 
     private boolean isFree(int core) {
       return loops.stream().noneMatch(loop -> loop.home == core);
+    }
+
+    private static BitSet only(int core) {
+      BitSet one = new BitSet();
+      one.set(core);
+      return one;
     }
   }
 }

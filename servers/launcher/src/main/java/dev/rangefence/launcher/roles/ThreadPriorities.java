@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -60,7 +61,6 @@ final class ThreadPriorities {
   private final Role role;
   private final Map<LinuxThread, String> names = new HashMap<>();
   private @Nullable ServingThreads serving;
-  private @Nullable CommitThreads committing;
   private long pauses;
 
   private ThreadPriorities(Role role) {
@@ -97,15 +97,11 @@ final class ThreadPriorities {
 
   private void review() {
     try {
-      // A new thread inherits the core that commits share, and must not stay there for long.
-      if (++pauses % PAUSES_PER_SEARCH == 0 || committing != null) {
+      if (++pauses % PAUSES_PER_SEARCH == 0) {
         search();
       }
       if (serving != null) {
         serving.review();
-      }
-      if (committing != null) {
-        committing.review();
       }
     } catch (IOException threadEnded) {
       LOG.log(Level.DEBUG, "threads will be looked at again", threadEnded);
@@ -121,14 +117,8 @@ final class ThreadPriorities {
     if (serving == null && role == Role.CACHE && process.nice() == 0) {
       serving = new ServingThreads(names);
     }
-    if (committing == null && role == Role.STORAGE && process.nice() == 0) {
-      committing = new CommitThreads();
-    }
-    Set<LinuxThread> threads = Set.copyOf(LinuxThread.all());
-    names.keySet().retainAll(threads);
-    if (committing != null) {
-      committing.retain(threads);
-    }
+    List<LinuxThread> threads = LinuxThread.all();
+    names.keySet().retainAll(Set.copyOf(threads));
     for (LinuxThread thread : threads) {
       if (!names.containsKey(thread)) {
         String name = thread.name();
@@ -139,9 +129,6 @@ final class ThreadPriorities {
         }
         if (serving != null) {
           serving.onNewThread(thread, name);
-        }
-        if (committing != null) {
-          committing.onNewThread(thread, PROMPT.equals(terms));
         }
       }
     }
