@@ -61,7 +61,7 @@ final class RightOfWay {
       return PATIENT;
     } else if (BULK.matcher(threadName).matches()) {
       return givingWay ? YIELDING : PATIENT;
-    } else if (threadName.startsWith("lease-") || threadName.equals(ThreadPriorities.THREAD)) {
+    } else if (threadName.equals(ThreadPriorities.THREAD)) {
       return givingWay && reversible ? YIELDING : USUAL;
     }
     return null;

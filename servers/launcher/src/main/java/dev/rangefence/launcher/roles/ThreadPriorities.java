@@ -91,6 +91,8 @@ final class ThreadPriorities {
       return PATIENT;
     } else if (BULK.matcher(threadName).matches()) {
       return commits ? YIELDING : PATIENT;
+    } else if (threadName.startsWith("lease-")) {
+      return PROMPT; // A move passes it five times.
     }
     return commits && COMMIT_PATH.matcher(threadName).matches() ? PROMPT : null;
   }

@@ -2,7 +2,6 @@ package dev.rangefence.launcher.roles;
 
 import static dev.rangefence.launcher.roles.ThreadPriorities.PATIENT;
 import static dev.rangefence.launcher.roles.ThreadPriorities.SPARE;
-import static dev.rangefence.launcher.roles.ThreadPriorities.USUAL;
 import static dev.rangefence.launcher.roles.ThreadPriorities.YIELDING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,16 +21,15 @@ class RightOfWayTest {
     pass(rule, 30, 0.5, 0.5);
     assertThat(rule.termsOf(COMPILER)).isEqualTo(SPARE);
     assertThat(rule.termsOf(COLLECTOR)).isEqualTo(YIELDING);
-    assertThat(rule.termsOf(LEASE)).isEqualTo(YIELDING);
+    assertThat(rule.termsOf(LEASE)).isNull();
 
     assertThat(rule.review(0.5, 0.05)).as("one full period is enough").isTrue();
     assertThat(rule.termsOf(COMPILER)).isEqualTo(PATIENT);
     assertThat(rule.termsOf(COLLECTOR)).isEqualTo(PATIENT);
-    assertThat(rule.termsOf(LEASE)).isEqualTo(USUAL);
   }
 
   @Test
-  void whatCannotBeUndoneComesLaterAndSparesTheLease() {
+  void whatCannotBeUndoneComesLater() {
     RightOfWay rule = new RightOfWay(false);
     pass(rule, 30, 0.5, 0.5);
     assertThat(rule.termsOf(COMPILER)).isEqualTo(PATIENT);
@@ -39,7 +37,6 @@ class RightOfWayTest {
     pass(rule, 100, 0.5, 0.5);
     assertThat(rule.review(1, 0)).isFalse();
     assertThat(rule.termsOf(COMPILER)).isEqualTo(YIELDING);
-    assertThat(rule.termsOf(LEASE)).isEqualTo(USUAL);
   }
 
   private static void pass(RightOfWay rule, int periods, double loopRan, double spare) {

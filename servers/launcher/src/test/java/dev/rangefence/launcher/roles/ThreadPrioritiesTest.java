@@ -24,6 +24,6 @@ class ThreadPrioritiesTest {
     assertThat(termsOf(Role.STORAGE, "ZWorkerYoung#0")).isEqualTo(PATIENT);
     assertThat(termsOf(Role.CACHE, "C2 CompilerThre")).isEqualTo(PATIENT);
     assertThat(termsOf(Role.STORAGE, "C1 CompilerThre")).isEqualTo(PATIENT);
-    assertThat(termsOf(Role.CACHE, "lease-5-1")).isNull();
+    assertThat(termsOf(Role.CACHE, "lease-5-1")).isEqualTo(PROMPT);
   }
 }
