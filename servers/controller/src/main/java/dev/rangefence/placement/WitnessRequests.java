@@ -38,7 +38,8 @@ final class WitnessRequests {
   /** Several times the pause between a witness's reports, so each live one reports within it. */
   private static final long ROUND_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final Duration SAVE_PAUSE = Duration.ofMillis(50);
+  /** Between commits of marks that nobody waits for. */
+  private static final Duration SAVE_PAUSE = Duration.ofMillis(200);
 
   private record Asker(String node, int group) {}
 

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** A storage node, made of nothing but the interfaces that it is handed. */
 public final class StorageServer {
   /** The longest that a position which this node has answered from goes unreported. */
-  private static final Duration MARK_PAUSE = Duration.ofMillis(50);
+  private static final Duration MARK_PAUSE = Duration.ofMillis(200);
 
   /**
    * Where a node's work runs. All may be one and the same loop.

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Gathers a leader's writes and installs into log entries.
  *
  * <p>An entry leaves as soon as the loop has nothing more to add to it, since reads of its keys and
- * moves wait for it. Under load, entries grow by themselves.
+ * moves wait for it. But an entry costs far more CPU than a write in it, so only a few small ones
+ * are out at once. When commits slow down, entries then grow, and a busy node catches up.
  *
  * <p>Only a few megabytes of writes are in the log's pipeline at once, and the rest wait here. That
  * is what keeps an install quick under any write load, for it goes ahead of those that wait. It is
@@ -41,6 +42,7 @@ final class Committer {
   private static final int MAX_QUEUED_INSTALLS = 65_536;
   private static final int INSTALLS_PER_ENTRY = 2048;
   private static final int MAX_ENTRIES_IN_FLIGHT = 64;
+  private static final int MAX_SMALL_ENTRIES_IN_FLIGHT = 3;
 
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -96,7 +98,7 @@ final class Committer {
     while (!writes.isEmpty() && now - writes.element().sinceNanos() > MAX_WAIT_NANOS) {
       takeWrite().reply().complete(new Shed(WriteResult.Reason.OVERLOADED));
     }
-    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT && (!installs.isEmpty() || mayTakeWrite())) {
+    while (entriesInFlight < MAX_ENTRIES_IN_FLIGHT && (!installs.isEmpty() || areWritesDue())) {
       submitEntry();
     }
     if (drained != null && pipelineBytes == 0) {
@@ -135,6 +137,11 @@ final class Committer {
       term.loop.execute(this::flush);
     }
     return waiting.reply();
+  }
+
+  private boolean areWritesDue() {
+    return mayTakeWrite()
+        && (entriesInFlight < MAX_SMALL_ENTRIES_IN_FLIGHT || queuedBytes >= ENTRY_BYTES);
   }
 
   private boolean mayTakeWrite() {
