@@ -187,6 +187,24 @@ final class BatchesTest extends Story {
   }
 
   @Test
+  void writesThatShareOnlySomeKeysNeedOneCommitForEachSetOfKeys() {
+    Runnable letCommitReturn = a.stores().writes.shut();
+    List<CompletableFuture<CacheMessage>> writes =
+        IntStream.range(0, 11)
+            .mapToObj(i -> i % 2 == 0 ? new Draft().put(X, "v" + i) : both("v" + i))
+            .map(this::send)
+            .toList();
+    settle();
+
+    letCommitReturn.run();
+
+    assertThat(writes.stream().map(this::committed)).doesNotHaveDuplicates();
+    assertThat(committed(writes.get(9))).isLessThan(committed(writes.get(2)));
+    assertThat(storedPair()).containsExactly("v10", "v9");
+    assertThat(a.cache().count(Count.STORAGE_WRITES)).isEqualTo(3);
+  }
+
+  @Test
   void writesThatCommitAsOneNeverSkipACheckBetweenThem() {
     Runnable letCommitReturn = a.stores().writes.shut();
     client.put(X, "first");

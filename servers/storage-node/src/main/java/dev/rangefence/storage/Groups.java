@@ -7,10 +7,10 @@ import dev.rangefence.storage.group.GroupContext;
 import dev.rangefence.storage.group.Outside;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
 import dev.rangefence.store.directory.PlacementMessage.Duty;
+import dev.rangefence.store.replicated.Lane;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
-import dev.rangefence.store.replicated.Lane;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,14 +66,7 @@ final class Groups {
       held.locate(peers);
     } else if (!deleting.contains(id)) {
       LOG.log(Level.INFO, "opening a replica of {0}", Group.nameOf(id));
-      open.put(
-          id,
-          new Group(
-              id,
-              peers,
-              loopOfLane(Lane.numberOf(id)),
-              context,
-              outside));
+      open.put(id, new Group(id, peers, loopOfLane(Lane.numberOf(id)), context, outside));
     }
   }
 

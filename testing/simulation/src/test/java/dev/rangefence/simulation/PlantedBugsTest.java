@@ -203,6 +203,13 @@ class PlantedBugsTest {
         "WHOLE_BATCH", new Mutant("cache.keys.Claims$Search", "findsAbove", Mutant::returnFalse));
   }
 
+  @Test
+  void withWritesOfOtherKeysTakenIntoACommitAnAcknowledgedBatchIsLost() {
+    assertCaught(
+        "WHOLE_BATCH",
+        new Mutant("cache.keys.Claims$Claim", "changesTheSameAs", Mutant::returnTrue));
+  }
+
   private static void returnDone(CodeBuilder code) {
     ClassDesc future = CompletableFuture.class.describeConstable().orElseThrow();
     code.aconst_null()

@@ -83,7 +83,12 @@ final class GroupChannel implements LeaderSearch.Listener {
   private boolean gathering;
 
   GroupChannel(
-      int group, Loop loop, Caller<StorageMessage> caller, Caller<StorageMessage> laneCaller, Witness witness, Listener listener) {
+      int group,
+      Loop loop,
+      Caller<StorageMessage> caller,
+      Caller<StorageMessage> laneCaller,
+      Witness witness,
+      Listener listener) {
     this.lane = new Lane(group, laneCaller, loop.clock());
     this.witness = witness;
     this.group = group;

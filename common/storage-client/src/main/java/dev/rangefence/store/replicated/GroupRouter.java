@@ -42,7 +42,10 @@ final class GroupRouter implements GroupChannel.Listener {
     this.witness = witness;
     this.loop = loop;
     this.caller = new Caller<>(network, StorageMessage.PROTOCOL, loop);
-    this.lanes = IntStream.range(0, Lane.COUNT).mapToObj(lane -> new Caller<>(network, Lane.protocol(lane), loop)).toList();
+    this.lanes =
+        IntStream.range(0, Lane.COUNT)
+            .mapToObj(lane -> new Caller<>(network, Lane.protocol(lane), loop))
+            .toList();
     this.routes =
         new Routes(
             loop,
@@ -143,6 +146,7 @@ final class GroupRouter implements GroupChannel.Listener {
 
   private GroupChannel channel(int group) {
     return channels.computeIfAbsent(
-        group, _ -> new GroupChannel(group, loop, caller, lanes.get(Lane.numberOf(group)), witness, this));
+        group,
+        _ -> new GroupChannel(group, loop, caller, lanes.get(Lane.numberOf(group)), witness, this));
   }
 }

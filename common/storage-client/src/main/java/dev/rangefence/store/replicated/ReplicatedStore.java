@@ -134,11 +134,14 @@ public final class ReplicatedStore implements Store {
     CompletableFuture<Void> notInsideTheCall = all;
     loop.execute(() -> notInsideTheCall.complete(null));
     for (List<Key> part : parts) {
-      all = all.thenAcceptBoth(askGroup(part, byLease, regroupings), (_, stamps) -> {
-        for (int i = 0; i < part.size(); i++) {
-          found.put(part.get(i), stamps.get(i));
-        }
-      });
+      all =
+          all.thenAcceptBoth(
+              askGroup(part, byLease, regroupings),
+              (_, stamps) -> {
+                for (int i = 0; i < part.size(); i++) {
+                  found.put(part.get(i), stamps.get(i));
+                }
+              });
     }
     return all.thenApply(_ -> keys.stream().map(key -> requireNonNull(found.get(key))).toList());
   }
@@ -160,7 +163,8 @@ public final class ReplicatedStore implements Store {
     return parts;
   }
 
-  private CompletableFuture<List<Stamp>> askGroup(List<Key> keys, boolean byLease, int regroupings) {
+  private CompletableFuture<List<Stamp>> askGroup(
+      List<Key> keys, boolean byLease, int regroupings) {
     return router
         .send(keys.getFirst().position(), new ReadVersions(keys, byLease))
         .thenCompose(reply ->

@@ -91,7 +91,8 @@ final class GroupChannelTest implements GroupChannel.Listener {
     assertThat(ways).endsWith("main");
   }
 
-  private CompletableFuture<StorageMessage> shed(StorageMessage message, String way, List<String> ways) {
+  private CompletableFuture<StorageMessage> shed(
+      StorageMessage message, String way, List<String> ways) {
     if (message instanceof ToGroup(_, WhoLeads _)) {
       return completedFuture(standing);
     }

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * under one of the other's prefixes. A claim is granted once no earlier claim conflicts with it.
  *
  * <p>A claim is made whole, in one step, and only ever waits for earlier ones. So there is no cycle
- * to deadlock on, and no later claim can make it wait longer. This is the deterministic locking of
- * Calvin (Thomson et al., 2012), with one loop as the sequencer.
+ * to deadlock on, and no later claim can make it wait longer: a {@linkplain Claim#follower
+ * follower} passes it only inside a commit that it waits for anyway. This is the deterministic
+ * locking of Calvin (Thomson et al., 2012), with one loop as the sequencer.
  *
  * <p>A claim that must wait watches just one earlier claim, the nearest in some line, and looks
  * again when that is released. So releasing the head of a long line wakes one claim.
@@ -89,7 +90,7 @@ final class Claims {
     NEW,
     WAITING,
     GRANTED,
-    /** Its changes go to storage with those of the claim before it. */
+    /** Its changes go to storage with those of an earlier claim. */
     JOINED,
     RELEASED
   }
@@ -191,20 +192,36 @@ final class Claims {
       Claims.this.review();
     }
 
-    /** The next claim, if it changes the same keys, keeps none, and waits for no other. */
+    /**
+     * The next claim that changes the same keys and checks nothing, unless a check of those keys
+     * stands between the two. It may pass claims that check nothing, whose writes overlap its own
+     * in time. Otherwise batches that share only some keys would each need a commit of their own.
+     */
     @Nullable Claim follower() {
-      Claim next = changed.isEmpty() ? null : changers.after(changed.getFirst(), this);
-      boolean follows =
-          next != null
-              && next.keptKeys.isEmpty()
-              && next.keptPrefixes.isEmpty()
-              && next.changed.size() == changed.size()
-              && changed.stream().allMatch(key -> next.equals(changers.after(key, this)))
-              && next.blocker(this) == null;
-      return follows ? next : null;
+      NavigableSet<Claim> line = changed.isEmpty() ? null : changers.at(changed.getFirst());
+      if (line != null) {
+        for (Claim next : line.tailSet(this, false)) {
+          if (next.checks()) {
+            return null;
+          } else if (next.state == State.WAITING && next.changesTheSameAs(this)) {
+            return next.blocker(this) == null ? next : null;
+          }
+        }
+      }
+      return null;
     }
 
-    /** Lets a {@link #follower} go ahead with the claim before it. It is then never granted. */
+    private boolean checks() {
+      return !toKeep.isEmpty() || !prefixesToKeep.isEmpty();
+    }
+
+    private boolean changesTheSameAs(Claim other) {
+      return toChange.equals(other.toChange);
+    }
+
+    /**
+     * Lets a {@link #follower} go ahead with the claim that it follows. It is then never granted.
+     */
     void join() {
       Invariant.check(state == State.WAITING, "only a waiting claim joins another");
       state = State.JOINED;
@@ -231,9 +248,9 @@ final class Claims {
       }
     }
 
-    /** An earlier claim in conflict with this one. Lines where {@code ignored} is nearest pass. */
-    private @Nullable Claim blocker(@Nullable Claim ignored) {
-      Search search = new Search(this, ignored);
+    /** An earlier claim in conflict with this one: any, or one after {@code leader} that checks. */
+    private @Nullable Claim blocker(@Nullable Claim leader) {
+      Search search = new Search(this, leader);
       for (SortKey key : changed) {
         if (search.findsIn(changers.at(key))
             || search.findsIn(keyKeepers.at(key))
@@ -278,17 +295,24 @@ final class Claims {
   /** Looks through lines for a claim that is earlier than one. */
   private final class Search {
     private final Claim later;
-    private final @Nullable Claim ignored;
+    private final @Nullable Claim leader;
     private @Nullable Claim found;
 
-    Search(Claim later, @Nullable Claim ignored) {
+    Search(Claim later, @Nullable Claim leader) {
       this.later = later;
-      this.ignored = ignored;
+      this.leader = leader;
     }
 
     boolean findsIn(@Nullable NavigableSet<Claim> line) {
       found = line == null ? null : line.lower(later);
-      return found != null && !found.equals(ignored);
+      if (line != null && leader != null) {
+        found =
+            line.subSet(leader, false, later, false).stream()
+                .filter(Claim::checks)
+                .findAny()
+                .orElse(null);
+      }
+      return found != null;
     }
 
     /**
@@ -325,11 +349,6 @@ final class Claims {
     boolean anyAt(long position) {
       SortKey first = byKey.isEmpty() ? null : byKey.ceilingKey(SortKey.belowAll(position));
       return first != null && first.position() == position;
-    }
-
-    @Nullable Claim after(SortKey key, Claim claim) {
-      NavigableSet<Claim> line = byKey.get(key);
-      return line == null ? null : line.higher(claim);
     }
 
     void add(SortKey key, Claim claim) {

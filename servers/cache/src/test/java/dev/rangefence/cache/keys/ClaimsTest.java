@@ -69,7 +69,11 @@ final class ClaimsTest {
         if (next != null && next.claimant() instanceof Holder follower) {
           followers++;
           assertThat(follower.changed).isEqualTo(holder.changed);
-          assertThat(rivals(live, follower)).containsExactly(holder);
+          List<Holder> rivals = rivals(live, follower);
+          assertThat(rivals).startsWith(holder);
+          assertThat(rivals.subList(1, rivals.size()))
+              .allMatch(
+                  passed -> !passed.granted && passed.kept.isEmpty() && passed.prefixes.isEmpty());
         }
       }
       claims.checkInvariants();
