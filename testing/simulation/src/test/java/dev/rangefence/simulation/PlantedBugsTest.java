@@ -70,6 +70,12 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAnyOfferTurnedDownTwoServersOwnAKey() {
+    assertCaughtInMoves(
+        "SINGLE_OWNER", new Mutant("cache.owner.GuardOffers", "isRecorded", Mutant::returnTrue));
+  }
+
+  @Test
   void withAReleaseTrustedForEverTwoServersOwnAKey() {
     assertCaughtInMoves(
         "SINGLE_OWNER",
