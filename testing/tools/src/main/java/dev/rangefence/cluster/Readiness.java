@@ -17,7 +17,11 @@ final class Readiness {
   private static final Duration LIMIT = Duration.ofMinutes(2);
   private static final Duration ATTEMPT = Duration.ofSeconds(2);
 
+  /** Servers that join a large cluster are given ranges for many minutes, in which it works. */
+  private static final Duration FOR_MOVES = Duration.ofSeconds(15);
+
   private final LocalCluster cluster;
+  private final long startNanos = System.nanoTime();
   private String missing = "";
 
   private Readiness(LocalCluster cluster) {
@@ -80,9 +84,10 @@ final class Readiness {
             .filter(server -> server.state() != ClusterStatus.State.SILENT)
             .mapToInt(ClusterStatus.Server::ranges)
             .sum();
-    int waiting = Math.max(status.unsettledRanges(), status.ranges() - served);
+    int moving = System.nanoTime() - startNanos > FOR_MOVES.toNanos() ? status.movingRanges() : 0;
+    int waiting = Math.max(status.unsettledRanges(), status.ranges() - served) - moving;
     missing = waiting + " of " + status.ranges() + " ranges have no working owner";
-    return status.ranges() > 0 && waiting == 0;
+    return status.ranges() > 0 && waiting <= 0;
   }
 
   /** Deleting a key that never was goes all the way to storage, and leaves nothing to see. */

@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * The requests that one store has with one group. A request waits here until a leader is known, and
  * a read or a write also until there is room for it, so that no store can flood storage.
  *
- * <p>While any request is slow, the search for a leader goes on beside it. So a successor is found
- * as soon as it is elected, with no wait for the old leader's requests to time out.
+ * <p>While a request is slow and the leader says nothing, the search for one goes on beside it. So
+ * a successor is found as soon as it is elected, with no wait for the old leader's requests to time
+ * out. A leader that is only slow is spared that, as every loop of every server would ask.
  */
 final class GroupChannel implements LeaderSearch.Listener {
   /** Hears how each request's attempt ended. */
@@ -139,7 +140,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     searching = leaderless && waiting != null;
     boolean relayed = leader != null && leader.relayed();
     if (searching
-        || (slow && now - probedNanos >= PROBE_PAUSE_NANOS)
+        || (slow && !search.isLeaderAnswering() && now - probedNanos >= PROBE_PAUSE_NANOS)
         || (relayed && now - probedNanos >= RELAYED_PROBE_PAUSE_NANOS)) {
       probedNanos = now;
       search.askAll();

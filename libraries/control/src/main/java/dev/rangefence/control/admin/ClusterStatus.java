@@ -9,6 +9,7 @@ import java.util.List;
  *
  * @param servers one for each name, in the order in which they joined
  * @param unsettledRanges how many ranges are moving, or have no owner that is renewing
+ * @param movingRanges those of them that left a working owner within the last few seconds
  * @param moves how often a range has been handed over, not counting those of failed servers
  * @param expiredLeases how many leases ran out, not counting servers that left in good order
  * @param hotKeys the busiest positions, busiest first
@@ -19,6 +20,7 @@ public record ClusterStatus(
     List<Server> servers,
     int ranges,
     int unsettledRanges,
+    int movingRanges,
     long moves,
     long expiredLeases,
     long epoch,

@@ -70,6 +70,7 @@ final class Mover {
     /** True once the fence is in and a working target serves (M2), false if it was called off. */
     final CompletableFuture<Boolean> done = new CompletableFuture<>();
 
+    final long startNanos;
     private long deadlineNanos;
     private Stage stage = Stage.RELEASING;
     private Token token;
@@ -85,7 +86,8 @@ final class Mover {
     /** Closed until the owner has answered the request to release, and if it was not prompted. */
     private ReleaseWindow window = ReleaseWindow.CLOSED;
 
-    private Move(Range range, long to, long deadlineNanos) {
+    private Move(Range range, long to, long startNanos, long deadlineNanos) {
+      this.startNanos = startNanos;
       this.interval = range.interval();
       this.from = range.owner();
       this.to = to;
@@ -130,7 +132,8 @@ final class Mover {
    */
   Move start(Range range, @Nullable ServerRecord target, Duration patience) {
     long deadlineNanos = leaderTerm.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
-    Move move = new Move(range, target == null ? NOBODY : target.id(), deadlineNanos);
+    Move move =
+        new Move(range, target == null ? NOBODY : target.id(), leaderTerm.nanos(), deadlineNanos);
     moves.put(range.first(), move);
     ServerRecord owner = leases.get(range.owner());
     if (owner == null) {

@@ -8,6 +8,7 @@ import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.protocol.map.CacheServer;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import java.util.Set;
 /** Describes the cluster for the admin API. */
 final class Reports {
   private static final int MAX_HOT_KEYS = 16;
+  private static final Duration LONGEST_MOVE = Duration.ofSeconds(5);
 
   private final Leader leader;
   private final ControllerState state;
@@ -46,6 +48,7 @@ final class Reports {
         newest.values().stream().map(this::describe).toList(),
         state.ranges().size(),
         unsettled(),
+        (int) leader.mover.all().stream().filter(this::isOnItsWay).count(),
         state.moves(),
         state.expiredLeases(),
         state.epoch(),
@@ -79,6 +82,13 @@ final class Reports {
       settled -= present.contains(move.from) && ranges.at(move.interval.first()).isFenced() ? 1 : 0;
     }
     return ranges.size() - settled;
+  }
+
+  private boolean isOnItsWay(Move move) {
+    ServerRecord from = leader.leases.get(move.from);
+    return from != null
+        && leader.leases.isPresent(from)
+        && !leader.leaderTerm.passed(LONGEST_MOVE, move.startNanos);
   }
 
   private List<HotKey> hotKeys() {
