@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The requests that one store has with one group. A request waits here until a leader is known, and
  * a read or a write also until there is room for it, so that no store can flood storage.
  *
- * <p>While a request is slow and the leader says nothing, the search for one goes on beside it. So
+ * <p>While a request is slow and the leader answers none, the search for one goes on beside it. So
  * a successor is found as soon as it is elected, with no wait for the old leader's requests to time
  * out. A leader that is only slow is spared that, as every loop of every server would ask.
  */
@@ -57,6 +57,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private static final Duration INSTALLS_TIMEOUT = Duration.ofSeconds(6);
 
   private static final long SLOW_NANOS = Duration.ofMillis(150).toNanos();
+  private static final long WORKING_NANOS = Duration.ofMillis(400).toNanos();
   private static final long PROBE_PAUSE_NANOS = Duration.ofMillis(75).toNanos();
   private static final long RELAYED_PROBE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -78,6 +79,7 @@ final class GroupChannel implements LeaderSearch.Listener {
   private long lastAttempt;
   private int readsInFlight;
   private long probedNanos;
+  private long answeredNanos;
   private boolean searching;
 
   /** The installs of one turn of the loop share messages, since a takeover has thousands. */
@@ -98,6 +100,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     this.listener = listener;
     this.search = new LeaderSearch(group, caller, loop.clock(), witness, this);
     this.probedNanos = loop.clock().nanos();
+    this.answeredNanos = probedNanos - WORKING_NANOS;
     this.window = new WriteWindow(probedNanos);
   }
 
@@ -140,7 +143,7 @@ final class GroupChannel implements LeaderSearch.Listener {
     searching = leaderless && waiting != null;
     boolean relayed = leader != null && leader.relayed();
     if (searching
-        || (slow && !search.isLeaderAnswering() && now - probedNanos >= PROBE_PAUSE_NANOS)
+        || (slow && now - answeredNanos >= WORKING_NANOS && now - probedNanos >= PROBE_PAUSE_NANOS)
         || (relayed && now - probedNanos >= RELAYED_PROBE_PAUSE_NANOS)) {
       probedNanos = now;
       search.askAll();
@@ -234,6 +237,7 @@ final class GroupChannel implements LeaderSearch.Listener {
       @Nullable Throwable failure) {
     if (reply instanceof FromLeader(GroupMark position, Reply answer) && witness.accept(position)) {
       search.confirm(from);
+      answeredNanos = loop.clock().nanos();
       // A write that was reported doubtful is its sender's again, and must not be routed on.
       if (answer instanceof InstalledEach(List<InstallResult> results)) {
         for (int i = 0; i < results.size(); i++) {

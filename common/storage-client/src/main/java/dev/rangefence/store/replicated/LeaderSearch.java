@@ -37,8 +37,6 @@ final class LeaderSearch {
   private static final int STEADY_ANSWERS = 5;
   private static final long SILENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long ANSWERING_NANOS = Duration.ofMillis(400).toNanos();
-
   private final int group;
   private final Caller<StorageMessage> caller;
   private final Clock clock;
@@ -51,7 +49,6 @@ final class LeaderSearch {
   private @Nullable LeaderPath leader;
   private long term;
   private boolean relaying;
-  private long confirmedNanos;
 
   /** When the first question went out that no word from the leader has followed. */
   private @Nullable Long unansweredSinceNanos;
@@ -84,13 +81,7 @@ final class LeaderSearch {
   void confirm(LeaderPath path) {
     if (path.equals(leader)) {
       unansweredSinceNanos = null;
-      confirmedNanos = clock.nanos();
     }
-  }
-
-  /** Whether the leader has answered anything lately, and so is at worst slow. */
-  boolean isLeaderAnswering() {
-    return leader != null && clock.nanos() - confirmedNanos < ANSWERING_NANOS;
   }
 
   void askAll() {
