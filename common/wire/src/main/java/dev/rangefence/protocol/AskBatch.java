@@ -6,6 +6,7 @@ import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.internal.Touch;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -162,6 +163,11 @@ public final class AskBatch {
 
   private void writeTo(ByteBuf out) {
     unpack();
+    long touched = 0;
+    for (int i = 0; i < size; i++) {
+      touched += keys[i].length(); // They have left the processor's cache while the batch gathered.
+    }
+    Touch.keep(touched);
     Lengths.write(size, out);
     for (int i = 0; i < size; i++) {
       out.writeShort(

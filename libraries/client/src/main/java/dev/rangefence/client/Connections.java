@@ -30,6 +30,7 @@ final class Connections {
   private static final int RECENT = 64;
 
   private final @Nullable Connection[] recent = new Connection[RECENT];
+  private final @Nullable CacheServer[] recentServers = new CacheServer[RECENT];
   private final Network network;
   private final Loop loop;
   private final ConnectionListener listener;
@@ -43,13 +44,13 @@ final class Connections {
   }
 
   /** As {@link #to(Address)}, but with no hashing of the address, since each key comes this way. */
+  @SuppressWarnings({"ReferenceEquality", "PMD.CompareObjectsWithEquals"}) // Only a shortcut.
   Connection to(CacheServer server) {
     int at = (int) server.id() & (RECENT - 1);
     Connection connection = recent[at];
-    if (connection == null
-        || connection.closed()
-        || !connection.address().equals(server.address())) {
+    if (connection == null || connection.closed() || recentServers[at] != server) {
       connection = to(server.address());
+      recentServers[at] = server;
       recent[at] = connection;
     }
     return connection;

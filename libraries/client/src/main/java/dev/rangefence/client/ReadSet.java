@@ -221,8 +221,8 @@ final class ReadSet {
     if (holdsValues()) {
       values[slot] = value instanceof ReusableValue reusable ? reusable.copy() : value;
     }
-    if (times.length < keys.length) {
-      times = Arrays.copyOf(times, keys.length);
+    if (times.length < versions.length) {
+      times = Arrays.copyOf(times, versions.length);
     }
     times[slot] = new Timed(from, until, group);
     maxFrom = Math.max(maxFrom, from);
