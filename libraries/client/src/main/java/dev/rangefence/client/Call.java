@@ -24,6 +24,11 @@ abstract class Call {
   /** When it was found unable to leave at once. */
   long heldNanos;
 
+  /** For {@link ReadSpacing}: how many queries share it, and when the last of them began. */
+  int queries;
+
+  long joinedNanos;
+
   /** Called once, at the moment of sending. */
   abstract Request send();
 

@@ -10,6 +10,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Trace;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A call waits here until the link is open and has room. That is how a lost write can be known
  * never to have left. Call numbers are not reused, so a late reply finds its own call or none.
  *
- * <p>Reads also wait for the {@link ReadWindow}, and other calls pass them meanwhile.
+ * <p>Reads also wait for the {@link ReadWindow} and the {@link ReadSpacing}, and other calls pass
+ * them meanwhile.
  */
 final class Connection implements Receiver<CacheMessage> {
   private enum State {
@@ -64,6 +66,7 @@ final class Connection implements Receiver<CacheMessage> {
   private final ReadLeases leases;
   private final Link<CacheMessage> link;
   private final ReadWindow window = new ReadWindow();
+  private final ReadSpacing spacing;
   private final Transits transits = new Transits();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Queue<Call> waitingReads = new ArrayDeque<>();
@@ -100,6 +103,7 @@ final class Connection implements Receiver<CacheMessage> {
     this.listener = listener;
     this.problem = problem;
     this.leases = new ReadLeases(loop, this::keepLeases);
+    this.spacing = new ReadSpacing(loop, this::onWritable);
     this.writes = new WriteLine(loop, this::onWritable);
     this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
   }
@@ -270,6 +274,7 @@ final class Connection implements Receiver<CacheMessage> {
       if (!read.abandoned()) {
         send(read);
         window.sent(lastCall, read.sentNanos);
+        spacing.sent(read);
       }
     }
     while (!writes.waiting().isEmpty() && mayWrite()) {
@@ -302,7 +307,12 @@ final class Connection implements Receiver<CacheMessage> {
   /** Only the newest read can still grow. */
   private boolean nextReadMayLeave() {
     Call next = waitingReads.peek();
-    return next != null && window.admits(next.full() || waitingReads.size() > 1, clock.nanos());
+    if (next == null) {
+      return false;
+    }
+    boolean full = next.full() || waitingReads.size() > 1;
+    long nowNanos = clock.nanos();
+    return window.admits(full, nowNanos) && (full || !spacing.holdsBack(nowNanos));
   }
 
   @Override
@@ -349,6 +359,9 @@ final class Connection implements Receiver<CacheMessage> {
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
+      if (answers.simultaneous()) {
+        spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
+      }
       leases.extend(call, answers.leaseNanos());
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {

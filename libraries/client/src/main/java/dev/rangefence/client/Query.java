@@ -151,6 +151,10 @@ final class Query<T> extends Operation<T> {
     return done() ? 0 : set.touch(slot);
   }
 
+  long startNanos() {
+    return startNanos;
+  }
+
   int round() {
     return round;
   }

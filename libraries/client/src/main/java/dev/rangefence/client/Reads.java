@@ -341,6 +341,7 @@ final class Reads {
     private Source source = Source.UNSENT;
     private int answered;
     private int sharers;
+    private @Nullable Query<?> lastQuery;
 
     /** If it asks for one large value in its turn, how long that was said to be. */
     private int largeLength;
@@ -357,6 +358,11 @@ final class Reads {
     }
 
     void add(Query<?> query, int slot, Key key, int refusals) {
+      if (!query.equals(lastQuery)) {
+        lastQuery = query;
+        queries++;
+        joinedNanos = query.startNanos();
+      }
       int bucket = key.hashCode() & (LAST_INDEXES - 1);
       int same = lastIndexes[bucket];
       if (mayShare(same, key) && !query.hasPlace()) {

@@ -47,6 +47,7 @@ final class FakeCluster {
   final SimProcess app = world.process("app", Role.CLIENT);
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
+  long spacingNanos;
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
@@ -166,12 +167,13 @@ final class FakeCluster {
           link.loop().schedule(refusalsTake, () -> link.send(call, refusal));
         }
       } else if (message instanceof Request.Read read) {
+        long trace = Trace.withSpacing(Trace.NONE, spacingNanos);
         // One reply a key, last key first: the client must put them in order.
         for (int i = read.asks().size() - 1; i >= 0; i--) {
           link.send(
               call,
               new Reply.Answers(
-                  map.epoch(), leaseTime.toNanos(), false, Trace.NONE, answer(read, i)));
+                  map.epoch(), leaseTime.toNanos(), spacingNanos > 0, trace, answer(read, i)));
         }
       } else if (message instanceof Request.Reserve) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));

@@ -48,11 +48,11 @@ final class ReadCall {
   private static final long RECEIPT_NANOS = 1_000_000;
 
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
-  private record Scratch(AskTable keys, AnswerBatch answers) {}
+  private record Scratch(AskTable keys, AnswerBatch answers, WantedSpacing spacing) {}
 
   private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(
-          () -> new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer)));
+      ThreadLocal.withInitial(() ->
+          new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer), new WantedSpacing()));
 
   private final ClientSession session;
   private final Shared shared;
@@ -191,7 +191,8 @@ final class ReadCall {
         }
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
-        send(answers, true, leaseNanosLeft, Trace.of(startNanos));
+        long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
+        send(answers, true, leaseNanosLeft, Trace.withSpacing(Trace.of(startNanos), spacingNanos));
       }
     }
     if (!misses.isEmpty()) {
