@@ -32,7 +32,7 @@ final class Overlaps {
 
   /**
    * Takes room for a copy of the key's value, if that is likely to be used. Most writes meet no
-   * reader, and copies for all of them were a quarter of a server's garbage.
+   * reader, and a copy for each would be a quarter of a server's garbage.
    */
   boolean keep(Key key, int bytes) {
     boolean wanted =

@@ -209,7 +209,7 @@ final class Holdings implements GuardInstaller.Listener {
       range.prompted = false;
       confirm(range);
     }
-    confirmations.flushReleased(); // M5 takes the first renewal for the end of them.
+    confirmations.flushReleased(); // The first renewal must follow all releases (M5).
   }
 
   void expect(Interval interval) {

@@ -158,7 +158,8 @@ public final class Leader {
     if (!vouched && !request.onlyLooks()) {
       reply.complete(new NotYet("the controllers are waiting for storage", false));
     } else if (adminRequests.startsMove(request)) {
-      // Its commits confirm as much, and whatever comes before them is safe under any leader.
+      // A move needs no barrier: its commits confirm the lead, and its earlier steps are safe under
+      // any leader.
       adminRequests.handle(request).thenAccept(reply::complete);
     } else {
       leaderTerm.confirm(
