@@ -79,3 +79,17 @@ common pool ignore one. So in every sweep so far, an invariant that broke inside
 
 Of 3,000 further seeds, one found a torn snapshot. A backup dates a page by seeing it twice with the same highest tombstone. The only key *after* the
 page had been deleted and put again, which leaves no tombstone, so "more keys follow" seemed to have been true all along. The backup now also compares that key's version.
+
+## Shared copies and linked reads
+
+Both bear on freshness, and no seed ran them. Now every fourth seed does, and the other seeds draw what they did before.
+A linked read starts beside each write of one key, mostly at that key's owner. Of 2,000 new seeds, with 78,603 linked reads, none failed.
+
+| Planted bug | Caught by, of 80 such seeds | Kept as |
+|---|---|---|
+| A linked read takes an answer of its own server that is newer than the read | 20 | One bug in `PlantedBugsTest`, since both now go through `Fetched.heldAt` |
+| It takes such a hit | 1 | The same, and a story in `LocalReadsTest` |
+| It takes a hit without asking the lease | 3 | Only the story in `LocalReadsTest`: a search of about 25 seeds in each build was not worth it |
+| A client checks another's lease against an old clock | 2 | A story, `SharedCopiesTest`, which catches it in one run |
+
+Rules S5 and S7 got no planted bug. They only delay unsent writes, so no fault in them can make a checker of freshness fail.

@@ -146,7 +146,10 @@ final class ReadSet {
     return keys[slot];
   }
 
-  /** Asking for the reader's class loads the start of it. */
+  /**
+   * Loads what an answer in {@code slot} will need. The type test serves only to load the reader's
+   * first cache line.
+   */
   long touch(int slot) {
     return versions[slot] + maxFrom + clockCheckMillis + (provisional instanceof Record ? 1 : 0);
   }

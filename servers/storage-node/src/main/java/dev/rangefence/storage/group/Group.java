@@ -106,10 +106,6 @@ public final class Group {
     return Integer.parseInt(name.substring(name.indexOf('-') + 1));
   }
 
-  public Loop loop() {
-    return loop;
-  }
-
   /** Where the leader listens, if it is known and is not this replica. */
   public Optional<Address> otherLeader() {
     String self = context.consensus().self().name();

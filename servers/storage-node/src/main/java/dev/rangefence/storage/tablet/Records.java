@@ -49,11 +49,6 @@ public final class Records implements AutoCloseable {
         : new Stored(head.version(), value(key, head));
   }
 
-  public Version version(Key key) {
-    Head head = head(key);
-    return head == null || head.isTombstone() ? Version.ABSENT : head.version();
-  }
-
   /** Takes the guard as it was when these records were. */
   public Stamp stamp(Key key, Token guard) {
     Head head = head(key);
