@@ -34,7 +34,7 @@ final class RetryWindow {
   private static final Duration CALL_PAUSE = Duration.ofMillis(2);
 
   /** A long line is refused in parts, so that the loop sees to its links in between. */
-  private static final int MAX_REFUSALS_PER_CALL = 4096;
+  private static final int MAX_REFUSALS_PER_CALL = 256;
 
   /** A read that leaves the line needs this much time, beyond what others have taken. */
   private static final long SPARE_NANOS = Duration.ofMillis(250).toNanos();

@@ -26,8 +26,7 @@ final class WriteLine {
 
   private static final int TIME_LEFT_DIVISOR = 4;
 
-  /** The pace is that of about so long a past. An idle link has none, and must earn it again. */
-  private static final double PACE_NANOS = 100e6;
+  private static final double MIN_ROUND_NANOS = 10e6;
 
   /** Time beyond a second is enough to try a pace of 2,000 small writes a second on trust. */
   private static final long SHORT_NANOS = 1_000_000_000;
@@ -113,8 +112,13 @@ final class WriteLine {
         && openPacedBytes <= write.pacedBytes() + answerableBytes / TIME_LEFT_DIVISOR;
   }
 
+  /** The pace of about the last round trip. An idle link has none, and must earn it again. */
   private double bytesPerNano(long nowNanos) {
-    return lastBytesPerNano * StrictMath.exp(-Math.abs(nowNanos - answeredNanos) / PACE_NANOS);
+    return lastBytesPerNano * StrictMath.exp(-Math.abs(nowNanos - answeredNanos) / roundNanos());
+  }
+
+  private double roundNanos() {
+    return Math.max(MIN_ROUND_NANOS, usualNanos);
   }
 
   /** A moving mean of the times that the server has taken over writes. */
@@ -132,7 +136,7 @@ final class WriteLine {
   void accepted(Attempt write) {
     ended(write);
     rests.reset();
-    lastBytesPerNano = bytesPerNano(write.repliedNanos) + write.pacedBytes() / PACE_NANOS;
+    lastBytesPerNano = bytesPerNano(write.repliedNanos) + write.pacedBytes() / roundNanos();
     answeredNanos = write.repliedNanos;
     usualNanos += (write.repliedNanos - write.sentNanos - usualNanos) / 8;
     long weight = write.weightBytes();
