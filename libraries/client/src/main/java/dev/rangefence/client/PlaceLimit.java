@@ -52,6 +52,10 @@ final class PlaceLimit {
     shedNanos = nowNanos;
   }
 
+  boolean isShed(long nowNanos) {
+    return nowNanos - shedNanos < MIN_ROUND_NANOS;
+  }
+
   void shrink(long nowNanos) {
     if (nowNanos - shrunkNanos >= Math.max(MIN_ROUND_NANOS, usualNanos)) {
       shrunkNanos = nowNanos;
@@ -64,7 +68,7 @@ final class PlaceLimit {
     usualNanos += (tookNanos - usualNanos) / 16;
     double calm = Math.min(1, (double) (nowNanos - shrunkNanos) / DOUBLING_NANOS);
     boolean crowded =
-        nowNanos - shedNanos < MIN_ROUND_NANOS || (lasting && tookNanos > QUICK_NANOS);
+        isShed(nowNanos) || (lasting && tookNanos > QUICK_NANOS);
     long growth = (long) (scarceBytes * Math.max(STEP_BYTES / bytes, crowded ? 0 : calm * calm));
     bytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, bytes + growth);
   }

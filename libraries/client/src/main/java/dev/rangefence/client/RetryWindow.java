@@ -34,13 +34,16 @@ final class RetryWindow {
   private static final Duration CALL_PAUSE = Duration.ofMillis(2);
 
   /** A long line is refused in parts, so that the loop sees to its links in between. */
-  private static final int MAX_REFUSALS_PER_CALL = 256;
+  private static final int MAX_REFUSALS_PER_CALL = 1024;
 
   /** A read that leaves the line needs this much time, beyond what others have taken. */
   private static final long SPARE_NANOS = Duration.ofMillis(250).toNanos();
 
   /** A line that has grown this much faster than it moves will not be worked off in time. */
-  private static final int HOPELESS_GROWTH = 3;
+  private static final double HOPELESS_GROWTH = 3;
+
+  /** The same while a server says that it is overloaded, so that it is not merely cold. */
+  private static final double HOPELESS_GROWTH_IF_SHED = 1.5;
 
   private static final Failure SURPLUS =
       new Failure(Reason.OVERLOADED, "the servers are shedding load, and this client's reads miss");
@@ -144,12 +147,13 @@ final class RetryWindow {
   }
 
   /**
-   * Whether the read at the end of the line would wait for twice its time. That is judged only once
-   * the first has used two thirds of its own, since a cold server's pace rises tenfold in seconds.
+   * Whether the read at the end of the line would wait in vain. That is judged only once the first
+   * has used two thirds of its time, since a cold server's pace rises tenfold in seconds.
    */
   private boolean isHopeless(Ticket first, long leftNanos, long nowNanos) {
+    double growth = limit.isShed(nowNanos) ? HOPELESS_GROWTH_IF_SHED : HOPELESS_GROWTH;
     return (nowNanos - first.sinceNanos) / 2 >= leftNanos
-        && line.size() > HOPELESS_GROWTH * (placedEver - first.placedBefore);
+        && line.size() > growth * (placedEver - first.placedBefore);
   }
 
   private boolean isIdle() {

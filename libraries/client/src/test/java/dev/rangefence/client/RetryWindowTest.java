@@ -32,6 +32,7 @@ class RetryWindowTest {
   private Duration delay = Duration.ZERO;
   private int hitsEvery;
   private boolean closedLoop;
+  private boolean saysItSheds;
   private int begun;
   private int hits;
   private int turnedAway;
@@ -74,6 +75,9 @@ class RetryWindowTest {
       hits++;
     } else {
       turnedAway++;
+      if (saysItSheds) {
+        window.shed();
+      }
       window.retry(read, SHED, 0, read::start);
     }
   }
@@ -144,6 +148,16 @@ class RetryWindowTest {
     offer(CAPACITY / 2, ofSeconds(1));
     offer(CAPACITY / 2, ofSeconds(1));
     assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  void twiceTheCapacityIsKnownToLastSoonerIfTheServerSaysThatItSheds() {
+    saysItSheds = true;
+    offer(2 * CAPACITY, ofSeconds(8));
+
+    offer(2 * CAPACITY, ofSeconds(3));
+    assertThat(answerWaits).hasSizeGreaterThan(3 * CAPACITY * 95 / 100);
+    assertThat(refusalWaits).isNotEmpty().allMatch(nanos -> nanos < ofMillis(25).toNanos());
   }
 
   @Test
