@@ -75,4 +75,4 @@ Refusing did not show among a cache server's top frames. The measured time begin
 
 On one 8-core virtual machine, `surplus --short` failed its first check in 3 of 4 runs at 956d1b9a, and in 2 of 2 at a955ac1f. It passes on 32 cores.
 Servers close links that have read nothing for half a second while their reply memory is short, and 200 clients on two threads can be that slow without being stalled. Their reads then end as `UNAVAILABLE` or `TIMEOUT`,
-where the check requires an answer or `OVERLOADED`. We tried keeping an earlier refusal as the reason. That only renames some of the failures, so we did not keep it. The cure must stop cutting off readers that are merely slow.
+where the check requires an answer or `OVERLOADED`. We tried keeping an earlier refusal as the reason. That only renames some of the failures, so we did not keep it. [The cure](memory-for-replies.md#slow-readers) stops cutting off readers that are merely slow.

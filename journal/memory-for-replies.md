@@ -35,3 +35,20 @@ a healthy reader of the same value failed no read, and its slowest took 0.1 to 1
 
 200 writers of 16 MiB at first still left 17 to 38 outcomes unknown. Each refusal had cost the server the whole frame and a copy of it, and the client sent it
 again half a second later. Now the server drops such a frame as it arrives, and a client's rest grows with the size of the write. None is unknown, and 17 to 30 are committed.
+
+## Slow readers
+
+Closing a link that had read nothing for half a second also closed healthy clients on a slow machine, and `verify surplus --short` failed in 1 of 2 runs, and 3 of 4 on another day.
+No length of time tells a slow reader from a stalled one, and a longer one lets stalled readers keep the memory for longer.
+
+| Option | |
+|---|---|
+| Drop the rest of a reply and keep the link | Not built. Every large frame would need a trailer, and slow readers would still void each other's replies. |
+| Move a stalled backlog to disk | Not built. A cache server has no disk to rely on. |
+| Let large replies take an eighth of the memory in each half second, and close after 3.5 s | Kept. Stalled readers cannot fill the memory before the first of them is closed, and a paused process holds an eighth. |
+
+That left reads which ended as `TIMEOUT`. A server that was copying 16 MiB was taken for silent after 140 ms, and its readers had the backups fetch the value from storage.
+A link that awaits a large value now has 2 s, and an owner's late word that a value is large is followed up.
+
+Large values now leave three at a time, and others are refused and ask again. Beside stalled readers, a healthy reader's slowest read took 0.1 to 1.0 s.
+Two scenarios that start together on eight cores still fail, before and after: the cold clusters cannot serve even the ordinary load, and keys are out for 50 to 84 s.

@@ -67,8 +67,7 @@ final class PlaceLimit {
   void ended(long scarceBytes, long tookNanos, boolean lasting, long nowNanos) {
     usualNanos += (tookNanos - usualNanos) / 16;
     double calm = Math.min(1, (double) (nowNanos - shrunkNanos) / DOUBLING_NANOS);
-    boolean crowded =
-        isShed(nowNanos) || (lasting && tookNanos > QUICK_NANOS);
+    boolean crowded = isShed(nowNanos) || (lasting && tookNanos > QUICK_NANOS);
     long growth = (long) (scarceBytes * Math.max(STEP_BYTES / bytes, crowded ? 0 : calm * calm));
     bytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, bytes + growth);
   }
