@@ -50,7 +50,7 @@ final class Pipelines {
     commands.forEach(command -> text.append(Redis.encode(command.words)));
     long startNanos = System.nanoTime();
     int done = 0;
-    try (Wire wire = Wire.open(((Redis) caller.door()).port())) {
+    try (Wire wire = ((Redis) caller.door()).open()) {
       if (resp3) {
         wire.send(Redis.encode(List.of("HELLO", "3")));
         Caller.count("pipelines in RESP3", wire.reply().contains(":3") ? 1 : 0);

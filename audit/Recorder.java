@@ -17,7 +17,8 @@ import java.util.function.BooleanSupplier;
  * the record that it leaves.
  *
  * <p>Arguments: folder, door, address, and for the linked door its own address, and on PostgreSQL
- * the database's URL and the cluster's name.
+ * the database's URL and the cluster's name. The door {@code users} also takes the gateway's
+ * address.
  */
 public final class Recorder {
   private static final int PROBES = 32;
@@ -38,37 +39,62 @@ public final class Recorder {
   public static void main(String[] args) throws Exception {
     Door door =
         switch (args[1]) {
-          case "gateway", "pipeline" -> new Redis(Integer.parseInt(args[2].split(":")[1]));
+          case "gateway", "pipeline" -> new Redis(portOf(args[2]), Access.SHOP);
           case "linked" -> {
             var builder = LinkedCache.builder("app-1", args[3]).memoryBytes(64 << 20);
+            if (Access.TLS) {
+              builder.cluster("audit").zone("c").tls(Access.KEYRING.resolve("cache"));
+            }
             if (args.length > 4) {
               builder.store(PostgresStorage.connect(args[4], null, args[5]));
             }
             yield new Library(builder.join(args[2]));
           }
-          default -> new Library(RangefenceClient.builder(args[2]).build());
+          default -> new Library(Access.SHOP.builder(args[2]).build());
         };
     Path folder = Path.of(args[0]);
     try (var record = new PrintWriter(Files.newBufferedWriter(folder.resolve(args[1] + ".ops")))) {
-      new Recorder(folder, new Caller(record, args[1], door)).run(args[2]);
+      new Recorder(folder, new Caller(record, args[1], door)).run(args);
     }
     System.exit(0);
   }
 
-  private void run(String address) throws Exception {
-    switch (name) {
+  private static int portOf(String address) {
+    return Integer.parseInt(address.split(":")[1]);
+  }
+
+  private void run(String[] args) throws Exception {
+    String address = args[2];
+    // Each sweep has a name of its own, so that its values are new.
+    String job = name.split("-")[0];
+    switch (job) {
       case "pipeline" -> Pipelines.writes(caller, "{stall}long", 10_000);
       case "holder" -> load.repeat(2, 15, () -> read("mostly", 0, 12));
       case "shortcuts" -> new Shortcuts(caller, address).start(load);
-      case "sharers" -> new Sharers(caller, address).start(load);
-      case "storm" -> new Storms(caller, address).start(load, 1);
+      case "sharers" -> {
+        new Sharers(caller, address).start(load);
+        Dozers.start(load, caller, address);
+      }
+      case "storm" -> {
+        Storms storms = new Storms(caller, address);
+        storms.start(load, 1);
+        storms.overlap(load);
+      }
       // A server keeps up bursts only if each gathers 32 writes.
       case "bursts" -> new Storms(caller, address).start(load, 4);
       case "surge" -> Storms.surge(caller, address);
+      case "sweep" -> Storms.sweep(caller, address);
+      case "users" -> new Users(caller, address, portOf(args[3])).start(load);
+      case "misses" -> {
+        Misses misses = new Misses(caller, address);
+        misses.fill();
+        Files.createFile(folder.resolve("filled"));
+        misses.start(load);
+      }
       default -> startLoad();
     }
-    Path stop = folder.resolve(name.equals("storm") ? "calm" : "stop");
-    while (!name.equals("pipeline") && !name.equals("surge") && !Files.exists(stop)) {
+    Path stop = folder.resolve(name.equals("storm") || name.equals("misses") ? "calm" : "stop");
+    while (!List.of("pipeline", "surge", "sweep").contains(job) && !Files.exists(stop)) {
       Thread.sleep(100);
       if (servedSinceNanos.size() == 2 * PROBES) {
         long oldest = servedSinceNanos.values().stream().min(Long::compare).orElseThrow();

@@ -7,13 +7,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 
 /** Raw RESP, so that no client library retries or hides anything. */
-record Redis(int port, Queue<Wire> idle) implements Door {
+record Redis(int port, Access access, Queue<Wire> idle) implements Door {
   private interface Talk<T> {
     T over(Wire wire) throws IOException;
   }
 
-  Redis(int port) {
-    this(port, new ConcurrentLinkedQueue<>());
+  Redis(int port, Access access) {
+    this(port, access, new ConcurrentLinkedQueue<>());
   }
 
   @Override
@@ -138,9 +138,13 @@ record Redis(int port, Queue<Wire> idle) implements Door {
     return talk(wire -> ask(wire, command));
   }
 
+  Wire open() throws IOException {
+    return Wire.open(port, access);
+  }
+
   private <T> T talk(Talk<T> talk) throws IOException {
     Wire wire = idle.poll();
-    wire = wire != null ? wire : Wire.open(port);
+    wire = wire != null ? wire : open();
     try {
       T result = talk.over(wire);
       idle.add(wire);

@@ -38,15 +38,15 @@ final class Sharers {
 
   Sharers(Caller caller, String seeds) {
     Loops loops = new Loops("sharers", 2);
-    RangefenceClient.builder(seeds)
+    Access.SHOP
+        .builder(seeds)
         .copyMemoryBytes(COPY_BYTES)
         .buildOnEach(List.of(loops.next(), loops.next()))
         .forEach(client -> callers.add(caller.as("sharer" + callers.size(), new Library(client))));
     // Only a roomy client has space for spare arrays of over 1 MiB.
     callers.add(
         caller.as(
-            "roomy",
-            new Library(RangefenceClient.builder(seeds).copies(Copies.REVALIDATE).build())));
+            "roomy", new Library(Access.SHOP.builder(seeds).copies(Copies.REVALIDATE).build())));
   }
 
   void start(Load load) {

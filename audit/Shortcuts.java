@@ -26,8 +26,8 @@ final class Shortcuts {
 
   Shortcuts(Caller caller, String seeds) {
     this.seeds = seeds;
-    this.copyless = RangefenceClient.builder(seeds).copies(Copies.NONE).build();
-    this.revalidating = RangefenceClient.builder(seeds).copies(Copies.REVALIDATE).build();
+    this.copyless = Access.SHOP.builder(seeds).copies(Copies.NONE).build();
+    this.revalidating = Access.SHOP.builder(seeds).copies(Copies.REVALIDATE).build();
     this.crowd = caller.as("crowd", new Library(copyless));
     this.revalidator = caller.as("revalidator", new Library(revalidating));
   }
@@ -112,7 +112,7 @@ final class Shortcuts {
   /** A client leases two keys and closes. One is written meanwhile, and the other just after. */
   private void leave() throws InterruptedException {
     List<String> keys = Load.keys("parting", 0, 2);
-    RangefenceClient client = RangefenceClient.builder(seeds).build();
+    RangefenceClient client = Access.SHOP.builder(seeds).build();
     Caller leaver = crowd.as("leaver", new Library(client));
     boolean leased = false;
     for (int i = 0; i < 20 && !leased; i++) {

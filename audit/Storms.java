@@ -1,11 +1,11 @@
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
-import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
@@ -14,6 +14,7 @@ final class Storms {
   private static final int KEYS = 48;
   private static final int BURST_PERIOD_MILLIS = 128;
   private static final int SURGE_WRITES = 40_000;
+  private static final int SWEEP_WRITES = 5000;
 
   /** Recent commits, by the quarter of the bursts' period in which they were answered. */
   private final AtomicIntegerArray quarters = new AtomicIntegerArray(4);
@@ -23,8 +24,7 @@ final class Storms {
   Storms(Caller caller, String seeds) {
     this.caller =
         caller.as(
-            caller.name(),
-            new Library(RangefenceClient.builder(seeds).copies(Copies.NONE).build()));
+            caller.name(), new Library(Access.SHOP.builder(seeds).copies(Copies.NONE).build()));
   }
 
   /** Each key is written without a pause, so that most reads need several rounds. */
@@ -34,6 +34,23 @@ final class Storms {
     }
     load.repeat(64, 4, () -> caller.read(Load.keys("storm", Load.random(KEYS - 5), 6)));
     load.repeat(1, 1000, this::countBursts);
+  }
+
+  /**
+   * Batches of two keys queue among writes of the first alone, so owners reorder and merge them.
+   */
+  void overlap(Load load) {
+    List<String> pair = List.of("{pair}first", "{pair}second");
+    load.repeat(3, 4, () -> caller.put(pair.getFirst()));
+    load.repeat(
+        3,
+        4,
+        () -> {
+          String value = caller.fresh() + "pair";
+          var writes = Map.of(pair.getFirst(), value, pair.getLast(), value);
+          caller.commit(new Door.Changes(null, null, null, writes), pair, value);
+        });
+    load.repeat(2, 4, () -> caller.read(pair));
   }
 
   private void write(String key) {
@@ -48,13 +65,21 @@ final class Storms {
     Caller.count("writes that left in bursts", first > 4 * KEYS && first > others ? first : 0);
   }
 
-  /** Sends more writes at once than can commit in time, each to a key of its own. */
+  /** Sends more writes at once than can commit in time. */
   static void surge(Caller caller, String seeds) {
-    try (var client =
-        RangefenceClient.builder(seeds).writeTimeout(Duration.ofMillis(300)).build()) {
+    writeAtOnce(caller, seeds, SURGE_WRITES, Duration.ofMillis(300));
+  }
+
+  /** Writes enough keys to meet nearly every range, where the probes meet 32. */
+  static void sweep(Caller caller, String seeds) {
+    writeAtOnce(caller, seeds, SWEEP_WRITES, Duration.ofSeconds(30));
+  }
+
+  private static void writeAtOnce(Caller caller, String seeds, int count, Duration timeout) {
+    try (var client = Access.SHOP.builder(seeds).writeTimeout(timeout).build()) {
       client.ready().join();
       List<CompletableFuture<?>> writes = new ArrayList<>();
-      for (String key : Load.keys("surge", 0, SURGE_WRITES)) {
+      for (String key : Load.keys(caller.name(), 0, count)) {
         String name = caller.fresh();
         long start = System.nanoTime();
         writes.add(
@@ -64,7 +89,8 @@ final class Storms {
                 .thenAccept(outcome -> {
                   caller.note("write", key, name, "any", start, System.nanoTime(), outcome);
                   Caller.count(
-                      "writes refused in a surge", outcome.word().equals("refused") ? 1 : 0);
+                      "writes refused in a " + caller.name(),
+                      outcome.word().equals("refused") ? 1 : 0);
                 }));
       }
       writes.forEach(CompletableFuture::join);

@@ -10,11 +10,17 @@ import java.util.List;
 
 /** One connection to the gateway. */
 record Wire(Socket socket, DataInputStream in) implements AutoCloseable {
-  static Wire open(int port) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+  static Wire open(int port, Access access) throws IOException {
+    Socket socket = access.sockets().createSocket(InetAddress.getLoopbackAddress(), port);
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(30_000);
-    return new Wire(socket, new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+    Wire wire =
+        new Wire(socket, new DataInputStream(new BufferedInputStream(socket.getInputStream())));
+    if (access.login() != null) {
+      wire.send(Redis.encode(List.of("AUTH", access.login().user(), access.login().secret())));
+      wire.reply(); // If it failed, the commands that follow say so.
+    }
+    return wire;
   }
 
   void send(String text) throws IOException {

@@ -1,7 +1,10 @@
 """Judges the record in a folder against each promise. Exits with 1 if any falls short."""
+import gc
 import json
+import multiprocessing
 import sys
 from collections import Counter, defaultdict, namedtuple
+from concurrent.futures import ProcessPoolExecutor
 from math import inf
 from pathlib import Path
 
@@ -16,8 +19,10 @@ WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a
         "reads held back until a later write had passed", "copies that a backup confirmed",
         "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
         "values withdrawn from a provisional reader", "functions that were run again")
-WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes refused in a surge")
+WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes refused in a surge",
+                     "copies that outlasted a lapse")
 Event = namedtuple("Event", "what start end detail")
+RECORD = []  # Forked workers inherit it, which is far quicker than sending it to each.
 
 
 def grouped(ops, by):
@@ -137,6 +142,14 @@ def whole_batches(ops, _):
                    + [read for read in whole_reads(shelved) if instants.shows_part_of_a_batch(read)])
 
 
+def whole_pairs(ops, _):
+    """Promise 5: a batch stays whole when it queues among writes of only one of its keys"""
+    reads = [{op.key: op.value for op in read} for read in whole_reads(op for op in ops if op.key.startswith("{pair}"))]
+    batched = [read for read in reads if read["{pair}first"].endswith("pair")]
+    return (f"{len(batched)} of {len(reads)} reads showed a batch last",
+            [read for read in batched if read["{pair}first"] != read["{pair}second"]] if batched else ["not exercised"])
+
+
 def one_winner(ops, _):
     """Promise 5: of "create table" and "drop if empty", racing from three doors, one at most succeeds"""
     races = grouped((op for op in writes(ops) if op.key.startswith("{race")), lambda op: op.key).values()
@@ -185,6 +198,13 @@ def back_in_time(ops, events):
     return "\n       ".join(figures), faults
 
 
+def swept(ops, _):
+    """Promise 4: with the fault still on, 5,000 keys across all ranges take a write"""
+    sweeps = grouped((op for op in writes(ops) if op.door.startswith("sweep")), lambda op: op.door).values()
+    return (", ".join(f"slowest {max(op.end - op.start for op in sweep) / SECOND:.1f} s" for sweep in sweeps),
+            [op for sweep in sweeps for op in sweep if op.outcome != "ok"] if sweeps else ["not exercised"])
+
+
 def unaided(_, events):
     """Promise 4: only lost or restored controllers need `recover`"""
     rescues = [event.detail for event in named(events, "rescued")]
@@ -215,7 +235,7 @@ def unnoticed(ops, events):
     """Moves, a drain and a rolling restart fail no read and no write. The gateway's clients reconnect"""
     restarts, spells = named(events, "gateway-restart"), named(events, "maintenance")
     seen = {op.value for op in ops if op.kind == "read" and op.outcome == "ok"} - {ABSENT}
-    during = [op for op in ops if op.door not in ("closing", "closed")
+    during = [op for op in ops if op.door not in ("closing", "closed", "forbidden", "removed", "rotated")
               and any(e.start < op.start < e.end for e in spells)]
 
     def only_reconnected(op):
@@ -341,19 +361,64 @@ def inherited(_, events):
     return "not checked, since AUDIT_OLD_RELEASE is not set", []
 
 
+def only_with_rights(ops, events):
+    """Security: whatever fails, nobody reads, lists or writes without the right, or outside its prefix"""
+    tried = [op for op in ops if op.door == "forbidden"]
+    allowed = sum(op.door == "allowed" and op.outcome == "ok" for op in ops)
+    return (f"{len(tried)} forbidden attempts, beside {allowed} allowed ones that succeeded",
+            [op for op in tried if op.outcome in ("ok", "conflict")]
+            + ["a scan"] * counted(events)["scans that a tenant was shown"]
+            + ([] if tried and allowed else ["not exercised"]))
+
+
+def denied_alone(_, events):
+    """Security: a call that is denied fails no other call of its client"""
+    denied = counted(events)["allowed reads that were denied"]
+    return f"{denied} allowed reads were denied", [denied] if denied else []
+
+
+def revoked(ops, events):
+    """Security: a removed user, or an old secret, gets nothing after 2 s: a second, a read lease and a margin"""
+    figures, faults = [], []
+    for event in named(events, "revoked"):
+        served = [op for op in ops if op.door == event.detail and op.outcome == "ok"]
+        last = max((op.start - event.end for op in served), default=-inf) / SECOND
+        figures.append(f"{event.detail}: last served after {last:.2f} s")
+        faults += [op for op in served if op.start > event.end + 2 * SECOND]
+        if last < -10:
+            faults.append(f"not exercised: {event.detail}")
+    return ", ".join(figures), faults if figures else ["not exercised"]
+
+
+def overloaded(_, events):
+    """Overload: surplus reads fail in time, for a documented reason. The search judges a quarter of the others"""
+    counts = {what.removeprefix("flooding reads that "): n for what, n in counted(events).items()
+              if what.startswith("flooding") and n}
+    fine = ("were answered", "ended with OVERLOADED", "ended with TIMEOUT", "ended with UNAVAILABLE")
+    return (", ".join(f"{n} {what}" for what, n in sorted(counts.items())),
+            [what for what in counts if what not in fine]
+            + [f"not exercised: none {what}" for what in fine[:2] if what not in counts])
+
+
 def exit_codes(_, events):
     """Exit codes: of writes, `status` beside an older controller disk, `recover`, health checks and SQL past the cache"""
     pairs = [event.detail.split() for event in named(events, "exit")]
-    return (" ".join(got for _, got in pairs),
-            [f"{got} in place of {due}" for due, got in pairs if due != got])
+    return (" ".join(got for _, got, *_ in pairs),
+            [" ".join([got, "in place of", due, *command]) for due, got, *command in pairs if due != got])
 
 
 CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
           older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
-          without_controllers, rejoined, fell_back, backups_of_one_instant, restored, inherited, exercised)
+          without_controllers, rejoined, fell_back, swept, whole_pairs,
+          backups_of_one_instant, restored, inherited, exercised)
 CHECKS_OF_BURSTS = (linearizable, applied_once, versions_differ, in_bursts)
-NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, fell_back, restored)
+CHECKS_OF_DEPLOYMENTS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner,
+                         older_disks, back_in_time, unnoticed, gateway_answers, gateway_pipelines, in_order,
+                         closed_client, exit_codes, backups_of_one_instant, restored, only_with_rights, revoked,
+                         denied_alone, overloaded, swept)
+NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, fell_back, swept,
+                     whole_pairs, restored)
 
 
 def rows(path):
@@ -367,7 +432,7 @@ def load(folder):
     if (folder / "inherited.jsonl").exists():
         files = ("heirlooms.jsonl", "inherited.jsonl", "export.jsonl")
         events.append(Event("inherited", 0, 0, [heirlooms.read(folder / name) for name in files]))
-    ops = [Op(*row[:5], int(row[5]), int(row[6]), *row[7:])
+    ops = [Op(*map(sys.intern, row[:5]), int(row[5]), int(row[6]), *map(sys.intern, row[7:]))
            for path in folder.glob("*.ops") for row in rows(path)]
     stored = {row.get("key"): row for row in map(json.loads, (folder / "export.jsonl").open())}
     first_used = {op.key: op.start for op in sorted(ops, key=lambda op: -op.start)}
@@ -376,6 +441,10 @@ def load(folder):
         saved = backups.read(folder / "backups", number)
         keys = [key for key, start in first_used.items() if start < backup.end and not key.startswith("ordered")]
         ops += exported(backups.as_rows(saved), keys, backup)
+    for dump in named(events, "dump"):
+        rows_dumped = {row.get("key"): row for row in map(json.loads, (folder / "dumped.jsonl").open())}
+        keys = [key for key, start in first_used.items() if start < dump.end and not key.startswith("ordered")]
+        ops += exported(rows_dumped, keys, dump._replace(what="backup"))
     if (folder / "restored.jsonl").exists():
         found = heirlooms.read(folder / "restored.jsonl", b"")
         events.append(Event("restored", 0, 0, ({key: value for key, (_, value) in saved.items()},
@@ -398,15 +467,28 @@ def exported(stored, keys, export):
 
 
 def main(folder):
+    gc.disable()  # It would spend most of the time on millions of operations that all stay alive.
     ops, events = load(folder)
     print(len(ops), "operations, counting each key of a read")
     for (door, kind), group in sorted(grouped(ops, lambda op: (op.door, op.kind)).items()):
         print(f"  {door} {kind}:", dict(Counter(op.outcome for op in group).most_common()))
+    checks = CHECKS_OF_BURSTS if named(events, "bursts") else CHECKS
+    checks = CHECKS_OF_DEPLOYMENTS if named(events, "deployed") else checks
+    if named(events, "short"):
+        checks = [check for check in checks if check not in NOT_IN_SHORT_RUNS]
+        return report(checks, (check(ops, events) for check in checks))
+    RECORD[:] = ops, events
+    with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as pool:
+        return report(checks, pool.map(judge, checks))
+
+
+def judge(check):
+    return check(*RECORD)
+
+
+def report(checks, verdicts):
     failed = False
-    for check in CHECKS_OF_BURSTS if named(events, "bursts") else CHECKS:
-        if check in NOT_IN_SHORT_RUNS and named(events, "short"):
-            continue
-        figures, faults = check(ops, events)
+    for check, (figures, faults) in zip(checks, verdicts):
         print("FAIL  " if faults else "ok    ", f"{check.__doc__}\n       {figures}")
         for fault in faults[:5]:
             print(f"       one of {len(faults)}: {fault}")

@@ -269,6 +269,7 @@ abandon_moves() {
   event fault "$began" "controllers killed during moves"
   await_service
   event repair "$(now)"
+  sweep
   sleep 4
   for node in cache-{1,2,3}; do
     taken=$(($(fallbacks_of "$node") - before[$node]))
@@ -321,6 +322,12 @@ storm() {
   wait "$churn" || say "churn reported failed moves: $(tail -n 1 "$record/churn.log")"
   touch "$record/calm"
   finish_recorder storm
+}
+
+sweep() {
+  local name=sweep-$SECONDS-
+  recorder "$name" "$caches"
+  finish_recorder "$name"
 }
 
 surge() {

@@ -5,13 +5,14 @@ http_of() { sed -n 's/^http = "\(.*\)"/\1/p' "$work/cluster/$1/node.conf"; }
 
 # await_health HOST:PORT STATUS [WORDS]. Fails after a minute.
 await_health() {
-  python3 - "$@" >>"$record/commands.log" <<'END'
-import http.client, sys, time
-address, status, *words = sys.argv[1:]
+  python3 - "$keyring" "$@" >>"$record/commands.log" <<'END'
+import http.client, ssl, sys, time
+keyring, address, status, *words = sys.argv[1:]
 deadline, answer = time.monotonic() + 60, None
 while time.monotonic() < deadline:
     try:
-        link = http.client.HTTPConnection(address, timeout=5)
+        link = (http.client.HTTPSConnection(address, timeout=5, context=ssl.create_default_context(cafile=f"{keyring}/ca.pem"))
+                if keyring else http.client.HTTPConnection(address, timeout=5))
         link.request("GET", "/health")
         reply = link.getresponse()
         answer = reply.status, reply.read().decode()

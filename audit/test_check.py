@@ -222,6 +222,37 @@ class PlantedViolations(unittest.TestCase):
     def test_outage_that_needed_an_operator(self):
         self.assertTrue(check.unaided([], [event("rescued", 0, "cluster up")])[1])
 
+    def test_answer_without_the_right(self):
+        sound = [get("a", 0, 1, door="allowed"), put("b", 0, 1, "refused", door="forbidden")]
+        self.assertFalse(check.only_with_rights(sound, [])[1])
+        self.assertTrue(check.only_with_rights(sound + [get(ABSENT, 0, 1, door="forbidden")], [])[1])
+        self.assertTrue(check.only_with_rights(sound[1:], [])[1])
+
+    def test_removed_user_is_still_served(self):
+        removal = [event("revoked", 10, "removed")]
+        self.assertFalse(check.revoked([get("a", 11, 12, door="removed")], removal)[1])
+        self.assertTrue(check.revoked([get("a", 13, 14, door="removed")], removal)[1])
+        self.assertTrue(check.revoked([], removal)[1])
+
+    def test_surplus_read_ends_badly(self):
+        def faults(*ends):
+            return check.overloaded([], [event("count", 0, ("flooding reads that " + end, 1)) for end in ends])[1]
+
+        self.assertFalse(faults("were answered", "ended with OVERLOADED"))
+        self.assertTrue(faults("were answered", "ended with OVERLOADED", "outlasted their timeout"))
+        self.assertTrue(faults("were answered"))
+
+    def test_merged_batch_is_torn(self):
+        def faults(second):
+            return check.whole_pairs([get("2pair", 0, 1, key="{pair}first"), get(second, 0, 1, key="{pair}second")], [])[1]
+
+        self.assertFalse(faults("2pair"))
+        self.assertTrue(faults("1pair"))
+
+    def test_one_range_stays_out(self):
+        self.assertFalse(check.swept([put("a", 0, 1, door="sweep-1-")], [])[1])
+        self.assertTrue(check.swept([put("a", 0, 1, door="sweep-1-"), put("b", 0, 9, "refused", door="sweep-1-")], [])[1])
+
     def test_wrong_exit_code(self):
         self.assertTrue(check.exit_codes([], [event("exit", 0, "4 3")])[1])
 
