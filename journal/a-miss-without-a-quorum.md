@@ -12,7 +12,7 @@ than the read itself. At 4,000 queries a second, that filled the four cores that
 | Any replica answers once it has applied what the owner has seen acknowledged | It needs no clock, and would spread reads over followers. But it needs a new argument for tablets that change groups. Not built. |
 | **The leader answers on its lease (G14)** | The rule exists for marked keys. What an owner fills is only served under its own lease, which rests on the same bound on clocks. |
 
-Reads that a server makes for a range that is not its own (C2) still take the quorum. Reads that arrive in one turn share a reader's thread, as those of one round did.
+Reads that a server makes for a range that is not its own (C2) took the quorum at first. They now use the lease too, as they come in a flood when a server dies. Reads that arrive in one turn share a reader's thread, as those of one round did.
 
 ## Measurements
 

@@ -47,8 +47,24 @@ The final rules passed 20,000 new seeds, 6,000 of them negative. `verify control
 One run of `bench tables --fault kill-controllers` on an 8-core virtual machine, at 46,900 queries/s (70%), failed no query but refused 3 writes, and its p99 went from 5.6 to 27 ms. The refusals came
 20 to 30 s into the outage, in a spell in which all queries were slow, so no move was to blame. We suspect a lease that lapsed because storage was late, but did not keep the logs.
 
+## Three gaps
+
+The range still stayed out in three cases. Two had one cause: an offer rested on what storage had told B, and only on what A still remembered.
+
+| Gap | Options | Now |
+|---|---|---|
+| Storage lost its answer to B's install, so B knew neither that its guard was in nor what it had replaced | Have storage repeat its first answer, which changes both stores' formats. Or let the controllers say who came before | A grant names the lease that the map showed, and B offers any token that it was given. A's own question installs it. The record of replaced guards is gone |
+| Storage lost its answer to a write of A's, which was given up at the release | Keep a list of such writes, and send them again at the fallback. Or do not give up | A write is resent for as long as its range could fall back, which is until the map changes. The fallback already waited for open writes |
+| A heard of the commit, and B did not | Tell A only after B has confirmed, which adds a round trip to every move. Or have A pass on what it knows | A turns the offer down for good and sends its map, and B falls back in its place |
+| B dies too, or cannot reach A | A could take the range by force under a spare token | Not built. A cannot tell a dead B from one that serves, and no dead server's ranges take writes without the controllers |
+
+The model has two more planted bugs, and the simulation one. The new rules passed 1,700 seeds, 1,200 of them negative. `FallbackTest` has a story for each closed gap; no run on real processes has been aimed at them.
+
+A lease's question used to share storage's reader threads, and its limit, with the reads that a lapse sends there, so one lapse could feed the next. It is now answered on the loop, from room of its own.
+We found that by reading, and cannot say that it caused the three refusals above.
+
 ## What is left
 
 - Writes to the range wait about 2 s, or 3.5 s if A never heard the request, and it starts cold.
-- The range stays out if the leader dies between telling A and telling B of the commit, if B dies too, or if storage lost an answer during that very move.
+- The range stays out if A or B fails as well, or the link between them. So it does if a third server has heard of the commit and neither of them has, for that server's clients.
 - The leader's wall clock now matters as the servers' do: it must not be set back while that machine is suspended.

@@ -55,8 +55,3 @@ We suspected hand-over and the listing of keys. Timed in CPU time, with 40,000 o
 stayed under 0.5 ms. A read that falls between release and install does wait for storage, but such reads were under one in a thousand.
 Yet moves do cost the tail on 8 cores: one pair of `catalog` runs at 10,000 queries/s had a p99 of 16 ms with them and 3.5 without. They nearly double the
 controllers' CPU, on cores that storage had already filled, and keep the servers' compilers at work. We did not separate those two from the host's noise.
-
-## A mass takeover has no slack on a slow machine
-
-The full `verify mass-takeover` kills the owners of 50,000 ranges while every core spins. It had taken 10 to 15 s. On a slower 8-core virtual machine, the longest outage was 31.2, 28.5 and 33.1 s, so two
-runs of three broke promise 4. a955ac1f did no better there: 30.0 s, and 42 s until every range had an owner. So the machine explains the change, but the bound needs more room than it has. We have not profiled these runs.
