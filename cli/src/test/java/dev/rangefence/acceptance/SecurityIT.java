@@ -33,6 +33,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.Assertions;
@@ -239,6 +240,16 @@ class SecurityIT {
               .check(Key.of("{shop}x"), Condition.ifAbsent())
               .put(Key.of("{shop} é/2"), Bytes.EMPTY);
       assertThat(client.write(peek).join()).isInstanceOf(BatchOutcome.Refused.class);
+
+      // One tag has one owner, so these reads share requests.
+      List<CompletableFuture<?>> allowed = new ArrayList<>();
+      List<CompletableFuture<?>> forbidden = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        allowed.add(client.getAsync(Key.of("{shop} é/" + i)));
+        forbidden.add(client.getAsync(Key.of("{shop}x" + i)));
+      }
+      assertThat(allowed).allMatch(SecurityIT::succeeds);
+      assertThat(forbidden).noneMatch(SecurityIT::succeeds);
     }
   }
 

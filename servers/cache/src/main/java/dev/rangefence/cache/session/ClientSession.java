@@ -78,9 +78,13 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     } else if (isAllowed(request) && Permission.coversKeys(link.peer(), request)) {
       serve(call, request);
     } else {
-      permission.noteDenial(link.peer(), request);
+      noteDenial(request);
       refuse(call, Refusal.FORBIDDEN);
     }
+  }
+
+  void noteDenial(Request request) {
+    permission.noteDenial(link.peer(), request);
   }
 
   @Override

@@ -10,10 +10,10 @@ import java.util.Set;
 final class Permission {
   private final Set<Class<?>> denied = new HashSet<>();
 
+  /** A read is judged key by key, in {@link ReadCall}, since it carries several callers' keys. */
   static boolean coversKeys(Peer peer, Request request) {
     return Peer.coversAll(peer.keys())
         || switch (request) {
-          case Request.Read read -> read.asks().keys().stream().allMatch(peer.keys());
           case Request.ListKeys list -> peer.keys().test(list.page().prefix().asKey());
           case Request.Write write ->
               write.transaction().keysAndPrefixes().stream().allMatch(peer.keys());

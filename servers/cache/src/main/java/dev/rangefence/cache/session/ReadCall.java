@@ -11,6 +11,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
@@ -23,6 +24,7 @@ import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -90,7 +92,25 @@ final class ReadCall {
     timed = nextSample == 0;
     startNanos = shared.clock().nanos();
     toLookUp.set(0, size);
+    if (!Peer.coversAll(link.peer().keys())) {
+      declineForbidden();
+    }
     resume();
+  }
+
+  private void declineForbidden() {
+    AnswerBatch refusals = new AnswerBatch(0);
+    List<Key> keys = asks.keys();
+    for (int index = 0; index < keys.size(); index++) {
+      if (!link.peer().keys().test(keys.get(index))) {
+        toLookUp.clear(index);
+        refusals.declined(index, Refusal.FORBIDDEN);
+      }
+    }
+    if (refusals.size() > 0) {
+      session.noteDenial(request);
+      send(refusals, false, 0, Trace.of(startNanos));
+    }
   }
 
   void resume() {
