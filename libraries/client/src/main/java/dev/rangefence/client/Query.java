@@ -176,7 +176,9 @@ final class Query<T> extends Operation<T> {
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
   private void record(int slot, Copy leased, long nowNanos) {
-    record(slot, leased.version, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);
+    // Nearly always the version is the one in hand, and its value need not be copied again.
+    Payload value = set.version(slot) == leased.version ? set.value(slot) : leased.keep();
+    record(slot, leased.version, value, leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   private void record(
