@@ -42,8 +42,11 @@ final class Connection implements Receiver<CacheMessage> {
 
   private static final int PROBE_TICKS = 2;
 
-  /** A ping cannot pass a read that has no reply, and hundreds of clients may wait in one queue. */
-  private static final int PROBE_TICKS_BEHIND_READ = 4;
+  /**
+   * Behind a read with no reply, the probe leaves only this long before silence. It cannot pass
+   * that read, and hundreds of clients may wait in the same queue.
+   */
+  private static final int TICKS_FOR_PROBE = 3;
 
   private static final int SILENT_TICKS = 7;
   private static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
@@ -214,8 +217,9 @@ final class Connection implements Receiver<CacheMessage> {
     beBusy();
   }
 
+  /** The reply to a read that is on its way will do as well. */
   private void keepLeases() {
-    if (listener.mayPingForLeases()) {
+    if (window.isAnswered() && listener.mayPingForLeases()) {
       ping();
     }
   }
@@ -399,13 +403,13 @@ final class Connection implements Receiver<CacheMessage> {
         waitingReads.size(), backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
-    if (quietTicks >= (window.isAnswered() ? PROBE_TICKS : PROBE_TICKS_BEHIND_READ)) {
-      ping();
-    }
     // A distant server gets two round trips more, and a slow one four times its usual wait.
     long slowness = Math.min(MAX_SLOWNESS_NANOS, 4 * window.usualWaitNanos());
     long silentTicks =
         SILENT_TICKS + Math.max(2 * window.fastestReplyNanos(), slowness) / Ticker.TICK_NANOS;
+    if (quietTicks >= (window.isAnswered() ? PROBE_TICKS : silentTicks - TICKS_FOR_PROBE)) {
+      ping();
+    }
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
     } else if (quietTicks >= silentTicks && problem == null && !mayBeTransferring()) {

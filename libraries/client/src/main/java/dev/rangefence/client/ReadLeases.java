@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * One connection's {@link LeaseTerm}, which it keeps alive for as long as that pays. It looks only
- * when half the term is spent, and not at all while no copy is leased or read.
+ * when the term is nearly spent, and not at all while no copy is leased or read.
  */
 final class ReadLeases {
   /**
@@ -18,11 +18,14 @@ final class ReadLeases {
   /** Leases that were much used are kept through a lull of up to five seconds. */
   private static final long LONGEST_LULL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** A ping leaves this long and two round trips before the end, or else at half the term. */
+  private static final long MARGIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Loop loop;
   private final Runnable ping;
   private final Runnable look = this::look;
   private final LeaseTerm term;
-  private long lengthNanos;
+  private long marginNanos;
   private long paidUntilNanos;
   private boolean looking;
 
@@ -46,13 +49,13 @@ final class ReadLeases {
       term.extend(
           call.sentNanos + leaseNanos, call.sentMillis + TimeUnit.NANOSECONDS.toMillis(leaseNanos));
     }
-    lengthNanos = leaseNanos;
+    marginNanos = Math.min(leaseNanos / 2, MARGIN_NANOS + 2 * (call.repliedNanos - call.sentNanos));
   }
 
   /** To be called after each reply, once its grants have been taken. */
   void watch(long nowNanos) {
     if (!looking && isPaidFor(nowNanos)) {
-      lookAtHalfTerm(nowNanos);
+      lookInTime(nowNanos);
     }
   }
 
@@ -62,13 +65,13 @@ final class ReadLeases {
     return paidNanos > 0;
   }
 
-  private void lookAtHalfTerm(long nowNanos) {
+  private void lookInTime(long nowNanos) {
     looking = true;
-    loop.schedule(Ticker.alignedNanos(nowNanos, nanosToHalfTerm(nowNanos)), look);
+    loop.schedule(Ticker.alignedNanos(nowNanos, nanosToPing(nowNanos)), look);
   }
 
-  private long nanosToHalfTerm(long nowNanos) {
-    return term.remainingNanos(nowNanos) - lengthNanos / 2;
+  private long nanosToPing(long nowNanos) {
+    return term.remainingNanos(nowNanos) - marginNanos;
   }
 
   /** Sets no timer after sending a ping, since its reply calls {@link #watch}. */
@@ -78,8 +81,8 @@ final class ReadLeases {
     if (!isPaidFor(nowNanos) || !term.covers(nowNanos, loop.clock().wallMillis())) {
       return;
     }
-    if (nanosToHalfTerm(nowNanos) > 0) {
-      lookAtHalfTerm(nowNanos);
+    if (nanosToPing(nowNanos) > 0) {
+      lookInTime(nowNanos);
     } else {
       ping.run();
     }

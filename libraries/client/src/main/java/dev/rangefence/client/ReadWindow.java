@@ -69,10 +69,19 @@ final class ReadWindow {
 
   boolean admits(boolean full, long nowNanos) {
     Read oldest = unanswered.peek();
-    if (oldest == null || unanswered.size() < MIN_UNANSWERED) {
+    if (oldest == null || (unanswered.size() < MIN_UNANSWERED && (full || !isCrowded()))) {
       return true;
     }
-    return full ? unanswered.size() < maxUnanswered : !isLate(oldest, nowNanos);
+    return full ? unanswered.size() < maxUnanswered : !isCrowded() && !isLate(oldest, nowNanos);
+  }
+
+  /**
+   * Whether reads usually stand in a long queue. With small requests, that is one of many clients,
+   * and each that keeps a second request in it doubles it. Past 450 ms, read leases would run out
+   * on their way (R1), and the server would never be relieved.
+   */
+  private boolean isCrowded() {
+    return usualWaitNanos > QUEUE_NANOS + 2 * fastestReplyNanos;
   }
 
   void sent(long call, long nowNanos) {

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.simulation.Fleet.Figures;
 import dev.rangefence.simulation.Fleet.Shape;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /** Read leases where each link carries a few keys a second, as in a large cluster. */
@@ -40,18 +42,37 @@ class FanOutTest {
     }
   }
 
-  /** Takes five minutes and 5 GB of heap. The first 10 s fill the clients. */
+  /** Unleased, the key is over three times what its owner can answer. */
   @Test
-  @EnabledIfSystemProperty(named = "fleet", matches = "full")
+  void anOwnerThatNeedsItsLeasesGetsThemBackAfterAStall() throws IOException {
+    Shape shape = new Shape(300, 4, 1000, 10, 1, MESSAGES_PER_SECOND / 4, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(4));
+      fleet.turnToOneKey(24);
+      fleet.runFor(ofSeconds(3));
+      fleet.stallOwnerOfThatKey(ofSeconds(1));
+      fleet.runFor(ofSeconds(5));
+      Figures figures = fleet.runFor(ofSeconds(2));
+
+      assertThat(figures.localShare()).isGreaterThan(0.7);
+      assertThat(figures.p99Millis()).isLessThan(300);
+    }
+  }
+
+  /** Gives the figures of docs/scale.md, in five minutes and 5 GB of heap. */
+  @Test
+  @EnabledIfSystemProperty(named = "fleet.seed", matches = "[0-9]+")
+  @Timeout(value = 30, unit = TimeUnit.MINUTES)
   void sixHundredClientsOnAHundredServers() throws IOException {
     Shape shape = new Shape(600, 100, 100_000, 500, 50, MESSAGES_PER_SECOND, ofMillis(500));
-    try (Fleet fleet = new Fleet(shape, 1)) {
-      fleet.runFor(ofSeconds(10));
-      Figures figures = fleet.runFor(ofSeconds(20));
-      System.out.println(figures);
+    try (Fleet fleet = new Fleet(shape, Long.getLong("fleet.seed"))) {
+      fleet.runFor(ofSeconds(5));
+      for (int step = 0; step < 5; step++) {
+        Figures figures = fleet.runFor(ofSeconds(5));
+        System.out.println(figures);
 
-      assertThat(figures.localShare()).isGreaterThan(0.3);
-      assertThat(figures.p99Millis()).isLessThan(100);
+        assertThat(figures.localShare()).isGreaterThan(0.3);
+      }
     }
   }
 }

@@ -36,6 +36,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
  */
 final class Fleet implements AutoCloseable {
   private static final Bytes VALUE = Bytes.utf8("v".repeat(1000));
+  private static final Key SOUGHT = Key.of("sought");
   private static final int KEYS_PER_QUERY = 8;
 
   /**
@@ -60,9 +61,8 @@ final class Fleet implements AutoCloseable {
       double p99Millis,
       double writeP99Millis) {}
 
-  final SimWorld world;
-  final SimCluster cluster;
-
+  private final SimWorld world;
+  private final SimCluster cluster;
   private final Shape shape;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final RandomGenerator random;
@@ -147,12 +147,24 @@ final class Fleet implements AutoCloseable {
 
   /** From now on each client also reads, so often, a key that none has read before. */
   void turnToOneKey(int readsPerSecond) {
-    Key key = Key.of("sought");
-    world.await(any(clients).putAsync(key, VALUE));
+    world.await(any(clients).putAsync(SOUGHT, VALUE));
     world.runFor(ofSeconds(1));
     atRandom(
         (double) shape.clients() * readsPerSecond,
-        () -> time(any(clients).getAsync(key), queryMillis));
+        () -> time(any(clients).getAsync(SOUGHT), queryMillis));
+  }
+
+  void stallOwnerOfThatKey(Duration time) {
+    SimProcess owner =
+        cluster.caches.stream()
+            .map(cluster::cache)
+            .filter(cache -> cache.owns(SOUGHT))
+            .findAny()
+            .orElseThrow()
+            .process();
+    owner.pause();
+    world.runFor(time);
+    owner.resume();
   }
 
   private Key key(long number) {
