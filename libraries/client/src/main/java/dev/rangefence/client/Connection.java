@@ -78,8 +78,8 @@ final class Connection implements Receiver<CacheMessage> {
 
   private State state = State.CONNECTING;
   private @Nullable Failure problem;
-  private Reads.@Nullable ReadCall gatheringAsOwner;
-  private Reads.@Nullable ReadCall gatheringAsBackup;
+  private @Nullable KeysCall gatheringAsOwner;
+  private @Nullable KeysCall gatheringAsBackup;
   private long lastCall;
   private int quietTicks;
   private long slowNanos;
@@ -156,11 +156,11 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   /** The read that keys for this server may still join, as their owner or as their backup. */
-  Reads.@Nullable ReadCall gathering(boolean backup) {
+  @Nullable KeysCall gathering(boolean backup) {
     return backup ? gatheringAsBackup : gatheringAsOwner;
   }
 
-  void gather(boolean backup, Reads.@Nullable ReadCall read) {
+  void gather(boolean backup, @Nullable KeysCall read) {
     if (backup) {
       gatheringAsBackup = read;
     } else {

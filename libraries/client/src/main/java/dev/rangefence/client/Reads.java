@@ -1,16 +1,11 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.core.internal.Touch;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.AnswerBatch;
-import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
-import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,11 +29,6 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   /** Bounds what this client adds to storage's load when it takes a slow owner for a dead one. */
   private static final int MAX_KEYS_AT_BACKUPS = 2048;
-
-  private static final int LAST_INDEXES = 256;
-
-  /** Bounds the queries that one reply ends. */
-  private static final int MAX_SHARERS = 1024;
 
   private static final Failure BACKUPS_FULL =
       new Failure(Reason.OVERLOADED, "its owner is out, and too many reads wait for backups");
@@ -77,20 +66,14 @@ final class Reads {
   private final CopyTable copies;
   private final Counters counters;
   private final SecondReads secondReads;
-  private final Map<Connection, ReadCall> toHelpers = new HashMap<>();
+  private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
-  private final Copy copy = new Copy();
-
-  /** By hash, a copy's index in the request that last offered it. Only a guess. */
-  private final byte[] lastIndexes = new byte[LAST_INDEXES];
+  private final KeysCall.Scratch scratch = new KeysCall.Scratch();
 
   private final Queue<Runnable> untold = new ArrayDeque<>();
-  private List<ReadCall> unsent = new ArrayList<>();
+  private List<KeysCall> unsent = new ArrayList<>();
   private boolean flushDue;
-
-  /** The size of the largest recent request, so that a new one seldom has to grow. */
-  private int expectedKeys = 1;
 
   private int keysAtBackups;
   private long lastNumber;
@@ -128,6 +111,14 @@ final class Reads {
 
   Counters counters() {
     return counters;
+  }
+
+  SecondReads secondReads() {
+    return secondReads;
+  }
+
+  KeysCall.Scratch scratch() {
+    return scratch;
   }
 
   /** Counts the clusters that this client has left for a successor. Any thread may ask. */
@@ -206,7 +197,7 @@ final class Reads {
   }
 
   /** The owner stays responsible, so a second read that fails is simply forgotten. */
-  private void askSecond(Connection owner, Query<?> query, int slot) {
+  void askSecond(Connection owner, Query<?> query, int slot) {
     if (query.ticket != null || retryWindow.isRefusing()) {
       return; // It would only add to the overload.
     }
@@ -216,10 +207,10 @@ final class Reads {
     if (helper == null) {
       return;
     }
-    ReadCall call = toHelpers.get(helper);
+    KeysCall call = toHelpers.get(helper);
     if (call == null || call.full()) {
-      call = sendSoon(new ReadCall(helper, true, router.epoch()));
-      call.responsible = false;
+      call = sendSoon(new KeysCall(this, helper, true, router.epoch()));
+      call.markSecond();
       toHelpers.put(helper, call);
     }
     call.add(query, slot, key, 0);
@@ -256,6 +247,23 @@ final class Reads {
     }
   }
 
+  /** These keys no longer count against the bound on what backups are asked. */
+  void leftBackup(int keys) {
+    keysAtBackups -= keys;
+  }
+
+  /** Puts a key whose value was declined as large in line for its turn on the link. */
+  void awaitLarge(Connection server, Want want, int length) {
+    largeValues.add(server, want, length);
+    askForLarge(server);
+  }
+
+  /** A large value is no longer on its way, so the next may be asked for. */
+  void largeEnded(Connection server, int length) {
+    largeValues.ended(server, length);
+    loop.execute(() -> askForLarge(server)); // The connection may be going over its calls.
+  }
+
   /** Asks for as many of the large values that wait for this server as may be on their way. */
   private void askForLarge(Connection server) {
     for (var next = largeValues.next(server); next != null; next = largeValues.next(server)) {
@@ -263,8 +271,8 @@ final class Reads {
       Key key = want.needed() ? want.query.set().key(want.slot) : null;
       if (key != null && server.equals(router.owner(key))) {
         largeValues.started(server, next.length());
-        ReadCall call = sendSoon(new ReadCall(server, false, router.epoch()));
-        call.largeLength = next.length();
+        KeysCall call = sendSoon(new KeysCall(this, server, false, router.epoch()));
+        call.markLarge(next.length());
         call.add(want.query, want.slot, key, want.refusals);
       } else if (key != null) {
         route(want.query, want.slot, want.refusals, false);
@@ -280,18 +288,18 @@ final class Reads {
     }
   }
 
-  private ReadCall call(Connection connection, boolean backup) {
-    ReadCall call = connection.gathering(backup);
+  private KeysCall call(Connection connection, boolean backup) {
+    KeysCall call = connection.gathering(backup);
     // Keys join across a change of the map, or many moves would fill the window with tiny requests.
     if (call == null || call.full()) {
-      call = new ReadCall(connection, backup, router.epoch());
+      call = new KeysCall(this, connection, backup, router.epoch());
       connection.gather(backup, call);
       sendSoon(call);
     }
     return call;
   }
 
-  private ReadCall sendSoon(ReadCall call) {
+  private KeysCall sendSoon(KeysCall call) {
     if (!flushDue) {
       flushDue = true;
       loop.execute(flush);
@@ -323,296 +331,11 @@ final class Reads {
     while (!untold.isEmpty()) {
       untold.remove().run();
     }
-    List<ReadCall> due = unsent;
+    List<KeysCall> due = unsent;
     unsent = new ArrayList<>();
     toHelpers.clear();
-    for (ReadCall call : due) {
-      call.connection.startRead(call);
-    }
-  }
-
-  /** One request, for keys of any number of queries. */
-  final class ReadCall extends Call {
-    private final Connection connection;
-    private final boolean backup;
-    private final long mapEpoch;
-    private final List<Want> wants;
-    private final AskBatch asks;
-    private Source source = Source.UNSENT;
-    private int answered;
-    private int sharers;
-    private @Nullable Query<?> lastQuery;
-
-    /** If it asks for one large value in its turn, how long that was said to be. */
-    private int largeLength;
-
-    /** False once other attempts have taken over. It may still answer, but retries nothing. */
-    private boolean responsible = true;
-
-    ReadCall(Connection connection, boolean backup, long mapEpoch) {
-      this.connection = connection;
-      this.backup = backup;
-      this.mapEpoch = mapEpoch;
-      this.wants = new ArrayList<>(expectedKeys);
-      this.asks = new AskBatch(expectedKeys);
-    }
-
-    void add(Query<?> query, int slot, Key key, int refusals) {
-      if (!query.equals(lastQuery)) {
-        lastQuery = query;
-        queries++;
-        joinedNanos = query.startNanos();
-      }
-      int bucket = key.hashCode() & (LAST_INDEXES - 1);
-      int same = lastIndexes[bucket];
-      if (mayShare(same, key) && !query.hasPlace()) {
-        wants.set(same, wants.get(same).sharedWith(query, slot, refusals));
-        sharers++;
-        return;
-      }
-      // A query that confirms its own answer needs no copy, and that is no further read of one.
-      long toConfirm = query.set().version(slot);
-      int place = toConfirm == 0 ? copies.find(key) : CopySlots.NONE;
-      boolean offers = copies.toRevalidate(key, place, connection.number(), copy);
-      Payload held = offers ? copy.offer() : null;
-      if (held != null) {
-        lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
-      }
-      wants.add(
-          new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null));
-      asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
-      if (query.hasPlace()) {
-        asks.markRetried();
-      }
-    }
-
-    /**
-     * Whether the key is at {@code index} with a copy, so that any answer yields its value. The
-     * longer requests wait, the more they share, so a hot key costs less as the load rises.
-     */
-    private boolean mayShare(int index, Key key) {
-      return !backup
-          && index < wants.size()
-          && wants.get(index).keyHash == key.hashCode()
-          && sharers < MAX_SHARERS
-          && wants.get(index).held != null
-          && asks.key(index).equals(key);
-    }
-
-    private void forEachWant(Consumer<Want> action) {
-      for (Want last : wants) {
-        for (Want want = last; want != null; want = want.sharer) {
-          action.accept(want);
-        }
-      }
-    }
-
-    @Override
-    boolean full() {
-      return largeLength > 0 || wants.size() >= connection.window().keysPerRequest();
-    }
-
-    @Override
-    boolean isLarge() {
-      return wants.stream().anyMatch(want -> want.query.awaitsLarge);
-    }
-
-    private void stopGrowing() {
-      if (equals(connection.gathering(backup))) {
-        connection.gather(backup, null);
-      }
-    }
-
-    @Override
-    Request send() {
-      stopGrowing();
-      expectedKeys = Math.max(wants.size(), expectedKeys - expectedKeys / 4);
-      secondReads.askedOwner(backup ? 0 : wants.size());
-      copies.leaseAccount().countRequest(wants.size());
-      source = new Source(connection.number(), router.opened());
-      // A backup that stands in would have to read a declined value from storage again.
-      boolean smallOnly = backup ? !responsible : largeLength == 0;
-      return new Request.Read(mapEpoch, backup, smallOnly, !backup && copies.takesLeases(), asks);
-    }
-
-    @Override
-    boolean onReply(Reply reply) {
-      if (reply instanceof Reply.Answers part) {
-        takeAll(part.answers(), part.simultaneous() ? nextNumber() : Spans.ALONE);
-        answered += part.answers().size();
-      } else {
-        Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
-        forEachWant(want -> onDeclined(want, why, ""));
-        answered = wants.size();
-      }
-      boolean last = answered >= wants.size();
-      if (last) {
-        resign();
-      }
-      return last;
-    }
-
-    private void takeAll(AnswerBatch answers, long group) {
-      prepareToTake(answers);
-      int row = 0;
-      try {
-        for (; row < answers.size(); row++) {
-          take(answers, row, group);
-        }
-      } finally {
-        // Queries that this frame completed have used their values in place. Others copy them.
-        for (int taken = 0; taken < row; taken++) {
-          for (Want want = wants.get(answers.index(taken)); want != null; want = want.sharer) {
-            want.query.outliveFrame(want.slot);
-          }
-        }
-      }
-    }
-
-    /** The queries have left the processor's cache while they waited. See {@link Touch}. */
-    private void prepareToTake(AnswerBatch answers) {
-      long touched = 0;
-      for (int row = 0; row < answers.size(); row++) {
-        Want want = wants.get(answers.index(row));
-        touched += copies.touchCount(want.keyHash) + want.query.round();
-      }
-      for (int row = 0; row < answers.size(); row++) {
-        Want want = wants.get(answers.index(row));
-        touched += want.query.touch(want.slot);
-      }
-      Touch.keep(touched);
-    }
-
-    private void take(AnswerBatch answers, int row, long group) {
-      int index = answers.index(row);
-      Want want = wants.get(index);
-      Payload value = answers.value(row);
-      if (largeLength == 0) {
-        connection.window().answered(value.length());
-      }
-      counters.valueBytesReceived.add(value.length());
-      Copy.endOffer(want.held);
-      if (answers.kind(row) == AnswerBatch.Kind.DECLINED) {
-        for (Want each = want; each != null; each = each.sharer) {
-          if (answers.largeLength(row) > 0) {
-            awaitTurn(each, answers.largeLength(row));
-          } else {
-            onDeclined(each, answers.refusal(row), answers.cause(row));
-          }
-        }
-        return;
-      }
-      boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
-      long version = unchanged ? asks.heldVersion(index) : answers.version(row);
-      Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
-      // Null if this confirms the query's own answer, which then needs no value.
-      Payload whole = !unchanged ? value : want.held;
-      boolean kept =
-          whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
-      long fromNanos = repliedNanos - answers.ageNanos(row);
-      if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
-        fromNanos = copy.sinceNanos;
-      }
-      Payload shared = kept ? copy.shared() : null;
-      Payload best = shared != null ? shared : whole != null ? whole : value;
-      for (Want each = want; each != null; each = each.sharer) {
-        if (each.needed()) {
-          count(each, unchanged);
-          if (backup && !responsible) {
-            secondReads.onWin();
-          }
-          if (group == Spans.ALONE) {
-            retryWindow.missed(each.query); // Hits come in frames that are of one instant.
-          }
-          each.query.answer(each.slot, version, best, fromNanos, this, group);
-        }
-      }
-    }
-
-    private boolean learn(Want want, Key key, long version, Payload value, boolean leased) {
-      boolean copied = want.copied || (want.round > 1 && copies.find(key) != CopySlots.NONE);
-      float earlierReads = copied ? 0 : copies.countMiss(want.keyHash);
-      if (leased && !copied) {
-        earlierReads = Math.max(earlierReads, copies.readsToGetIn()); // R5
-      }
-      if (!copied && !copies.mayAdmit(value.length(), earlierReads)) {
-        return false;
-      }
-      // R3: the only place where a copy gains a lease, in the order of the link's recalls.
-      LeaseTerm granted = leased ? connection.leaseTerm() : null;
-      boolean lent = want.needed() && !want.query.set().holdsValues();
-      return copies.learn(
-          key, version, value, lent, earlierReads, repliedNanos, source, granted, copy);
-    }
-
-    private void count(Want want, boolean revalidated) {
-      if (!want.query.set().isAnswered(want.slot)) {
-        (revalidated ? counters.revalidated : counters.sentWhole).add(1);
-        counters.throughBackup.add(backup ? 1 : 0);
-      }
-    }
-
-    /** An owner that was taken for silent has the value at hand, where its backup may take long. */
-    private void awaitTurn(Want want, int length) {
-      if ((responsible || !backup) && want.needed()) {
-        want.query.announce(want.slot, length);
-        largeValues.add(connection, want, length);
-        askForLarge(connection);
-      }
-    }
-
-    private void onDeclined(Want want, Refusal why, String cause) {
-      if (responsible && want.needed()) {
-        declined(want, connection, backup, mapEpoch, why, cause);
-      }
-    }
-
-    @Override
-    void onSlow() {
-      forEachWant(want -> {
-        if (!backup && largeLength == 0 && want.needed()) {
-          askSecond(connection, want.query, want.slot);
-        }
-      });
-    }
-
-    @Override
-    void onSilence(Failure why) {
-      onLost(why);
-    }
-
-    @Override
-    void onLost(Failure why) {
-      if (responsible) {
-        resign();
-        forEachWant(want -> lost(want, why));
-      }
-    }
-
-    @Override
-    boolean abandoned() {
-      for (Want last : wants) {
-        for (Want want = last; want != null; want = want.sharer) {
-          if (want.needed()) {
-            return false;
-          }
-        }
-      }
-      resign();
-      return true;
-    }
-
-    private void resign() {
-      stopGrowing();
-      if (responsible && backup) {
-        keysAtBackups -= wants.size();
-      }
-      boolean heldAPlace = responsible && largeLength > 0;
-      responsible = false;
-      if (heldAPlace) {
-        largeValues.ended(connection, largeLength);
-        loop.execute(() -> askForLarge(connection)); // The connection may be going over its calls.
-      }
+    for (KeysCall call : due) {
+      call.start();
     }
   }
 }
