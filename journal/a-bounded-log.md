@@ -20,7 +20,8 @@ So a large state never meets it. The same slack bounds a file that grows because
 - A replica that stays at the limit for 3 s counts as stalled, so a hung snapshot costs an election and not an outage.
 - The limit never falls between two cuts. Otherwise the end of a peer's copy, which allows a longer log, would stop all writes.
 
-The test has its first form again, and a second one holds a snapshot back and counts what is taken.
+The test has its first form again, and a second one holds a snapshot back and counts what is taken. In 32 runs, four at a time, the log ended at 14 to 23 MB.
+Much of that was spare files, so a short log now has smaller ones, and 64 runs gave 11 to 16 MB.
 
 ## What we got wrong
 

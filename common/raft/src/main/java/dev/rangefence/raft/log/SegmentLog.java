@@ -34,7 +34,7 @@ public final class SegmentLog implements Closeable {
   /** Files start this much shorter and grow with the log, so a quiet group takes little room. */
   private static final int STARTER_SHARE = 16;
 
-  private static final int NEEDED_BYTES_PER_SEGMENT_BYTE = 2;
+  private static final int NEEDED_BYTES_PER_SEGMENT_BYTE = 3;
 
   /** How many full files from before the snapshot are read on opening, for peers that lag. */
   private static final int SEGMENTS_BEFORE_SNAPSHOT = 8;
