@@ -90,7 +90,7 @@ final class ReadSpacing {
     sentNanos = read.sentNanos;
   }
 
-  private double queriesIn(double nanos) {
+  private double queriesIn(long nanos) {
     return nanos * queries / intervalNanos;
   }
 

@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Key;
@@ -68,7 +69,7 @@ class ReadSpacingTest {
       atNanos += (long) (world.random().nextExponential() * meanGapNanos);
       world.after(atNanos, () -> read(() -> {}));
     }
-    world.runUntil(() -> waitsNanos.size() == queries, ofMillis(2000));
+    world.runUntil(() -> waitsNanos.size() == queries, ofSeconds(2));
     return cluster.heard(Request.Read.class).count();
   }
 
