@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
 
   /** The controller says "not yet" after a second, so a longer silence means that it is stuck. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
@@ -199,7 +200,7 @@ public final class AdminClient implements AutoCloseable {
     private final long deadlineNanos = loop.clock().nanos() + timeout.toNanos();
     private final Set<Address> rejecting = new HashSet<>();
     private boolean mayHaveEffect;
-    private final Backoff backoff = new Backoff(Duration.ofMillis(1), Duration.ofMillis(100));
+    private final Backoff backoff = new Backoff(Duration.ofMillis(1), LONGEST_PAUSE);
 
     Request(AdminMessage message, Class<R> replyType) {
       this.message = message;
@@ -269,7 +270,10 @@ public final class AdminClient implements AutoCloseable {
     private void retry(String reason) {
       long pauseNanos = backoff.nextNanos();
       if (nanosLeft() > 2 * pauseNanos) {
-        loop.schedule(pauseNanos, this::send);
+        // Requests that wait out an outage try again together, and so share one connection.
+        boolean longest = pauseNanos == LONGEST_PAUSE.toNanos();
+        long pastNanos = longest ? Math.floorMod(loop.clock().nanos(), pauseNanos) : 0;
+        loop.schedule(pauseNanos - pastNanos, this::send);
       } else {
         fail(Kind.UNREACHABLE, "gave up after " + timeout.toMillis() + " ms: " + reason);
       }
