@@ -63,6 +63,10 @@ The model has two more planted bugs, and the simulation one. The new rules passe
 A lease's question used to share storage's reader threads, and its limit, with the reads that a lapse sends there, so one lapse could feed the next. It is now answered on the loop, from room of its own.
 We found that by reading, and cannot say that it caused the three refusals above.
 
+Four runs of `bench tables --fault kill-controllers` then failed no read and no write. The p99 went from 10 to 11 ms at 30,000 queries/s. At 46,700 it went from 4.0 to 21, from 15 to 71, and from 23 to 17.
+The worst of these had one stall of 1.5 s, in which a lease lapsed for 100 ms. Queries were slow before the lapse, and we did not find why. Before the last run, the benchmark's moves had dialled the dead
+controllers for each of up to 256 requests, which took a fifth of a core beside storage. They now try again together. The p99 differs fivefold between runs with no fault, so the aim of twice is neither shown nor refuted.
+
 ## What is left
 
 - Writes to the range wait about 2 s, or 3.5 s if A never heard the request, and it starts cold.
