@@ -4,7 +4,7 @@
 
 On `permissions` a flooded server took 2.3 to 2.6 µs a query. At 200,000 queries/s the same server took 8.5, of which over half was the kernel, and its core was 85% busy.
 A request leaves at the end of each turn of the client's loop, so messages expand to fill whatever time the client has. The bare prototype and Valkey do the same:
-at 250,000/s all three cost 14 to 15 µs a query. The published rate is taken below the flood, so it pays for those messages.
+at 250,000/s all three cost 14 to 15 µs a query, client included. The published rate is taken below the flood, so it pays for those messages.
 
 Figures are from an 8-core virtual machine on a very busy host, with 500,000 records. Variants were switched in one running cluster, in random order, and a figure is the median of eight steps of 1.5 or 2 s.
 Only figures within one table compare.
@@ -34,7 +34,12 @@ On a link whose round trip is over a quarter of the spacing we could not tell su
 | 300,000 | 81,900; 90,300 | 5.6; 4.5 | 0.40; 0.50 | 4.0; 3.7 |
 | 370,000 | 103,000; 119,000 | 4.3; 3.0 | 0.49; 0.75 | 6.5; 5.1 |
 
-The price is the median. Single steps' p99s ranged from 1.1 to 109 ms, so the gain there is not proven. A link needs 5,000 queries a second, which `catalog`'s never have, nor those of a cluster with many servers.
+The price is the median. Single steps' p99s ranged from 1.1 to 109 ms, so the gain there is not proven. A link needs 5,000 queries a second, which `catalog`'s do not have here, nor would those of a cluster with many servers.
+
+The table is of a build with a stricter test for waiting callers than the one that ships. [The shipped one](what-explains-the-misses.md#permissions) has 1.17 times Valkey's rate at the highest sustained load, where 005290df has 1.01. Other changes share in that gain.
+
+We looked for a cost elsewhere, with the spacing off and on. `catalog` had 10,300 and 10,500 per core flooded, and 5,990 and 6,220 at 16,000/s.
+`permissions` through 256 blocking threads had 36,100 and 35,000 flooded. All of those ranges overlap.
 
 ## Wrong guesses
 
