@@ -433,3 +433,20 @@ inherit() {
     start_postgres
   fi
 }
+
+# Kills the new release's nodes as soon as one has converted a file, and so others have not.
+interrupt_upgrade() {
+  local stamp=$work/before-upgrade
+  say "the upgrade is killed in the middle of its first start"
+  touch "$stamp"
+  "$launcher" cluster up --faults --port "$port" "$@" "${target[@]}" >>"$record/commands.log" 2>&1 &
+  local up=$!
+  until [[ -n $(find "$work/cluster" -name ledger -newer "$stamp" -print -quit 2>/dev/null) ]]; do
+    kill -0 "$up" || fail "no ledger was converted; see $record/commands.log"
+    sleep 0.02
+  done
+  kill -KILL "$up"
+  find "$work"/cluster/*-[0-9]/pid -newer "$stamp" -exec cat {} + | xargs kill -KILL
+  wait "$up" 2>/dev/null || true
+  must cluster down
+}
