@@ -88,3 +88,29 @@ At such a load the application's threads sleep between queries, and that alone m
 `snapshot` sent every step over the network. It now first runs on local hits that are older than the run, which is rule S3 and nothing new. The first step that needs more
 spoils that run, and the client starts over. Mixing local and remote steps would need S4 a second time, in linked mode. Listings still go through the client, by loopback:
 a server's thread owns them, so a local one would save the socket but not the change of thread.
+
+## Why writes cost so much
+
+Near 4afc8f6d, with 20,000 objects, flooded for 8 s, one run each on an 8-core virtual machine with a busy host:
+
+| Keys written a second | Queries/s | Per core | Storage's cores, of 4 | Reads that were local |
+|---|---|---|---|---|
+| None | 546,000 | 137,000 | 0.4 | 100% |
+| 65 | 422,000 | 106,000 | 0.5 | 99.9% |
+| 320 | 484,000 | 121,000 | 1.2 | 99.9% |
+| 6,840, the workload's share | 125,000 | 35,300 | 3.5 | 95.8% |
+| memcached, with that share | 87,300 | 25,500 | | |
+
+A few hundred writes a second leave four to five times memcached's rate. At the workload's share it is 1.4 times, and **the aim is still not met**. Five times would mean 28,000 durable writes a second on this machine, and storage fills its cores at 7,000.
+
+A profile at 50,000 queries a second, which is near what storage then carried, showed where the application's cores go:
+
+| | Share of the CPU |
+|---|---|
+| Sleeping, waking another thread, and sending | 36% |
+| Checking the values, which is the benchmark's | 10% |
+| Looking up hits | 9% |
+| Asking for keys that are being written, and taking their answers, with the wake-ups | 10% |
+| Accepting and committing writes | 3% |
+
+So a write's own work is small. Writes hold the rate down to where threads sleep between queries, and busy storage keeps the hottest tags marked for longer. Writing to the own server without a socket could save only a few percent, and was not built.

@@ -53,12 +53,5 @@ It gave no verdict on lost writes, because its final read of storage failed. The
 
 ## Why the p99 is bad
 
-This is not settled. No machine was above 65% of its CPU at the moderate load, and half of the slow queries had waited on the way to a server, for 60 ms on average.
-
-Our guess is a loop at the owners of the hottest keys. Unleased, the first key alone is 15,000 lone messages a second, which is near what one tunnel carries. Once that link is slow, renewals come late, and holders
-are penalised for slow acknowledgements, so the key stays unleased. Plain Valkey's collapse at the same load fits a limit at the hottest machine. Two rules may start the loop when the load falls:
-
-- A link's leases are kept only while they are used about four times a second. At 50 queries a second over 100 servers, most links fall short.
-- `LeaseAccount` credits a local read with a sixteenth of a message unless its whole query stays local. With 100 servers every local read saves a whole one. The rehearsal had no such account.
-
-We did not record each server's message rate, which would have told. The next run should, with both rules switched in turn.
+No machine was above 65% of its CPU at the moderate load, and half of the slow queries had waited on the way to a server, for 60 ms on average. We did not record each server's message rate.
+A simulation of this shape later showed both the falling share and the tail: [leases-on-quiet-links.md](leases-on-quiet-links.md).
