@@ -51,4 +51,6 @@ That left reads which ended as `TIMEOUT`. A server that was copying 16 MiB was t
 A link that awaits a large value now has 2 s, and an owner's late word that a value is large is followed up.
 
 Large values now leave three at a time, and others are refused and ask again. Beside stalled readers, a healthy reader's slowest read took 0.1 to 1.0 s.
-Two scenarios that start together on eight cores still fail, before and after: the cold clusters cannot serve even the ordinary load, and keys are out for 50 to 84 s.
+Since then `surplus --short` has passed six runs of six on eight cores, and four of four on six.
+Two that start together on eight cores still fail, before and after: the cold clusters cannot serve even the ordinary load, and keys are out for 50 to 84 s.
+Beside `overload`, which began 12 s later, it failed two checks of its bulk load, and `overload` did not reach its peak in 90 s.

@@ -50,11 +50,12 @@ Printing each second showed that the slow refusals went on long after the onset.
 - A client with a large share has a line that grows slowly, and took ten seconds to give it up. While a server sheds, half the growth is enough.
 - Refusing the line 4,096 reads at a time kept the loop from its answers, and cost half of the capacity for two seconds. With 256 the line was not gone after five. We kept 1,024.
 
-| `verify surplus --episode misses`, one run in each cell | Answered, of capacity | Refused after, p50 | p99 |
+| `verify surplus --episode misses`, one run for each figure | Answered, of capacity | Refused after, p50 | p99 |
 |---|---|---|---|
 | Before | 30% | 1.1 s | 5.9 s |
 | Equal shares | 114% | 22 ms | 2.4 s |
 | And the other two (kept) | 98%; 115%; 109% | 22 to 23 ms | 54 ms; 35 ms; 2.5 s |
+| The same, at 4afc8f6d | 92%; 97%; 86% | 24 ms | 59 ms; 52 ms; 56 ms |
 
 Capacity is the better of two floods of 256 open reads, which understates it. The measured time begins 7.5 s into the overload.
 We take the run with 2.5 s for a client that still gave up its line late, and have not confirmed that. For its first four to six seconds an overload is not told from a burst, so reads wait that long.
