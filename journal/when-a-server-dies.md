@@ -56,20 +56,22 @@ stayed under 0.5 ms. A read that falls between release and install does wait for
 Yet moves do cost the tail on 8 cores: one pair of `catalog` runs at 10,000 queries/s had a p99 of 16 ms with them and 3.5 without. They nearly double the
 controllers' CPU, on cores that storage had already filled, and keep the servers' compilers at work. We did not separate those two from the host's noise.
 
-## One of eight, on a machine with no core to spare
+## One of eight, traced again
 
 One run had taken the other ranges' p99 from 40 to 1,704 ms, and we suspected a regression. We did not see that again, and found no single cause.
 These runs are `bench catalog --objects 20000 --server-cores 8 --no-pin --fault kill-cache --rate 7500` on an 8-core virtual machine, which is about 70% of its highest load.
 
 | Each figure is one run | Other ranges' p99 before and through, ms |
 |---|---|
-| Before any change, with 50,000 objects | 23, 160 |
-| Backups read by storage's lease (G14), and dial a dead owner once a second (**kept**) | 11, 109; 12, 158; 9.7, 76 |
+| Before any change; the same with 50,000 objects | 11, 119; 23, 160 |
+| Backups read by storage's lease (G14), and dial a dead owner once a second (**kept**) | 11, 109; 12, 158; 9.7, 76; 124, 85 |
+| The same at 3,000 queries/s | 1.1, 58 |
 | The same, paused and not killed | 6.8, 58 |
 | No loop pinned, and no compiler lowered | 3.1, 52 |
 | No compiled code thrown away for a new branch (`-XX:PerMethodTrapLimit=0`) | 4.7, 49 |
 | One key in 200 always read through its backup, to keep that code warm | 11, 74 |
 
-So it still rises seven to seventeen times, and nothing that we tried cures that. The machine does not stall at the kill. Queries are slow for the whole 2.7 s of the takeover, and well again within 200 ms of its end.
+So it still rises seven to seventeen times at that load, but for one run with a noisy start. Nothing that we tried cures that, and the kept changes show no gain beyond the noise. The machine does not stall at the kill. Queries are slow for the whole 2.7 s of the takeover, and well again within 200 ms of its end.
 In that time the cores go from 77% busy to 96%, and the clients' loops wait nearly three times as long as they run. Of the added work, about 1.3 cores are the compilers of eleven JVMs, and about 0.7 are the reads through backups.
-Receipts, `StalledMisses` and the scans of keys are not among the top frames. Servers with cores of their own should suffer much less, but these runs cannot show that.
+Receipts, `StalledMisses` and the scans of keys are not among the top frames. A full machine is not the whole cause, though: the run at 3,000 queries/s, which we did not trace, was nearly as slow.
+Compiling does not shrink with the load, so it is the first suspect there too. Tracing that run, with servers on cores of their own, is the next step.
