@@ -114,7 +114,8 @@ final class WriteLine {
 
   /** The pace of about the last round trip. An idle link has none, and must earn it again. */
   private double bytesPerNano(long nowNanos) {
-    return lastBytesPerNano * StrictMath.exp(-Math.abs(nowNanos - answeredNanos) / roundNanos());
+    double idleNanos = (double) Math.abs(nowNanos - answeredNanos);
+    return lastBytesPerNano * StrictMath.exp(-idleNanos / roundNanos());
   }
 
   private double roundNanos() {
