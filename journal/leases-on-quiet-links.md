@@ -56,6 +56,9 @@ On real processes, 32 clients read `catalog` from 20 cache servers on one 8-core
 | Local reads | Without the changes | With them |
 |---|---|---|
 | 8 keys a second on each link | 37%; 38%; 36% | 38%; 39%; 38% |
+| 4, as in the large run | 0%; 0%; 0% | 25%; 26%; 26% |
+
+No read was stale. Each run had writes refused while it loaded its data. The run with 0% shared the machine with a second such cluster for a time, and that one failed to load its data, so it was run again alone.
 
 ## What it costs few clients
 

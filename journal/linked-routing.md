@@ -98,12 +98,13 @@ Near 4afc8f6d, with 20,000 objects, flooded for 8 s, one run each on an 8-core v
 | None | 546,000 | 137,000 | 0.4 | 100% |
 | 65 | 422,000 | 106,000 | 0.5 | 99.9% |
 | 320 | 484,000 | 121,000 | 1.2 | 99.9% |
+| 1,030 | 319,000 | 80,500 | 2.3 | 99.7% |
 | 6,840, the workload's share | 125,000 | 35,300 | 3.5 | 95.8% |
 | memcached, with that share | 87,300 | 25,500 | | |
 
 A few hundred writes a second leave four to five times memcached's rate. At the workload's share it is 1.4 times, and **the aim is still not met**. Five times would mean 28,000 durable writes a second on this machine, and storage fills its cores at 7,000.
 
-A profile at 50,000 queries a second, which is near what storage then carried, showed where the application's cores go:
+At a fixed 50,000 queries a second it had 30,700 a core with no writes, and 19,200 with them. A profile at that load, on a slightly earlier build, showed where the application's cores go:
 
 | | Share of the CPU |
 |---|---|
