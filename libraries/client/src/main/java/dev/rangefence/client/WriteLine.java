@@ -119,7 +119,7 @@ final class WriteLine {
   }
 
   private double roundNanos() {
-    return Math.max(MIN_ROUND_NANOS, usualNanos);
+    return Math.max(MIN_ROUND_NANOS, (double) usualNanos);
   }
 
   /** A moving mean of the times that the server has taken over writes. */
