@@ -9,6 +9,7 @@ import dev.rangefence.simulation.Fleet.Figures;
 import dev.rangefence.simulation.Fleet.Shape;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -59,19 +60,26 @@ class FanOutTest {
     }
   }
 
-  /** Gives the figures of docs/scale.md, in five minutes and 5 GB of heap. */
+  /**
+   * Gives the figures of docs/scale.md, in five minutes and 5 GB of heap. The first 10 s fill the
+   * clients.
+   */
   @Test
   @EnabledIfSystemProperty(named = "fleet.seed", matches = "[0-9]+")
   @Timeout(value = 30, unit = TimeUnit.MINUTES)
   void sixHundredClientsOnAHundredServers() throws IOException {
     Shape shape = new Shape(600, 100, 100_000, 500, 50, MESSAGES_PER_SECOND, ofMillis(500));
-    try (Fleet fleet = new Fleet(shape, Long.getLong("fleet.seed"))) {
+    try (Fleet fleet = new Fleet(shape, Long.getLong("fleet.seed"));
+        AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
       fleet.runFor(ofSeconds(5));
       for (int step = 0; step < 5; step++) {
         Figures figures = fleet.runFor(ofSeconds(5));
         System.out.println(figures);
 
-        assertThat(figures.localShare()).isGreaterThan(0.3);
+        softly.assertThat(figures.localShare()).isGreaterThan(0.3);
+        if (step > 0) {
+          softly.assertThat(figures.p99Millis()).isLessThan(100);
+        }
       }
     }
   }
