@@ -52,8 +52,8 @@ public final class Trace {
 
   /** Takes 0, or a power of two from {@link #MIN_SPACING_NANOS} to {@link #MAX_SPACING_NANOS}. */
   public static long withSpacing(long trace, long spacingNanos) {
-    long level = Long.SIZE - Long.numberOfLeadingZeros(spacingNanos / MIN_SPACING_NANOS);
-    return trace | (level << WAIT_BITS);
+    int level = Long.SIZE - Long.numberOfLeadingZeros(spacingNanos / MIN_SPACING_NANOS);
+    return trace | ((long) level << WAIT_BITS);
   }
 
   /** In a frame of hits: how far apart the server would like this link's reads to leave. */
