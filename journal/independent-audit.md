@@ -6,6 +6,108 @@
 A blind spot there would hide a bug from both. So [audit/](../audit/README.md) was written from the documents, shares no
 code with them, and searches for an order by values alone. All judgements below are model-labelled.
 
+## What is promised, and what checks it
+
+The list was made afresh from the design, the README and every page of the manual. *Full* is `audit/run` on either store, and *deployed* is `--deployed`.
+[audit/README.md](../audit/README.md) says how each of their checks works. Other names are scenarios of `verify`, or tests.
+
+| Promise | Checked by |
+|---|---|
+| 1. An acknowledged write survives any crash | Full; `chaos`. **Real power loss is not checked** |
+| It survives a replaced, restored or rolled-back node | Full; `operators`, which alone has clones and lone founders |
+| With every copy gone, the cluster stops and says so. Each step of "Lost disks" works | Deployed |
+| 2. Every key is linearizable, by the client with each kind of copies, linked mode and the gateway | Full; deployed; every scenario |
+| Leased copies stay fresh through pauses, lapses, sharing and a `close` | Full. A lease that is offered unasked (R5) is invited, but no client can tell |
+| 3. A former owner's write is never applied; a refused one never; none twice; an unknown one only until a move | Full; `stalled-write`, `guard-loss` |
+| 4. A range is out for 30 s at most | Full and deployed, by 32 probes, and after some faults by 5,000 keys; `mass-takeover` |
+| Reads resume in 250 ms or 1 s, and writes in 2, 3, 4, 8 or 10 s | `owner-crash`, `guard-loss`, `controller-outage`. The audit only prints times |
+| Moves, drains and rolling restarts fail nothing; nor does the loss of all controllers | Full; deployed; `churn`, `rolling-restart`, `controller-outage` |
+| 5. A read is of one instant; batches are whole and serializable; listings are fresh | Full; deployed; `--bursts`; `snapshots` |
+| Versions never repeat, also after `recover` or `accept-loss` | Full; deployed |
+| A cluster that is created anew is followed, and another of its name is not | Deployed, for cache servers; `operators`, for clients too |
+| Nodes can be added, drained, re-addressed and replaced under load | Deployed; `rebalance`, `operators` |
+| A zone can be lost | Deployed, on one machine |
+| Data of 0.1.0 opens whole | Full, with `AUDIT_OLD_RELEASE`, and a kill in the middle of the conversion |
+| A backup is of one instant, restores whole, resumes, and is refused if damaged | Full; deployed; `BackupIT`. Its pause of 500 ms is not judged |
+| PostgreSQL: a fail-over loses nothing; an older database is refused; `pg_dump` restores; SQL cannot bypass the cache | Deployed; full; `failover` |
+| PostgreSQL: poolers and start-up refusals | The module's tests. **Only version 15 is checked** |
+| TLS, rights, prefixes, removal, rotation and renewal; no value or secret in a log | Deployed; `SecurityIT`. **A certificate that does expire is not checked** |
+| Overload costs only the surplus, and refusals are definite | Full and deployed, for answers and outcomes; `surplus` and `overload`, for rates |
+| The gateway answers in 2 s, in order, and not by closing | Full; deployed |
+| Size limits, the gateway's memory, exit codes, settings, metrics and alerts | The acceptance tests; some exit codes also by the audit |
+| Speed and scale | `bench`, and not the audit. **The design's 20 M reads/s and 6 TB are a projection** |
+| The systemd unit; the dashboard in Grafana | **Not checked**, as the manual says |
+
+| Caveat | Checked by |
+|---|---|
+| Nodes never lie, and `fsync` is honest on all but one disk | Not checkable. `BadDiskTest` damages disks |
+| Monotonic clocks run within 5%, and one of two clocks outlasts a suspension | The simulation, up to that limit |
+| Something reachable remembers a rolled-back disk's last writes; on PostgreSQL after 0.3 s | The audit leaves only the controllers' disks as a witness. It does not go past that |
+| No process runs beside its copy while a second disk is rolled back; what was replaced whole is stopped | Not checked. Replaced controllers that return are, in deployed |
+| A takeover needs majorities, CPU time and disk space; a move's fallback needs both its servers | Full takes majorities away, and counts from the repair. Starved runs gave no wrong answer |
+| An export and a `scan` are of no one instant; a repeated write is a new one; an absent key has no version | Nothing to check |
+| A gateway's or a linked server's certificate reaches every key; disks and backups are not encrypted | Nothing to check |
+
+## Results at adeb2798
+
+Each full run had an 8-core virtual machine at a load average of 15 to 42, and began on data of 3da36f2. Times include starting a command, which took 2 to 4 s, so they confirm only the limit of 30 s.
+No bug was planted in the system to prove this round's additions, only in the checker's tests.
+
+| Full run | Replicated | PostgreSQL |
+|---|---|---|
+| Verdict; time | passed; 30 minutes | passed; 20 minutes |
+| Operations; reads of several keys; batches | 17,403,064; 894,778; 67,496 | 11,210,008; 655,296; 64,995 |
+| Wrong answers; keys of the earlier release lost | 0; 0 | 0; 0 |
+| Operations while all controllers were down; failures | 514,590; 0 | 478,672; 0 |
+| Controllers killed during moves, twice: the probes write again after; writes across all ranges that then failed | 1.6 and 1.7 s; 0 of 10,000 | 2.2 and 2.0 s; 0 of 10,000 |
+| Copies that were used again after a lapse | 62,876 | 43,406 |
+| The longest outage; the gateway's slowest answer | 24.7; 1.79 s | 18.7; 1.78 s |
+| A surge of 40,000 writes with a timeout of 300 ms: committed; refused; unknown | 15; 39,956; 29 | 77; 39,922; 1 |
+
+| `--deployed` | Replicated, on 32 shared cores | PostgreSQL, beside it | PostgreSQL, on 8 cores |
+|---|---|---|---|
+| Verdict | **failed one check** | passed | passed |
+| Operations; wrong answers | 2,414,493; 0 | 1,871,710; 0 | 1,746,959; 0 |
+| Forbidden attempts; those that succeeded | 38,177; 0 | 29,759; 0 | 29,588; 0 |
+| A lost secret was last served after | 0.70 s | 0.42 s | 0.42 s |
+| The longest outage | 9.6 s | 5.9 s | 8.1 s |
+| Operations during the renewal and restart; failures | 219,896; **5** | 177,612; 0 | 159,269; 0 |
+
+**Five operations failed while nobody should have noticed anything.** The gateway refused four writes and failed a listing. Two of those ended before any node was stopped, and writes were taking 100 to 380 ms on average, at a load average of 35 to 66.
+We suspect the machine, but one refusal came after only 0.57 s, which may be the new pacing of writes. The run was not repeated, and has not been made on a machine of its own.
+Four trials on earlier commits, at a load average of 70 to 150, failed the same check with 26 to 559 operations, and three also missed the gateway's 2 s. None gave a wrong answer.
+
+**A surge is now refused almost whole.** At 09db90e7, 20,285 and 31,464 of those writes committed, and 16,212 and 6,811 were unknown. Outcomes are now definite, but under 100 commit, which is far below what the cluster can take.
+The client is new and the machine saturated. No check judges this.
+
+**A linked server did not follow its users.** With TLS it needed an `Accounts`, of which the only public one admitted nobody, and nothing reloaded its files. A removed user still read and wrote there after 186 s.
+After a rotation, a client with the new secret had 671 of 2,345 writes refused, for as long as we waited. `LinkedBuilder.tls` mends both (2255a15a).
+
+**One forbidden key failed its neighbours.** The client packs several calls into a request, and the server denied all of it. So 81 of a tenant's 9,501 allowed reads failed at once. We saw it only while reading a record for another reason.
+It is fixed in 7d231200, and has a check.
+
+**The audit's own mistakes.** It asked a controller that did not lead why the database was refused, and it searched its own commands' output for leaked values. Both checks were corrected.
+The replicated run is still over its aim of 25 minutes, of which judging takes about 4.
+
+Every test that the next section calls weaker or loosened is restored: `TakeoverTest`, which now asks both the map and who serves, `RetryWindowTest`, `SnapshotTest`, the client's `ReadLeasesTest`, `OperationsIT`, `AlertsIT` and `ArchitectureTest`.
+`OperationsIT` may first wait out a line about failed writes, if the metrics show one. These judgements come from reading the changes.
+
+| Change to a test since 005290df | Judgement |
+|---|---|
+| `FanOutTest`'s optional full-size case, which is new, lost its limit of 100 ms on the p99 | **Weaker, after it failed.** [The journal](leases-on-quiet-links.md) and [scale.md](../docs/scale.md) give the miss. Its check of local reads is stricter |
+| `ClusterQueries.hitShare` takes both counts from the same replies | As strict. The old counts covered different times, and could err either way |
+| `QuietKeys.write` bypasses the load's retries | As strict. The write is still recorded and must commit. A retry could only change a key that must stay unchanged |
+| The fault proxy has two carrier threads | As strict. No limit or fault changes |
+| The scenarios run only with `-Pscenarios` | CI runs the same ones. A plain `mvn verify` no longer does |
+| `SnapshotTest`'s old copy has a size | As strict. Only the fixture grew, so that giving it up frees enough room |
+| `BacklogTest` gives a stalled peer 4 s, for 1 s | Looser on time, with the design and the manual. A new case keeps others out for 0.5 s at most |
+| `Readiness` ignores, after 15 s, ranges that began to move in the last few seconds | Slightly more lenient, and sound. A move that is stuck still counts |
+| The `ReadLeasesTest`s and the model let a reply renew a lapsed lease | They follow R1 and R4. Three planted bugs replace one, and new cases forbid renewing a recalled lease |
+| `FallbackTest` reuses a guard once no write under it is out; `ClaimsTest` lets a merged batch pass others | They follow M6, C6 and C5. Each still forbids the unsafe case |
+| `StoreContract` and `StandbyTest` lose `readTogether`; `RightOfWayTest` its cases of the lease's thread | The mechanisms are gone. A batch's keys are still all read back |
+| Every fourth seed of the simulation has shared copies and linked reads | Those seeds are new histories, with the same checks. The planted bugs keep their limits |
+| `SecurityIT`, `CopyTableTest`, `verify surplus`, `PlantedBugsTest`, the model `fallback`, test rigs | As strict, or stricter |
+
 ## Moves that fall back, leaders' leases, and flat copies
 
 The audit had no value over 20 KB, no `readEach`, no clients that share copies, no overload, no storage leader cut from its peers, and it stopped all moves before it killed the controllers.
