@@ -74,7 +74,7 @@ No bug was planted in the system to prove this round's additions, only in the ch
 | Operations during the renewal and restart; failures | 219,896; **5** | 177,612; 0 | 159,269; 0 |
 
 **Five operations failed while nobody should have noticed anything.** The gateway refused four writes and failed a listing. Two of those ended before any node was stopped, and writes were taking 100 to 380 ms on average, at a load average of 35 to 66.
-We suspect the machine, but one refusal came after only 0.57 s, which may be the new pacing of writes. The run was not repeated, and has not been made on a machine of its own.
+We suspect the machine, but one refusal came after only 0.57 s, which may be the new pacing of writes. The run was not repeated, and has not been completed on a machine of its own: one there was stopped after 40 s for want of time.
 Four trials on earlier commits, at a load average of 70 to 150, failed the same check with 26 to 559 operations, and three also missed the gateway's 2 s. None gave a wrong answer.
 
 **A surge is now refused almost whole.** At 09db90e7, 20,285 and 31,464 of those writes committed, and 16,212 and 6,811 were unknown. Outcomes are now definite, but under 100 commit, which is far below what the cluster can take.
@@ -94,7 +94,7 @@ Every test that the next section calls weaker or loosened is restored: `Takeover
 
 | Change to a test since 005290df | Judgement |
 |---|---|
-| `FanOutTest`'s optional full-size case, which is new, lost its limit of 100 ms on the p99 | **Weaker, after it failed.** [The journal](leases-on-quiet-links.md) and [scale.md](../docs/scale.md) give the miss. Its check of local reads is stricter |
+| `FanOutTest`'s optional full-size case, which is new, lost its limit of 100 ms on the p99 | Weakened after it failed, and restored in c97b4f6e. Its seed 1 misses that limit, as [scale.md](../docs/scale.md) shows |
 | `ClusterQueries.hitShare` takes both counts from the same replies | As strict. The old counts covered different times, and could err either way |
 | `QuietKeys.write` bypasses the load's retries | As strict. The write is still recorded and must commit. A retry could only change a key that must stay unchanged |
 | The fault proxy has two carrier threads | As strict. No limit or fault changes |
