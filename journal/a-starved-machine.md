@@ -77,3 +77,12 @@ Refusing did not show among a cache server's top frames. The measured time begin
 On one 8-core virtual machine, `surplus --short` failed its first check in 3 of 4 runs at 956d1b9a, and in 2 of 2 at a955ac1f. It passes on 32 cores.
 Servers close links that have read nothing for half a second while their reply memory is short, and 200 clients on two threads can be that slow without being stalled. Their reads then end as `UNAVAILABLE` or `TIMEOUT`,
 where the check requires an answer or `OVERLOADED`. We tried keeping an earlier refusal as the reason. That only renames some of the failures, so we did not keep it. [The cure](memory-for-replies.md#slow-readers) stops cutting off readers that are merely slow.
+
+## Four scenarios on 32 cores
+
+At c70fff4c, `owner-crash` failed beside `churn`, `guard-loss` and a starting `controller-outage`. After the kill, a client had no answer for 260 ms, where 250 are allowed. The run before had 112 ms.
+**This is not fixed.** The history shows reads of up to 120 ms before the kill, and after it 100 to 600 ms for single keys and up to 3 s for reads of several, for at least 700 ms.
+The cause may be the neighbours, or the takeover's own [compiling and backup reads](when-a-server-dies.md). We measured neither in that run.
+
+We then held each scenario to eight cores of its own, with `taskset`. A model that had not written that change judged that it alters a fault test's conditions after a failure, and is not plainly as strict, so it was not kept.
+Its one run had `owner-crash` at 117 ms, but `rolling-restart` lost 3,478 keys to overload and timeouts, from 5.5 s into its load. So eight cores are not always enough for a cold cluster, and that scenario is the next to profile.
