@@ -5,8 +5,72 @@ change can be told from noise. The baseline is commit d693291.
 
 ## Release 0.2.0
 
-Commit `2a8e82f7`, with the method of [performance.md](../docs/performance.md). Each cell has all runs, in order, and none was left out. No read was stale or wrong.
-The release has two later fixes, to a move's fallback and to a replica's admission, and was not timed again.
+Commit `adeb2798`, with the method of [performance.md](../docs/performance.md). Each cell has all runs, in order. No read was stale or wrong.
+The later commits change two numeric types in the product, and some runs on 32 cores had them.
+
+| Queries/s per core | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 8,620; 10,100; 9,540 | 6,280; 5,960; 6,760 | 6,590; 6,710; 7,710 |
+| `permissions` | 242,000; 130,000; 113,000 | 151,000; 117,000; 112,000 | 39,700; 29,400; 39,600 |
+| `tables` | 24,600; 27,300; 18,500 | 17,100; 19,900; 21,300 | 20,400; 32,700; 14,400 |
+| `crowd` | 12,600; 17,100; 25,100 | 10,100; 12,300; 13,100 | 11,200; 11,000; 11,800 |
+| `contended` | 5,230; 4,860; 5,590 | 6,030; 6,060; 6,500 | 5,690; 5,650; 6,990 |
+| `catalog`, blocking | 4,930; 4,790; 5,600 | 5,510; 5,880; 5,640 | 5,380; 5,830; 7,550 |
+| `catalog`, gateway | 3,740; 4,170; 4,290 | 5,040; 5,770; 6,070 | 6,980; 5,190; 8,030 |
+
+| Queries/s per core at the common load | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 6,000; 6,210; 7,040 | 5,050; 5,200; 5,790 | 5,720; 6,000; 6,950 |
+| `permissions` | 131,000; 94,300; 95,300 | 107,000; 81,000; 79,600 | 17,600; 31,400; 14,500 |
+| `tables` | 14,600; 16,500; 13,900 | 13,200; 14,800; 15,400 | 14,000; 17,700; 14,100 |
+| `crowd` | 7,750; 9,760; 10,200 | 8,160; 9,410; 10,300 | 9,870; 10,400; 9,760 |
+| `contended` | 4,770; 4,740; 5,040 | 5,250; 5,070; 5,110 | 5,120; 5,810; 5,320 |
+| `catalog`, blocking | 4,220; 4,800; 4,840 | 4,570; 4,720; 4,770 | 4,610; 5,090; 7,040 |
+| `catalog`, gateway | 3,410; 3,890; 4,410 | 4,190; 4,730; 4,840 | 4,440; 4,950; 6,440 |
+
+| Query p99 at the common load, ms | Rangefence | Valkey | memcached |
+|---|---|---|---|
+| `catalog` | 5.3; 2.7; 2.4 | 25; 7.4; 8.0 | 1.8; 1.2; 1.0 |
+| `permissions` | 2.5; 20; 48 | 1.9; 1.5; 1.9 | overloaded |
+| `tables` | 7.6; 2.8; 89 | 3.0; 3.7; 1.8 | 1.4; 0.76; 44 |
+| `crowd` | 5.3; 15; 40 | 21; 61; 16 | 8.0; 18; 22 |
+| `contended` | 45; 26; 16 | 30; 14; 26 | 7.3; 3.1; 4.0 |
+| `catalog`, blocking | 53; 26; 32 | 5.0; 19; 8.8 | 13; 2.3; 0.63 |
+| `catalog`, gateway | 14; 103; 13 | 8.3; 10; 22 | 2.4; 3.1; 1.0 |
+
+| Rangefence | Highest load, queries/s | Common load | Write p50, ms | Write p99, ms | Move p99, ms | Failed in set-up |
+|---|---|---|---|---|---|---|
+| `catalog` | 30,200; 36,900; 33,300 | 15,400; 14,400; 16,600 | 3.9; 2.7; 2.1 | 22; 14; 9.7 | 39; 25; 19 | 87; 11; 4.0 |
+| `permissions` | 714,000; 420,000; 352,000 | 403,000; 294,000; 288,000 | 1.4; 3.2; 4.3 | 8.0; 30; 65 | 13; 26; 36 | 0; 0; 0 |
+| `tables` | 91,700; 100,000; 70,100 | 42,800; 48,900; 50,900 | 4.6; 2.6; 34 | 35; 13; 297 | 70; 30; 154 | 0; 0; 0 |
+| `crowd` | 44,600; 65,100; 95,300 | 21,800; 28,700; 29,100 | 2.6; 2.5; 2.1 | 11; 20; 44 | 21; 31; 40 | 30; 312; 115 |
+| `contended` | 17,900; 16,700; 19,000 | 15,100; 14,900; 14,700 | 3.8; 3.5; 2.7 | 116; 99; 93 | 40; 28; 35 | 2,510; 1,860; 1,720 |
+| `catalog`, blocking | 15,100; 14,300; 16,600 | 12,800; 14,100; 13,800 | 14; 11; 7.3 | 65; 36; 38 | 59; 39; 40 | 0; 26; 0 |
+| `catalog`, gateway | 13,900; 15,100; 15,000 | 11,900; 14,400; 14,900 | 7.5; 12; 6.6 | 27; 111; 31 | 75; 36; 45 | 0; 0; 0 |
+
+| Commit | Queries/s per core | Query p99, ms | Write p50, ms | Write p99, ms | Move p99, ms |
+|---|---|---|---|---|---|
+| `3da36f2` | 8,640; 8,460; 10,100 | 4.5; 6.0; 6.5 | 4.4; 4.2; 4.5 | 14; 16; 17 | 22; 25; 23 |
+| This commit, beside it | 9,700; 10,700; 8,620 | 1.2; 1.0; 1.2 | 1.9; 1.7; 1.8 | 5.7; 4.5; 5.6 | 12; 12; 15 |
+| `d693291`, the baseline | 5,220; 6,240; 6,150 | 9.5; 7.5; 7.3 | 3.9; 3.2; 3.2 | 340; 36; 38 | 362; 34; 56 |
+| This commit, beside it | 9,120; 8,800; 10,500 | 1.3; 1.5; 1.2 | 1.8; 2.0; 2.0 | 5.3; 5.6; 15 | 12; 15; 15 |
+
+| At `--rate 16000`, ms | `3da36f2` | This commit |
+|---|---|---|
+| `hot-key`: that key's read p99 | 7.1; 6.6; 6.6 | 2.3; 2.0; 1.9 |
+| `catalog`: query p99 | 9.7; 11; 10 | 4.0; 2.1; 1.9 |
+| The same, with `--moves-per-minute 0` | 8.1; 9.2; 5.2 | 1.1; 1.2; 1.3 |
+
+With a cache of a third of the data, the query p99 was 5.9; 13; 23 ms. Without TLS the rate per core was 6,890; 9,360; 11,400, and with it 5,950; 6,260; 7,810. The first run without TLS had a p99 of 111 ms. Slow syncs were not timed again.
+
+- Steps took 20 s, for 60 s in the next section. So the common load comes sooner after the start, which may cost our p99 more than the peers'.
+- `permissions` had a p99 of 20 and 48 ms in two runs, which is far worse than any run of 2a8e82f7. We did not find out why. Readers now [gather queries](fewer-messages.md) there.
+- Setting up `catalog` now has failures, where it had none. We suspect [the pacing of writes](pacing-a-surplus.md).
+- A peer did not sustain the load that its search ended on in four cases: Valkey in the third run of `tables` and the last two of `crowd`, and memcached in the last of `crowd`. Those rates stand.
+
+## The commit 2a8e82f7 of 0.2.0
+
+Commit `2a8e82f7`, with the same method but steps of 60 s. Each cell has all runs, in order, and none was left out. No read was stale or wrong.
 
 | Queries/s per core | Rangefence | Valkey | memcached |
 |---|---|---|---|
@@ -120,7 +184,7 @@ The rate is 1.11 times that of 3da36f2, with ranges that overlap, and 1.54 times
 
 ### The shorter runs
 
-Commands are in [performance.md](../docs/performance.md#hot-keys-moves-a-small-cache-and-tls). Rows with the same letter shared a machine with 8 cores, and took turns.
+They have 40,000 objects and `--rate 16000 --warm-up 25s --duration 25s`, or a rate of 4,000 for the small cache. Rows with the same letter shared a machine with 8 cores, and took turns.
 A preloaded library slowed each `fsync` and `fdatasync`, from the middle of the warm-up. A row with fewer than three runs ran out of time. The third search with TLS ended on a load that was not sustained.
 
 | At a fixed load | The hot key's p99, ms | Query p99, ms | Write p50, ms | Write p99, ms | Move p99, ms |
