@@ -43,3 +43,10 @@ with 500 moves a minute and no faults, on a machine that was busy with builds. N
 | Controller | 436, 437, 425, 444, 445, 410 | 26, 27, 27, 27, 25, 25 |
 
 Both level off after the first ten minutes. Storage's disk does so at eight times this small data set.
+
+## An hour of chaos, which failed
+
+`verify chaos --for 60m` ran at adeb2798, with seed 897640, on a virtual machine with 8 cores. The five promises held for 17,424,676 answers and 789,142 acknowledged writes, and the longest outage was 25.6 s.
+But the run failed in its last episode: the process of `LeasingClient` had ended with `OutOfMemoryError`, so its reads were never judged, and they are the ones that test a paused holder of leases.
+That process keeps its whole history on the heap. We have not shown that this filled it, rather than a leak in the client.
+The servers' memory, threads and open files were level. Storage's disk went from 262 to 749 MB, while keys were being created.
