@@ -5,7 +5,6 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Shortcuts {
   private record Reply(long startNanos, long endNanos, List<Versioned> answers) {}
+
+  private static final String FLOODED = "{flood}written";
 
   private final String seeds;
   private final RangefenceClient copyless;
@@ -45,7 +46,7 @@ final class Shortcuts {
   private void throng() throws InterruptedException {
     List<CompletableFuture<Reply>> reads = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
-      reads.add(ask("crowd:0", 1));
+      reads.add(ask(List.of("crowd:0")));
       Thread.sleep(Load.random(2));
     }
     Map<Bytes, Integer> readers = new IdentityHashMap<>();
@@ -61,28 +62,31 @@ final class Shortcuts {
   private void flood() {
     List<CompletableFuture<Reply>> reads = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
-      reads.add(ask("flood:0", 1024));
+      // The keys differ, or all would share one fetch and none would wait.
+      List<String> keys = new ArrayList<>(List.of(FLOODED));
+      keys.addAll(Load.keys("{flood}", i * 1023, 1023));
+      reads.add(ask(keys));
     }
     // Lets the client's loop end the turn in which it took the reads.
     for (int turn = 0; turn < 2; turn++) {
       copyless.ready().exceptionally(_ -> null).join();
     }
     String small = crowd.fresh() + "s";
-    crowd.put("flood:0", small);
+    crowd.put(FLOODED, small);
     long passed =
-        await("flood:0", reads).stream().filter(a -> Library.seen(a).name().equals(small)).count();
+        await(FLOODED, reads).stream().filter(a -> Library.seen(a).name().equals(small)).count();
     Caller.count("reads held back until a later write had passed", passed);
   }
 
-  private CompletableFuture<Reply> ask(String key, int times) {
+  private CompletableFuture<Reply> ask(List<String> keys) {
     long startNanos = System.nanoTime();
     return copyless
-        .getAllAsync(Collections.nCopies(times, Key.of(key)))
+        .getAllAsync(keys.stream().map(Key::of).toList())
         .exceptionally(_ -> List.of())
         .thenApply(answers -> new Reply(startNanos, System.nanoTime(), answers));
   }
 
-  /** Records and returns each read's different answers. */
+  /** Records and returns the answer for each read's first key. */
   private List<Versioned> await(String key, List<CompletableFuture<Reply>> reads) {
     List<Versioned> all = new ArrayList<>();
     for (CompletableFuture<Reply> read : reads) {
@@ -90,7 +94,7 @@ final class Shortcuts {
       if (reply.answers.isEmpty()) {
         crowd.noteNoAnswer(key, "failed", reply.startNanos, reply.endNanos);
       }
-      for (Versioned answer : reply.answers.stream().distinct().toList()) {
+      for (Versioned answer : reply.answers.stream().limit(1).toList()) {
         crowd.noteAnswer(key, Library.seen(answer), reply.startNanos, reply.endNanos);
         all.add(answer);
       }

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
 
   <artifactId>rangefence-cli</artifactId>
@@ -12,6 +12,8 @@
 
   <properties>
     <distribution>${project.basedir}/../distribution</distribution>
+    <!-- Each takes about a minute or more. -Pscenarios runs them too, and so does -Dit.test=NAME. -->
+    <long.tests>**/AlertsIT,**/ArchiveIT,**/BackupIT,**/BenchIT,**/CommandLineIT,**/FrameworksIT,**/MaintenanceIT,**/SecurityIT,**/StatusPageIT</long.tests>
   </properties>
 
   <dependencies>
@@ -22,6 +24,11 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-tools</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-compress</artifactId>
+      <version>1.28.0</version>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -41,10 +48,23 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
-    <!-- Only for order: real clusters need the machine to themselves, and the simulation fills it. -->
+    <!-- Only for order: real clusters need the machine to themselves, and these two fill it. -->
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-model</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>test</scope>
@@ -134,7 +154,12 @@
             <configuration>
               <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
               <forkCount>0.15C</forkCount>
+              <!-- The same in every checkout, and none of the longest classes comes last. -->
+              <runOrder>alphabetical</runOrder>
               <excludedGroups>scenarios</excludedGroups>
+              <excludes>
+                <exclude>${long.tests}</exclude>
+              </excludes>
             </configuration>
           </execution>
         </executions>
@@ -146,6 +171,9 @@
     <!-- The scenarios' limits are in real time, so they run last, with nothing beside them. -->
     <profile>
       <id>scenarios</id>
+      <properties>
+        <long.tests/>
+      </properties>
       <build>
         <plugins>
           <plugin>

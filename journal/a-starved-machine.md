@@ -1,5 +1,7 @@
 # A starved machine should cost time, not reads
 
+Status: superseded in part by [flow-control-for-reads.md](flow-control-for-reads.md) and [flow-control-for-writes.md](flow-control-for-writes.md), which replace its rules for overload. The longer pauses for slow readers and the reservations for large writes remain. Evidence: one run.
+
 ## The problem
 
 `verify rolling-restart` failed beside a build, with 38,814 keys refused as "far behind" before its first fault. On four of an 8-core virtual machine's cores
@@ -84,5 +86,10 @@ At c70fff4c, `owner-crash` failed beside `churn`, `guard-loss` and a starting `c
 **This is not fixed.** The history shows reads of up to 120 ms before the kill, and after it 100 to 600 ms for single keys and up to 3 s for reads of several, for at least 700 ms.
 The cause may be the neighbours, or the takeover's own [compiling and backup reads](when-a-server-dies.md). We measured neither in that run.
 
-We then held each scenario to eight cores of its own, with `taskset`. A model that had not written that change judged that it alters a fault test's conditions after a failure, and is not plainly as strict, so it was not kept.
+We then held each scenario to eight cores of its own, with `taskset`. That alters a fault test's conditions after a failure, and is not plainly as strict (a model-labelled judgement), so it was not kept.
 Its one run had `owner-crash` at 117 ms, but `rolling-restart` lost 3,478 keys to overload and timeouts, from 5.5 s into its load. So eight cores are not always enough for a cold cluster, and that scenario is the next to profile.
+
+## `owner-crash` in 0.3.0
+
+Alone on 8 cores it passed 6 times in 6, and twice in the full test run. Beside `surplus`, `overload` and `rolling-restart` on 32 cores, reads resumed 303 ms after the kill, against the limit of 250.
+On a machine with two to six times more runnable threads than cores they took 366 to 579 ms. [a-cold-cluster.md](a-cold-cluster.md) has the cause.

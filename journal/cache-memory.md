@@ -1,5 +1,7 @@
 # Where the cache keeps its entries
 
+Status: superseded in part by [one-tag-as-a-unit.md](one-tag-as-a-unit.md), [keys-that-do-not-exist.md](keys-that-do-not-exist.md) and [memory-that-holds-data.md](memory-that-holds-data.md), which replace the cap on entries and the fixed size of segments. Evidence: one run.
+
 ## The problem
 
 Three needs pull apart. The resident size must stay within 1.2 times the limit plus 300 MB, for
@@ -77,3 +79,36 @@ more data than fits:
 | A server under `permissions` | 20 MB | 252 MB | 324 MB |
 | The entries alone, 200 B | 1,074 MB | 1,376 MB | 1,589 MB |
 | The entries alone, 20 KB | 1,074 MB | 1,430 MB | 1,589 MB |
+
+## One array of over 256 KiB
+
+The capacity for misses fell by a third after 0.2.0. We suspected the new queues for storage, the client's window, RocksDB's partitioned filters and a colder compiler.
+A profile showed the cache servers' collector instead, running without pause although only 18 MB were live.
+
+ZGC puts objects of over 256 KiB in pages of up to 32 MiB, and counts the whole page against the soft limit, which was 116 MiB. A small server of 0.2.0 had no such object.
+Now it had two: a table in `RewrittenKeys`, too large by its header alone, and the directory of Bouncy Castle's jar, 681 KB, which had joined the servers' class path.
+
+Three cache servers of 16 MiB and one storage node shared five cores. One client kept 256 reads of eight 1 KB keys open for 24 s, and the last 6 s count.
+The last column is the peak resident size with a limit of 100 MiB and misses of 20 KB, where 426 MB are allowed.
+
+| Build | Thousand reads/s, by run | Collections of a server | Resident, MB |
+|---|---|---|---|
+| 0.2.0 | 10.9; 12.2 | 91 to 112 | 381 to 386 |
+| With both arrays | 7.9; 6.9 | 494 to 546 | 382 to 394 |
+| The table halved, which left a page of 16 MiB | 8.2; 7.8 | 154 to 573 | |
+| Both arrays, and a limit 32 MiB higher | 10.3; 9.4; 10.0 | 58 to 105 | 434 to 454 |
+| **The table halved, and a limit 16 MiB higher** | 13.5; 9.9 | 83 to 115 | 410 to 422 |
+
+The machine's speed drifted between runs, so the count of collections is the surer figure. Keeping the jar off the class path would cost no memory, but nodes with TLS read their keys with it.
+
+Misses of 20 KB had a second cause. With a limit of 100 MiB, values of that one size left 7% of a segment empty, so all of them went to elastic segments. Each of those is allocated
+and freed alone, and closing its arena stops every thread. The elastic path now begins at a tenth, where it began at a sixteenth.
+
+| 20 KB misses, 100 MiB | Reads/s, by run |
+|---|---|
+| 0.2.0 | 4,690; 4,636 |
+| Room for the collector alone | 2,589 |
+| No elastic segments under 32 KiB alone, which also wasted a third of a very small cache | 2,470; 2,512 |
+| Room for the collector, and elastic from a tenth | 3,415; 3,556 |
+
+Neither change helped without the other. We have not found where the last quarter goes.

@@ -1,5 +1,7 @@
 # Power loss, partitions and replacements on separate machines
 
+Status: current. Evidence: one run.
+
 ## The problem
 
 A killed process keeps its page cache, and the fault proxy cuts only the links that it knows. Neither shows a missing `fsync`, or what a machine does when it returns to find itself replaced.
@@ -50,3 +52,9 @@ Both level off after the first ten minutes. Storage's disk does so at eight time
 But the run failed in its last episode: the process of `LeasingClient` had ended with `OutOfMemoryError`, so its reads were never judged, and they are the ones that test a paused holder of leases.
 That process keeps its whole history on the heap. We have not shown that this filled it, rather than a leak in the client.
 The servers' memory, threads and open files were level. Storage's disk went from 262 to 749 MB, while keys were being created.
+
+## A hundred servers, at cb8e7022
+
+Four recorders ran for 170 s against 100 cache servers, 15 storage nodes and 10 GB. In turn, a cache server lost power, then all controllers did, a zone of three was cut off for 20 s, and all storage nodes lost power at once.
+In 4.6 million operations nothing was lost, stale, doubled or torn. Promise 4 failed: around the last fault one key was out for 30.4 s. We have not traced that.
+The recorders then took about ten minutes to read storage back, since each scans all of it.

@@ -1,11 +1,248 @@
 # Figures, by release
 
-The docs hold the figures of one commit. This page keeps every run behind them, and those of earlier releases, so that a
+Status: current. Evidence: repeated runs.
+
+The docs hold the latest figures. This page keeps every run behind them, and those of earlier releases, so that a
 change can be told from noise. The baseline is commit d693291.
+
+## Release 0.3.0
+
+Commit `d332cc65`, with the commands in [performance.md](../docs/performance.md). Each cell has all runs, in order, and none was left out.
+No read was stale or wrong, and nothing failed while timed. The first table had one machine, and all others a second. Old and new alternated, and each run started afresh.
+The peers ran with 0.3.0's runs. There is one seed, and the steps are short: a move p99 is about the slowest of 50 to 125 moves.
+
+| `catalog`, plain | 0.3.0 | memcached | Valkey | The baseline |
+|---|---|---|---|---|
+| Queries/s per core | 5,020; 5,310; 5,200 | 6,540; 7,200; 7,670 | 6,140; 5,650; 5,300 | 4,750; 4,620; 5,390 |
+| The same, with storage and controllers | 2,480; 2,660; 2,450 | | | 2,000; 2,000; 2,420 |
+| Highest load, queries/s | 17,200; 17,900; 17,200 | 23,600; 25,800; 27,700 | 21,600; 19,800; 17,800 | 15,000; 14,400; 18,700 |
+| Queries/s per core at the common load | 4,840; 5,080; 4,990 | 5,620; 5,970; 5,190 | 4,700; 4,890; 5,160 | 4,820; 4,950; 5,120 |
+| Query p50, ms | 3.2; 1.1; 1.4 | 0.42; 0.35; 0.61 | 1.6; 0.71; 0.57 | 2.3; 1.2; 0.81 |
+| Query p99, ms | 38; 20; 17 | 3.5; 1.7; 6.0 | 115; 15; 8.4 | 70; 75; 16 |
+| Query p99.9, ms | 68; 48; 31 | 14; 4.8; 14 | 177; 30; 19 | 147; 130; 28 |
+| The worst second's p99, ms | 52; 48; 28 | 9.0; 2.6; 11 | 177; 29; 19 | |
+| Write p50, ms | 6.3; 3.2; 3.9 | 0.35; 0.29; 0.54 | 1.5; 0.62; 0.48 | 9.0; 6.4; 5.2 |
+| Write p99, ms | 42; 33; 20 | 3.5; 1.6; 5.8 | 117; 14; 8.7 | 207; 202; 67 |
+| Move p99, ms | 54; 95; 36 | | | 146; 109; 117 |
+| Second rounds, % of queries | 0.11; 0.040; 0.060 | | | |
+| Failed in loading and warm-up | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | |
+| Write p99 in loading, ms | 436; 309; 358 | 37; 30; 33 | 31; 21; 33 | |
+| Begun late, % of queries | 27; 14; 18 | 5.7; 3.1; 17 | 50; 19; 15 | |
+| Time that the host stole, % | 0.034; 0.0030; 0.0060 | 0.0030; 0.0060; 0.26 | 0; 0.0030; 0.0030 | |
+| Cores that clients used | 2.0; 2.0; 2.0 | 1.8; 1.8; 1.9 | 1.8; 1.9; 1.8 | 1.5; 1.6; 1.8 |
+| Cores that cache servers used | 1.4; 1.4; 1.3 | 1.8; 1.7; 1.7 | 1.7; 1.6; 1.6 | 1.6; 1.5; 1.7 |
+
+| `catalog`, on the loop | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Queries/s per core | 7,430; 7,590; 8,110 | 8,340; 7,640; 9,790 |
+| The same, with storage and controllers | 3,290; 3,770; 3,780 | 3,740; 3,350; 4,520 |
+| Highest load, queries/s | 25,200; 25,700; 28,700 | 29,700; 27,700; 34,600 |
+| Queries/s per core at the common load | 5,680; 5,760; 5,560 | 5,970; 5,610; 5,930 |
+| Query p50, ms | 0.34; 0.30; 0.32 | 0.26; 0.34; 0.27 |
+| Query p99, ms | 9.2; 5.2; 5.5 | 4.4; 9.2; 4.9 |
+| Query p99.9, ms | 15; 12; 9.6 | 11; 16; 9.4 |
+| The worst second's p99, ms | 13; 7.9; 8.5 | 8.9; 16; 7.6 |
+| Write p50, ms | 2.4; 2.2; 2.4 | 2.2; 2.7; 2.1 |
+| Write p99, ms | 13; 30; 9.7 | 9.0; 15; 8.3 |
+| Move p99, ms | 25; 61; 24 | 19; 23; 14 |
+| Second rounds, % of queries | 0.065; 0.035; 0.027 | 0.024; 0.045; 0.023 |
+| Failed in loading and warm-up | 0; 0; 0 | 0; 0; 0 |
+| Write p99 in loading, ms | 377; 276; 254 | 545; 473; 354 |
+| Begun late, % of queries | 6.9; 2.5; 3.0 | 1.8; 5.1; 2.4 |
+| Time that the host stole, % | 0.0090; 0.012; 0.028 | 0.0090; 0.065; 0.016 |
+| Cores that clients used | 1.7; 1.8; 1.9 | 1.9; 1.9; 1.9 |
+| Cores that cache servers used | 1.6; 1.6; 1.7 | 1.7; 1.7; 1.7 |
+
+| `tables` | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Queries/s per core | 14,300; 21,400 | 23,400; 20,900; 21,700 |
+| The same, with storage and controllers | 8,170; 11,100 | 10,600; 10,200; 9,850 |
+| Highest load, queries/s | 45,900; 71,300 | 85,500; 78,500; 78,600 |
+| Queries/s per core at the common load | 14,000; 13,400 | 12,600; 13,500; 12,600 |
+| Query p50, ms | 0.26; 0.31 | 0.22; 0.18; 0.22 |
+| Query p99, ms | 45; 14 | 4.8; 3.9; 5.6 |
+| Query p99.9, ms | 75; 28 | 12; 7.0; 11 |
+| The worst second's p99, ms | 67; 25 | 8.6; 5.3; 7.5 |
+| Write p50, ms | 2.4; 2.3 | 2.7; 2.2; 2.5 |
+| Write p99, ms | 46; 19 | 12; 8.4; 16 |
+| Move p99, ms | 29; 24 | 14; 14; 21 |
+| Second rounds, % of queries | 1.7; 1.4 | 1.2; 1.0; 1.0 |
+| Failed in loading and warm-up | 0; 0 | 0; 0; 0 |
+| Write p99 in loading, ms | 285; 377 | 643; 512; 668 |
+| Begun late, % of queries | 13; 10 | 2.2; 2.9; 2.8 |
+| Time that the host stole, % | 0.015; 0.010 | 0.010; 0.0050; 0.010 |
+| Cores that clients used | 1.9; 1.9 | 1.9; 2.0; 1.9 |
+| Cores that cache servers used | 1.3; 1.4 | 1.8; 1.8; 1.7 |
+
+| `flash` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Queries/s per core | 2,000; 1,800; 1,970 | 1,870; 2,040; 1,320 | 3,580; 3,430; 3,510 |
+| The same, with storage and controllers | 986; 922; 1,000 | 967; 1,050; 629 | |
+| Query p50, ms | 0.38; 0.41; 0.38 | 0.38; 0.35; 1.1 | 0.28; 0.29; 0.29 |
+| Query p99, ms | 5.9; 9.5; 6.8 | 12; 6.2; 23 | 0.86; 0.81; 0.79 |
+| Query p99.9, ms | 17; 25; 23 | 28; 23; 40 | 13; 4.1; 6.2 |
+| The worst second's p99, ms | 17; 31; 21 | 26; 24; 35 | 4.0; 2.0; 1.6 |
+| Write p50, ms | 3.4; 3.6; 3.2 | 3.2; 2.9; 4.2 | 0.23; 0.25; 0.24 |
+| Write p99, ms | 11; 18; 11 | 15; 11; 41 | 0.70; 0.74; 0.76 |
+| Move p99, ms | 30; 31; 25 | 24; 17; 47 | |
+| Second rounds, % of queries | 1.5; 1.7; 1.7 | 1.7; 1.3; 3.9 | |
+| Failed in loading and warm-up | 0; 0; 0 | 166; 60; 730 | 0; 0; 0 |
+| Write p99 in loading, ms | 2,330; 877; 1,670 | failed; 2,670; failed | 455; 578; 373 |
+| Begun late, % of queries | 2.4; 3.1; 2.8 | 3.2; 2.2; 3.2 | 0.37; 0.21; 0.24 |
+| Time that the host stole, % | 0.014; 0.0080; 0.012 | 0.0080; 0.0040; 0.019 | 0.0040; 0.0040; 0.0060 |
+| Cores that clients used | 1.1; 1.3; 1.2 | 1.3; 1.2; 1.4 | 0.69; 0.71; 0.70 |
+| Cores that cache servers used | 0.88; 0.94; 0.84 | 0.83; 0.79; 1.7 | 0.42; 0.45; 0.44 |
+
+| `revoke` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Queries/s per core | 3,350; 3,180; 3,420 | 3,190; 3,240; 3,120 | 6,180; 6,000; 6,290 |
+| The same, with storage and controllers | 1,980; 1,890; 2,000 | 1,900; 1,910; 1,870 | |
+| Query p50, ms | 0.27; 0.29; 0.26 | 0.30; 0.28; 0.30 | 0.20; 0.20; 0.19 |
+| Query p99, ms | 3.5; 4.0; 3.4 | 5.6; 4.5; 4.5 | 0.45; 0.48; 0.45 |
+| Query p99.9, ms | 10; 8.6; 6.8 | 22; 13; 12 | 2.4; 3.2; 2.7 |
+| The worst second's p99, ms | 12; 8.3; 5.2 | 27; 11; 9.4 | 1.1; 2.2; 1.6 |
+| Write p50, ms | 2.9; 3.2; 2.9 | 3.3; 3.2; 3.4 | 0.20; 0.20; 0.19 |
+| Write p99, ms | 9.1; 10; 8.7 | 29; 15; 17 | 0.45; 0.48; 0.43 |
+| Move p99, ms | 24; 24; 27 | 20; 22; 20 | |
+| Second rounds, % of queries | 0.90; 0.96; 0.82 | 1.1; 0.95; 0.96 | |
+| Failed in loading and warm-up | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| Write p99 in loading, ms | 1,200; 1,290; 1,800 | 1,250; 1,640; 1,540 | 655; 557; 496 |
+| Begun late, % of queries | 1.8; 3.1; 1.7 | 2.9; 2.0; 3.0 | 0.21; 0.22; 0.23 |
+| Time that the host stole, % | 0.0060; 0.0060; 0.0040 | 0.010; 0.010; 0.017 | 0.0060; 0.0040; 0.0060 |
+| Cores that clients used | 1.4; 1.5; 1.4 | 1.5; 1.5; 1.5 | 0.78; 0.82; 0.79 |
+| Cores that cache servers used | 0.98; 1.0; 0.96 | 1.0; 0.99; 1.0 | 0.51; 0.51; 0.48 |
+
+| `contended --burst` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Queries/s per core | 2,940; 3,090; 3,000 | 3,180; 2,950; 3,110 | 4,470; 4,590; 4,470 |
+| The same, with storage and controllers | 1,470; 1,480; 1,470 | 1,560; 1,440; 1,480 | |
+| Query p50, ms | 0.44; 0.38; 0.38 | 0.34; 0.41; 0.37 | 0.31; 0.29; 0.31 |
+| Query p99, ms | 578; 169; 618 | 160; 191; 293 | 5.0; 3.2; 6.8 |
+| Query p99.9, ms | 807; 268; 885 | 289; 342; 496 | 15; 13; 21 |
+| The worst second's p99, ms | 766; 238; 856 | 295; 317; 469 | 8.6; 7.3; 15 |
+| Write p50, ms | 3.4; 3.2; 3.2 | 3.0; 3.3; 3.2 | 0.23; 0.22; 0.23 |
+| Write p99, ms | 688; 189; 668 | 216; 285; 387 | 5.2; 3.2; 7.3 |
+| Move p99, ms | 199; 65; 176 | 62; 43; 30 | |
+| Second rounds, % of queries | 15; 11; 13 | 9.3; 12; 12 | |
+| Failed in loading and warm-up | 0; 0; 15 | 0; 0; 0 | 0; 0; 0 |
+| Write p99 in loading, ms | 1,040; 1,060; 795 | 1,330; 1,380; 1,360 | 449; 360; 393 |
+| Begun late, % of queries | 24; 18; 22 | 15; 20; 21 | 9.5; 5.3; 10 |
+| Time that the host stole, % | 0.010; 0.0080; 0.015 | 0.0080; 0.010; 0.019 | 0.0040; 0.0040; 0.0020 |
+| Cores that clients used | 1.2; 1.1; 1.1 | 1.1; 1.1; 1.1 | 0.93; 0.89; 0.92 |
+| Cores that cache servers used | 1.1; 1.1; 1.1 | 1.1; 1.2; 1.1 | 0.60; 0.59; 0.60 |
+
+- The plain API is far dearer than calls on the loop: 5,200 queries a core against 7,590, though on two machines. The former headline, 1.4 times memcached, was on the loop.
+  The headline is now the plain figure, since that is what the first example in the manual does. 0.2.0's benchmark has no `--interface plain`, so we cannot say whether that path got slower.
+- The peer is now `memcached`, one process with two threads. The next section has `memcached-alike`, whose p99 on `catalog` was no better.
+- The baseline's benchmark has no figure with storage. We divided its queries by the sum of the four kinds of cores that it reports. Its CPUs waited 22 s for the host in its second run, and under 2 s in the others.
+- The third run of `tables` on 0.3.0 was not started, for lack of time. Its clients took 5,900 and 5,790 bytes a query from the wire.
+  At the highest load they used both their cores while the cache servers had room, and 10 to 13% of queries began late at the common load. We suspect the cost of expanding values in the client, and did not profile it.
+  The [14% loss after a short warm-up](compressed-by-default.md) at a fixed load did not recur: at 40,000 queries/s the rate per core is no lower. The loss is in the highest load and the tail.
+- The move p99 is worse than 0.2.0's beyond the ranges on `catalog`, `tables`, `revoke` and `contended`. A move now takes one more commit, but we have not shown that this is the cause.
+- Neither release kept the query p99 under 100 ms in any run of `contended --burst`. One run of 0.3.0 had 15 failures while it was set up.
+- 0.2.0 did not collapse on `flash` or `revoke` as it did in the next section's third round, and its p99 on `flash` was 6 to 23 ms where it had been 69 and more. So the clear gain on `flash` that we reported did not reproduce.
+
+## Earlier commits of 0.3.0
+
+The commands were those of the section above, with `--against memcached-alike`, calls on the loop, and a `--duration` of 15 s for `catalog` and 20 s for the others. Each cell has all runs, in order, and none was left out. No read was stale or wrong.
+`catalog` ran on commit `38da2f87`, and the other workloads on `9f4461b0`, on a second machine. The changes to servers' memory after that were not timed.
+
+"0.2.0" is the product of `7c8a25b4` under the new workloads and the new way of reading. Its benchmark lacks only what came later, chiefly for the roofline.
+Old and new alternated, and each run started afresh. memcached ran straight after each run of 0.3.0. Nobody had tuned to seed 27, but it is only one seed.
+
+| `catalog` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Queries/s per core | 8,980; 9,720; 7,600 | 9,070; 7,660; 9,280 | 6,230; 7,400; 6,620 |
+| The same, with storage and controllers | 4,180; 4,340; 3,740 | 4,180; 3,850; 4,370 | |
+| Highest load, queries/s | 31,500; 35,100; 24,500 | 32,100; 25,700; 31,700 | 20,800; 25,700; 23,100 |
+| Queries/s per core at the common load | 6,560; 5,970; 5,960 | 6,220; 6,190; 6,380 | 5,350; 5,090; 5,190 |
+| Query p50, ms | 0.21; 0.26; 0.27 | 0.24; 0.24; 0.23 | 0.48; 0.59; 0.49 |
+| Query p99, ms | 3.1; 3.4; 9.5 | 4.2; 3.6; 2.7 | 5.2; 6.8; 3.1 |
+| Query p99.9, ms | 12; 8.5; 29 | 9.2; 9.3; 7.6 | 14; 15; 7.2 |
+| The worst second's p99, ms | 12; 6.8; 33 | 6.8; 5.6; 7.1 | 17; 15; 7.2 |
+| Second rounds, % of queries | 0.03; 0.03; 0.03 | 0.02; 0.02; 0.02 | |
+| Write p50, ms | 1.8; 2.0; 2.1 | 1.7; 2.0; 1.8 | 0.39; 0.48; 0.39 |
+| Write p99, ms | 7.9; 6.7; 12 | 7.0; 7.3; 7.5 | 5.0; 6.5; 2.7 |
+| Move p99, ms | 22; 20; 23 | 12; 15; 13 | |
+| Write p99 in loading, ms | 311; 352; 344 | 399; 234; 239 | 31; 34; 39 |
+| Begun late, % of queries | 1.6; 1.7; 3.2 | 2.5; 1.8; 1.2 | 11; 16; 9.2 |
+
+| `flash` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Query p50, ms | 0.32; 0.35; 0.38 | 0.42; 1.1; 2.9 | 0.27; 0.29; 0.27 |
+| Query p99, ms | 4.7; 5.8; 9.5 | 82; 69; failed | 0.69; 0.77; 0.72 |
+| Query p99.9, ms | 28; 19; 28 | 174; 152; failed | 1.9; 3.1; 2.5 |
+| The worst second's p99, ms | 29; 20; 25 | 201; 163; failed | 0.97; 2.0; 0.95 |
+| Write p50, ms | 2.6; 2.9; 3.3 | 3.5; 4.3; 7.5 | 0.20; 0.23; 0.21 |
+| Write p99, ms | 9.0; 10; 15 | 93; 103; failed | 0.50; 0.57; 0.55 |
+| Move p99, ms | 26; 27; 46 | 93; 51; 1,790 | |
+| Second rounds, % of queries | 1.2; 1.3; 1.5 | 2.5; 4.6; 26 | |
+| Failed while timed | 0; 0; 0 | 0; 0; 7,255 | 0; 0; 0 |
+| Failed in loading and warm-up | 1,644; 2,417; 1,430 | 558; 3; 37 | 0; 0; 0 |
+| Queries/s per core | 2,130; 1,980; 1,880 | 1,700; 1,310; 881 | 3,370; 3,140; 3,270 |
+| The same, with storage and controllers | 1,110; 1,040; 951 | 905; 543; 460 | |
+| Begun late, % of queries | 2.0; 2.5; 3.5 | 4.5; 2.8; 28 | 0.10; 0.12; 0.13 |
+| Time that the host stole, % | 0.0062; 0.0062; 0.020 | 0.014; 0.020; 0.051 | 0.0031; 0.0078; 0.0031 |
+
+| `revoke` | 0.3.0 | 0.2.0 | memcached | 0.3.0 with `--copies none` |
+|---|---|---|---|---|
+| Query p50, ms | 0.28; 0.27; 0.30 | 0.29; 0.30; 74 | 0.20; 0.24; 0.21 | 0.28; 0.32; 0.28 |
+| Query p99, ms | 4.5; 4.6; 5.1 | 4.5; 11; failed | 0.48; 0.53; 0.47 | 3.4; 3.4; 9.2 |
+| Query p99.9, ms | 11; 8.9; 10 | 10; 28; failed | 2.4; 2.4; 2.5 | 6.7; 10; 101 |
+| The worst second's p99, ms | 19; 7.8; 9.7 | 9.6; 37; failed | 1.7; 1.2; 1.7 | 6.4; 12; 129 |
+| Write p50, ms | 2.6; 2.8; 3.1 | 3.3; 2.6; 2,820 | 0.17; 0.21; 0.20 | 2.9; 3.1; 3.1 |
+| Write p99, ms | 9.1; 9.3; 13 | 15; 34; failed | 0.38; 0.46; 0.44 | 9.2; 10; 117 |
+| Move p99, ms | 31; 27; 39 | 21; 37; 1,500 | | 28; 23; 33 |
+| Second rounds, % of queries | 0.76; 0.77; 0.98 | 0.92; 1.2; 40 | | 0.82; 0.88; 1.3 |
+| Failed while timed | 0; 0; 0 | 0; 0; 47,614 | 0; 0; 0 | 0; 0; 0 |
+| Failed in loading and warm-up | 41; 6; 3 | 115; 19; 3,348 | 0; 0; 0 | 37; 997; 120 |
+| Queries/s per core | 3,260; 3,340; 3,080 | 3,240; 3,150; 1,260 | 5,330; 4,560; 4,930 | 3,450; 3,090; 3,380 |
+| The same, with storage and controllers | 2,060; 1,990; 1,860 | 1,890; 1,810; 832 | | 2,010; 1,860; 1,960 |
+| Begun late, % of queries | 2.9; 3.0; 2.7 | 1.7; 1.4; 77 | 0.16; 0.20; 0.17 | 1.1; 1.6; 2.4 |
+| Time that the host stole, % | 0.0094; 0.0063; 0.017 | 0.0094; 0.0078; 0.26 | 0.0047; 0.011; 0.0063 | 0.014; 0.094; 0.0094 |
+
+| `contended --burst` | 0.3.0 | 0.2.0 | memcached |
+|---|---|---|---|
+| Query p50, ms | 0.37; 0.32; 0.78 | 0.39; 0.32; 0.46 | 0.30; 0.29; 0.34 |
+| Query p99, ms | 148; 32; 1,340 | 1,920; 82; 1,280 | 3.6; 3.3; 16 |
+| Query p99.9, ms | 334; 70; 1,840 | 2,720; 167; 1,640 | 7.9; 8.1; 59 |
+| The worst second's p99, ms | 328; 69; 1,830 | 2,690; 180; 1,630 | 7.2; 5.1; 56 |
+| Write p50, ms | 3.0; 2.8; 4.6 | 3.1; 2.7; 3.7 | 0.22; 0.21; 0.25 |
+| Write p99, ms | 228; 127; 1,620 | 2,560; 144; 1,430 | 3.7; 3.3; 15 |
+| Move p99, ms | 57; 30; 251 | 243; 26; 264 | |
+| Second rounds, % of queries | 11; 7.5; 18 | 19; 8.4; 17 | |
+| Failed while timed | 0; 0; 0 | 47; 0; 0 | 0; 0; 0 |
+| Failed in loading and warm-up | 0; 0; 0 | 0; 0; 1,170 | 0; 0; 0 |
+| Queries/s per core | 3,090; 3,220; 2,640 | 3,000; 3,320; 2,920 | 4,100; 4,110; 3,810 |
+| The same, with storage and controllers | 1,490; 1,540; 1,310 | 1,540; 1,610; 1,380 | |
+| Begun late, % of queries | 16; 6.3; 31 | 25; 13; 24 | 6.9; 7.0; 13 |
+| Time that the host stole, % | 0.013; 0.0078; 0.21 | 0.0062; 0.0062; 0.019 | 0.0031; 0.0031; 0.0062 |
+
+The shares of 0.3.0's queries that were slow, in percent, by [where their time went](../docs/client.md#slow-queries). Misses were under 0.01%.
+
+| | Client | Server | Reply | Write | Ownership | Second round |
+|---|---|---|---|---|---|---|
+| `catalog` | 0.06; 0.08; 0.27 | 2.0; 4.2; 4.9 | 1.6; 2.5; 4.2 | 0.05; 0.04; 0.05 | 0.05; 0.08; 0.06 | under 0.01 |
+| `flash` | 0.13; 0.14; 0.26 | 3.8; 4.9; 6.9 | 2.3; 3.0; 4.5 | 2.2; 2.2; 2.6 | 0.01; 0.01; 0 | 0.25; 0.21; 0.24 |
+| `revoke` | 0.12; 0.14; 0.19 | 5.7; 6.0; 8.6 | 2.5; 2.0; 2.5 | 1.2; 1.4; 1.6 | 0.01; 0; 0.02 | 0.17; 0.18; 0.17 |
+| `contended --burst` | 3.5; 1.5; 9.9 | 10; 9.8; 14 | 9.1; 4.3; 15 | 6.4; 7.0; 6.5 | 0.15; 0.10; 0.45 | 3.8; 1.9; 6.8 |
+
+- Two things got worse, in every run, and we have not traced why: the move p99 on `catalog`, and the failures in setting up `flash`.
+- On the second machine, the third round had the worst p99 in most rows, so the machine probably had a part in it.
+  That is when 0.2.0 collapsed on `flash` and `revoke`. Judge the gain by its first two runs too.
+- In the third run of `catalog`, 0.3.0 did not sustain the load that its search ended on. That rate stands.
+- On `catalog` the common load is 70% of memcached's highest and half of Rangefence's, and memcached's generator began many queries late. Its p99 was about 1 ms in earlier releases' runs,
+  so we do not claim to have the lower p99.
+- On `revoke`, the median p99 with copies is a third above that without, where the aim is at most a fifth. The ranges overlap.
+- Valkey, the baseline, the other five workloads, blocking calls, the gateway and TLS were not measured again.
 
 ## Release 0.2.0
 
-Commit `adeb2798`, with the method of [performance.md](../docs/performance.md). Each cell has all runs, in order. No read was stale or wrong.
+Commit `adeb2798`. Each cell has all runs, in order. No read was stale or wrong. The runs beside the peers had a machine with 8 cores, and were
+`bench WORKLOAD --duration 20s --against valkey,memcached --without valkey-tracking`, with `--objects 100000` for `catalog` and `contended`.
+Those beside earlier commits had 32 cores, and were `bench catalog --objects 40000 --duration 15s --common-load 16000`; at `--rate 16000` they had `--warm-up 25s`.
+TLS was timed with that command on 8 cores, and the small cache with `catalog --objects 40000 --rate 4000 --cache-share 0.33 --warm-up 25s --duration 25s`.
+A storage read's p99 was 2.5 ms (2.3 to 3.3) in `bench storage --keys 40000 --writes-per-second 320 --reads-per-second 2000 --round 15s`.
 The later commits change two numeric types in the product, and some runs on 32 cores had them.
 
 | Queries/s per core | Rangefence | Valkey | memcached |

@@ -1,5 +1,7 @@
 # Checking the promises a second way
 
+Status: current. Evidence: repeated runs.
+
 ## The problem
 
 `verify` and the simulation share one checker, which orders operations by the versions that the system itself hands out.
@@ -35,6 +37,12 @@ The list was made afresh from the design, the README and every page of the manua
 | Overload costs only the surplus, and refusals are definite | Full and deployed, for answers and outcomes; `surplus` and `overload`, for rates |
 | The gateway answers in 2 s, in order, and not by closing | Full; deployed |
 | Size limits, the gateway's memory, exit codes, settings, metrics and alerts | The acceptance tests; some exit codes also by the audit |
+| Listings are fresh from a leased copy; compressed values come back whole | Every form but `--bursts` |
+| A client on several loops, and a decoder, are as fresh; a read ends by its timeout | Every form but `--short` and `--bursts`. **A client that adds loops by itself is not made to** |
+| Reads that share a fetch are fresh; writes go round a cut link; an unknown or abandoned write undoes no later one | `--partial` |
+| A storage group that is down takes out only its own keys; the wall clock may step | `--partial` |
+| `restore-lost` changes only the lost keys, and drops every copy of them | `--write-off`; `LostGroupIT`, which alone brings the lost disks back |
+| Nodes of two releases work together; old data opens whole | `--upgrade`, with new clients; `verify upgrade`, with both; `old-releases` |
 | Speed and scale | `bench`, and not the audit. **The design's 20 M reads/s and 6 TB are a projection** |
 | The systemd unit; the dashboard in Grafana | **Not checked**, as the manual says |
 
@@ -47,6 +55,51 @@ The list was made afresh from the design, the README and every page of the manua
 | A takeover needs majorities, CPU time and disk space; a move's fallback needs both its servers | Full takes majorities away, and counts from the repair. Starved runs gave no wrong answer |
 | An export and a `scan` are of no one instant; a repeated write is a new one; an absent key has no version | Nothing to check |
 | A gateway's or a linked server's certificate reaches every key; disks and backups are not encrypted | Nothing to check |
+
+## Results at d332cc65
+
+No run found a stale, lost, doubled or torn result, nor a right that this release's nodes let through. **Most runs failed a check of timing or availability.** None of those was mended in the system. The runs do not cover later commits, such as 524bbe9d and 400d643b, which change flow control.
+Each run had an 8-core virtual machine, which its own load took to a load average of 30 to 50. Times include starting a command. No bug was planted in the system to prove the new checks, only in the checker's tests.
+
+| Run | Operations | Longest outage | Verdict |
+|---|---|---|---|
+| `replicated` | 18,421,987 | 23.1 s | **failed**: 319 of 742,149 operations in the maintenance; 37 gateway answers over 2 s; one late timeout |
+| `postgres` | 13,557,185 | 24.3 s | **failed**: one late timeout |
+| `replicated --partial` | 5,670,780 | 24.1 s | **failed**: one gateway answer after 2.11 s; one late timeout |
+| `postgres --partial` | 2,875,275 | 8.2 s | passed |
+| `replicated --deployed` | 2,745,935 | 24.2 s | **failed**: 1,048 of 209,676 in the restart; one gateway answer after 2.01 s; two late timeouts |
+| `postgres --deployed` | 1,803,095 | 8.6 s | **failed**: 104 of 158,816 in the restart; one gateway answer after 2.02 s; one late timeout |
+| `replicated --upgrade` | 2,922,597 | 8.9 s | **failed**: 223 forbidden reads, by the old gateway |
+| `postgres --upgrade` | 1,960,795 | 7.3 s | **failed**: 120 such reads. Not repeated |
+| `replicated --upgrade`, with that check corrected | 2,552,999 | 7.4 s | passed |
+| `replicated --write-off` | 837,610 | 5.5 s | passed. Of 2,200 lost keys, 419 were seen to go back, and no other key did |
+| The same, on another machine | 770,562 | 10.6 s | passed: 575 of 2,837 |
+| `replicated --short` | 1,019,464 | 20.6 s | passed. The gateway's slowest answer took 1.97 s |
+| `replicated --bursts` | 223,138 | | **failed**: no write left in a burst |
+
+`verify upgrade` from 7c8a25b4 passed, with 3,219,081 answers and no failed read. `old-releases` passed for 3da36f2 and 7c8a25b4 on both stores.
+The simulation passed seed 7415369, and 24,000 new seeds from 31000001. It ran about 12 a second, so 100,000 did not fit. An old seed need not give the same history on new code.
+
+**A new client's timeouts fire late.** In five runs, a client's first or second read with a timeout of 200 ms ended after 1.5 to 4.7 s. Its process had just started, and we suspect that its loops were loading classes.
+Later reads took 0.52 s at most in the three records that we searched. Four of those runs also counted the wait for the loop, which was the audit's mistake. The fifth did not, and had 1.75 s, so the check stays.
+
+**Restarts are noticed on a starved machine.** In `replicated`, 307 of the 319 failures came in the load's first 23 s, while processes were cold, and the other 12 were refused writes at the gateway.
+Of its 37 slow answers, 36 came as the gateway restarted. The audit's load has grown by the client on three loops, which may have added to all this. In `replicated --deployed` we found three causes:
+
+- Writes took 300 to 700 ms on average before and between the restarts, so the gateway's 1.5 s ran out for some.
+- A storage node was given a group's lead a second after it had caught up from its restart. The lead went back 5 s later, and came again at once. Reads of many keys that began at the first change timed out, while a cache server drained.
+  Leads are evened out with no regard for a node that is still cold.
+- In four bursts in a row, nearly all of 24 reads of 1,024 keys timed out, while their client's write under the same tag took under a second. **We did not find why.**
+  The same bursts took 1.9 s at most on a cluster without TLS or other load, beside 40 busy processes and under three moves.
+
+**Bursts were not reached.** That load made about 300 reads a second, where bursts need 1,000 pauses, and its operations took 130 to 660 ms. Runs at 09db90e7 had 14 to 22 times as many operations.
+We did not run an earlier commit on the same machine, so we cannot tell a slower machine from slower code. This commit's bursts are not checked by the audit.
+
+**The old gateway ran other users' transactions.** The forbidden reads came at the rate of the one step that sends `EXEC` after another user's `AUTH`. On the replicated store, the last came 0.2 s before the gateway was upgraded.
+The changelog lists that bug of 0.2.0. The step now has a name of its own, and in `--upgrade` it is judged from the gateway's upgrade on. With that, none of 39,256 forbidden attempts succeeded.
+
+**Exit code 4 was the audit's mistake.** It expected 4 of a `put` that waits behind other writes before a held link. That write may now expire unsent, and 3 is then true: in both full runs it ended so, and was never applied.
+It may end with either now. A further `put` on the idle cluster must end with 4, and did on both stores.
 
 ## Results at adeb2798
 

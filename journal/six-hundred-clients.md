@@ -1,8 +1,10 @@
 # Six hundred clients and a hundred servers
 
+Status: current. Evidence: one run.
+
 ## The problem
 
-Everything had been tuned with 16 clients and two servers on one machine. The customer has 600 clients, and so many servers that a query's keys never share a message.
+Everything had been tuned with 16 clients and two servers on one machine. The target has 600 clients, and so many servers that a query's keys never share a message.
 [scale.md](../docs/scale.md) has the set-up and the headlines.
 
 ## Making generators measure together
@@ -55,3 +57,24 @@ It gave no verdict on lost writes, because its final read of storage failed. The
 
 No machine was above 65% of its CPU at the moderate load, and half of the slow queries had waited on the way to a server, for 60 ms on average. We did not record each server's message rate.
 A simulation of this shape later showed both the falling share and the tail: [leases-on-quiet-links.md](leases-on-quiet-links.md).
+
+## The same shape at cb8e7022
+
+One run, with leases on quiet links, one fetch for a crowd and the new flow control. We did not run them apart, so we cannot say what each gains. No peer ran.
+The command was the one above, with `--rate 50 --then 50,50,100,100,100,100,100` and heaps of 800 MB. With the default heaps, six generators ran an 8 GB machine out of memory, and that attempt gave no figures.
+
+| Step | 1 | 2 | 3 | 4 | 5 | 6 | 7: a cache server and a storage node lose power | 8 |
+|---|---|---|---|---|---|---|---|---|
+| Queries/s | 30,000 | 30,000 | 30,000 | 60,000 | 59,900 | 59,900 | 59,900 | 60,100 |
+| Query p50, ms | 4.0 | 3.8 | 3.9 | 5.7 | 4.5 | 4.6 | 6.2 | 5.0 |
+| Query p99, ms | 47 | 28 | 29 | 231 | 119 | 741 | 610 | 91 |
+| The worst second's p99, ms | 222 | 189 | 111 | 1,250 | 410 | 2,200 | 3,780 | 514 |
+| Second rounds, % | 0.4 | 0.3 | 0.2 | 1.0 | 0.8 | 1.2 | 1.2 | 0.7 |
+| Move p50, ms | 41 | 43 | 40 | 53 | 48 | 50 | 68 | 59 |
+| Clients' cores | 29 | 28 | 28 | 52 | 40 | 38 | 49 | 46 |
+| Errors | 1,790, all before the step | 0 | 0 | 0 | 0 | 60 | 4,940 | 0 |
+
+No read was stale. At 30,000 a second the p99 is a thirtieth of the first run's. At 60,000 it varies sixfold between like steps. In step 6, 1.6% of the slow queries waited for ownership,
+for 644 ms on average, which is long enough to set that p99. That count includes reads that find their owner silent, so we suspect the owners of keys that have just turned hot: a small answer still queues behind a crowd's large ones. We did not trace it.
+
+The controllers counted 10,196 moves in 16 minutes, of which the generators asked for at most 4,500. We have not looked at why the sharder makes the rest.

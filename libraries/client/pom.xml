@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
@@ -19,6 +19,10 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>

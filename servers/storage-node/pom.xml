@@ -4,12 +4,16 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>rangefence-storage-node</artifactId>
   <description>The storage node: tablets and guards over RocksDB.</description>
+
+  <properties>
+    <test.jvms>0.15C</test.jvms>
+  </properties>
 
   <dependencies>
     <dependency>

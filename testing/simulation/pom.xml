@@ -4,12 +4,17 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>rangefence-simulation</artifactId>
   <description>The seeded simulation of the shipped protocol classes.</description>
+
+  <properties>
+    <!-- -Pscenarios runs them too, and so does -Dtest=NAME. -->
+    <long.tests>**/DiskDisastersTest,**/PlantedBugsTest,**/ReadSurgesTest,**/SearchedSeedsTest</long.tests>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -52,6 +57,14 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <excludes>
+            <exclude>${long.tests}</exclude>
+          </excludes>
+        </configuration>
+      </plugin>
       <!-- For bin/simulate. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -71,4 +84,13 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>scenarios</id>
+      <properties>
+        <long.tests/>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -4,12 +4,16 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
   <artifactId>rangefence-tools</artifactId>
   <description>Local clusters, the fault proxy, the benchmark and the verifier.</description>
+
+  <properties>
+    <test.jvms>0.15C</test.jvms>
+  </properties>
 
   <dependencies>
     <dependency>
@@ -19,6 +23,11 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-linked</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>example</groupId>
+      <artifactId>example-catalog</artifactId>
+      <version>1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -50,7 +59,6 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>

@@ -5,6 +5,7 @@ import dev.rangefence.linked.Owner;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Security;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.Random;
 
 /// Takes a controller's address, the cluster's name, a cache's TLS folder and an address to use.
 void main(String[] args) throws Exception {
@@ -24,7 +25,9 @@ void main(String[] args) throws Exception {
       Thread.sleep(10);
       key = Key.of(Integer.toString(i));
     }
-    cache.put(key, Bytes.wrap(new byte[3_000_000]));
+    byte[] noise = new byte[3_000_000];
+    new Random(1).nextBytes(noise);
+    cache.put(key, Bytes.wrap(noise));
     long length = cache.read(key, values -> values.value(0).byteSize());
     IO.println(length);
   }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -29,25 +30,30 @@ import java.util.stream.IntStream;
  * Unlike the load of the scenarios it retries nothing, so it can be stopped while the cluster is
  * down.
  */
-final class CheckedLoad implements AutoCloseable {
-  private static final List<Key> KEYS =
-      IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).toList();
-  private static final int VALUE_BYTES = 20_000;
+public final class CheckedLoad implements AutoCloseable {
+  private static final int VALUE_BYTES = 27_000;
   private static final Duration WRITE_PAUSE = Duration.ofMillis(200);
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 0);
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
+  private final List<Key> keys;
   private final RecordedClient writer;
   private final RecordedClient reader;
   private volatile boolean stopped;
 
   /** Returns once every key has a value. */
   CheckedLoad(LocalCluster cluster) {
+    this(cluster, _ -> true);
+  }
+
+  /** Uses only {@code wanted} keys. */
+  public CheckedLoad(LocalCluster cluster, Predicate<Key> wanted) {
+    keys = IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).filter(wanted).toList();
     writer = new RecordedClient("writer", cluster.newClient(), recorder);
     reader = new RecordedClient("reader", cluster.newClient(), recorder);
-    for (Key key : KEYS) {
+    for (Key key : keys) {
       repeat(WRITE_PAUSE, () -> writer.put(key, VALUE_BYTES, Condition.always()).join());
       repeat(READ_PAUSE, () -> readOrFail(key));
     }
@@ -81,7 +87,7 @@ final class CheckedLoad implements AutoCloseable {
         () ->
             RecentOperations.since(recorder, startNanos)
                 .where(Operation::isCommit)
-                .allAnsweredNanos(KEYS);
+                .allAnsweredNanos(keys);
     assertThat(Waiting.until(PATIENCE, () -> lastNanos.getAsLong() != Long.MAX_VALUE))
         .as("every key takes writes")
         .isTrue();
@@ -89,7 +95,7 @@ final class CheckedLoad implements AutoCloseable {
   }
 
   /** Ends the load, and waits for the outcomes of the operations under way. */
-  void stop() {
+  public void stop() {
     stopped = true;
     loops.forEach(CompletableFuture::join);
   }
@@ -97,7 +103,7 @@ final class CheckedLoad implements AutoCloseable {
   /** Reads every key once more, through {@code client}. None of these reads may fail. */
   void readEveryKey(RangefenceClient client) {
     RecordedClient last = new RecordedClient("last reader", client, recorder);
-    KEYS.forEach(key -> last.read(List.of(key)).join());
+    keys.forEach(key -> last.read(List.of(key)).join());
   }
 
   void assertNoFailedRead() {
@@ -105,7 +111,7 @@ final class CheckedLoad implements AutoCloseable {
         .allMatch(Operation::wasAnswered);
   }
 
-  void assertNoWrongAnswer() {
+  public void assertNoWrongAnswer() {
     History history = recorder.history();
     assertThat(new NothingStale().check(history).violations()).isEmpty();
     assertThat(new NothingLateOrTwice().check(history).violations()).isEmpty();
@@ -115,7 +121,7 @@ final class CheckedLoad implements AutoCloseable {
                 .map(Operation::value)
                 .distinct())
         .as("writes that were read")
-        .hasSizeGreaterThanOrEqualTo(KEYS.size());
+        .hasSizeGreaterThanOrEqualTo(keys.size());
   }
 
   @Override

@@ -88,7 +88,8 @@ record Line(
     if (text != null && base64 == null) {
       return Utf8.encode(text);
     } else if (text == null && base64 != null) {
-      return Base64.getDecoder().decode(base64);
+      // PostgreSQL and base64(1) wrap lines. The MIME decoder would skip any other stray byte too.
+      return Base64.getDecoder().decode(base64.replace("\n", "").replace("\r", ""));
     }
     throw new IllegalArgumentException(
         "expected exactly one of \"" + field + "\" and \"" + field + "_base64\"");

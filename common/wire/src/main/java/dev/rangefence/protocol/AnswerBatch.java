@@ -4,6 +4,8 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.codec.ValueCodec;
+import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On the wire it is a count, and for each answer 16 bits (kind, lease and index) and then either
  * a refusal with its cause (and for {@link Refusal#LARGE} the length), or the age in microseconds.
- * A value follows as version, length and bytes. Those three have fixed widths and don't depend on
- * who asks, so that a server can store them ready to send.
+ * A value follows as version, {@link Compression#header} and bytes. Those three have fixed widths
+ * and don't depend on who asks, so that a server can store them ready to send.
  */
 public final class AnswerBatch {
   public static final Codec<AnswerBatch> CODEC =
@@ -53,7 +55,7 @@ public final class AnswerBatch {
   private static final int LEASED = 1 << 13;
   private static final int INDEX = LEASED - 1;
 
-  // A row: the head above the age or the refusal; the version; the value's offset above its length,
+  // A row: the head above the age or the refusal; the version; the value's offset above its header,
   // or its handle among the ready values.
   private static final int HEAD = 0;
   private static final int VERSION = 1;
@@ -212,12 +214,20 @@ public final class AnswerBatch {
     return rows[row * ROW + VERSION];
   }
 
-  /** Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}. */
+  /**
+   * Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}, unless it
+   * came compressed: then each call expands it.
+   */
   public Payload value(int row) {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    return frame == null ? attached[row] : new LentBytes(frame, high(row, PLACE), low(row, PLACE));
+    if (frame == null) {
+      return attached[row];
+    }
+    int header = low(row, PLACE);
+    LentBytes stored = new LentBytes(frame, high(row, PLACE), Compression.storedLength(header));
+    return Compression.isMarked(header) ? Bytes.wrap(Compression.expand(stored.view())) : stored;
   }
 
   private void writeTo(ByteBuf out) {
@@ -237,9 +247,18 @@ public final class AnswerBatch {
       if (kind == Kind.FOUND && ready != null) {
         ready.writeTo(rows[row * ROW + PLACE], out);
       } else if (kind == Kind.FOUND) {
-        Payload value = value(row);
-        Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
+        writeValue(version(row), value(row), out);
       }
+    }
+  }
+
+  /** Appends what {@link ReadyValues} would. */
+  public static void writeValue(long version, Payload value, ByteBuf out) {
+    out.writeLong(version);
+    if (value instanceof Bytes bytes && ValueCodec.staysCompressed(bytes, out)) {
+      out.writeInt(Compression.header(bytes)).writeBytes(Compression.stored(bytes));
+    } else {
+      Raw.write(value, out.writeInt(value.length()));
     }
   }
 
@@ -270,11 +289,12 @@ public final class AnswerBatch {
   private void readFound(int head, ByteBuf in) {
     int ageMicros = in.readInt();
     long version = in.readLong();
-    int length = in.readInt();
+    int header = in.readInt();
+    int length = Compression.storedLength(header);
     if (version <= 0 || length < 0 || length > Limits.MAX_VALUE_BYTES) {
       throw new MalformedException("a value of " + length + " bytes with the version " + version);
     }
-    add(head, ageMicros, version, pair(in.readerIndex(), length));
+    add(head, ageMicros, version, pair(in.readerIndex(), header));
     in.skipBytes(length);
   }
 }

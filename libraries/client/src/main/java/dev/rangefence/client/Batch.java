@@ -114,7 +114,7 @@ public final class Batch {
     return new Transaction(
         List.copyOf(keyChecks),
         List.copyOf(prefixChecks),
-        List.copyOf(changes.values()),
+        changes.values().stream().map(Change::compressed).toList(),
         reportsRemovals);
   }
 

@@ -4,8 +4,11 @@ import dev.rangefence.protocol.map.MapUpdate;
 
 /** What a connection tells the rest of the client. */
 interface ConnectionListener {
-  /** Returns the next {@link Connection#number}. */
-  int numberOpening();
+  /** Takes how long a link took to open, and returns its {@link Connection#number}. */
+  int onOpened(long tookNanos);
+
+  /** How long this client's latest link took to open. */
+  long handshakeNanos();
 
   /** It has opened, has stopped being silent, or has closed. */
   void onAvailabilityChanged(Connection connection);

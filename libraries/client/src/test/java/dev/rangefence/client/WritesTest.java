@@ -1,6 +1,7 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WritesTest {
@@ -148,7 +150,13 @@ class WritesTest {
     cluster.refusing.put("a", Refusal.OVERLOADED);
     List<CompletableFuture<WriteOutcome>> outcomes =
         Stream.generate(this::write).limit(1000).toList();
-    world.runFor(ofSeconds(6));
+    world.runFor(ofMillis(15));
+    long firstWindow = writesHeard();
+    world.runFor(ofMillis(5985));
+    assertThat(writesHeard()).isBetween(firstWindow + 1, firstWindow + 50);
+    world.runFor(ofSeconds(2));
+    assertThat(outcomes).noneMatch(CompletableFuture::isDone);
+    world.runFor(ofMillis(400));
     cluster.refusing.clear();
     world.runFor(ofSeconds(1));
 
@@ -156,8 +164,42 @@ class WritesTest {
         .allMatch(outcome ->
             outcome.getNow(null) instanceof Refused refused
                 && refused.reason() == Reason.OVERLOADED);
-    assertThat(cluster.heard(Request.Write.class)).hasSizeBetween(1000, 1050);
+    assertThat(writesHeard()).isLessThan(1000);
     assertThat(world.await(write())).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void writesThatQueueWhileTheirRangeMovesFollowItAndAreAppliedOnce() {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    List<CompletableFuture<WriteOutcome>> outcomes =
+        Stream.generate(this::write).limit(1000).toList();
+    world.runFor(ofSeconds(2));
+    cluster.refusing.clear();
+    cluster.moveAllTo("b");
+    cluster.heard.clear();
+    world.runFor(ofSeconds(1));
+
+    assertThat(outcomes).allMatch(outcome -> outcome.getNow(null) instanceof Committed);
+    assertThat(writesHeard()).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Refusal.class,
+      names = {"WRONG_OWNER", "UNAVAILABLE", "EXPIRED"})
+  void aWriteThatSpentItsTimeInAnOverloadBlamesThatAndNamesItsLastSetback(Refusal last) {
+    cluster.refusing.put("a", Refusal.OVERLOADED);
+    CompletableFuture<WriteOutcome> outcome = write();
+    world.runFor(ofSeconds(7));
+    cluster.refusing.put("a", last);
+
+    assertThat(world.await(outcome))
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> {
+              assertThat(refused.reason()).isEqualTo(Reason.OVERLOADED);
+              assertThat(refused.detail()).contains(last.description());
+            });
   }
 
   @ParameterizedTest
@@ -177,18 +219,16 @@ class WritesTest {
   }
 
   @Test
-  void aWriteThatIsShedGoesAgainBeforeNewerOnes() {
+  void aWriteThatIsShedGoesAgainBeforeNewerOnesThatWait() {
     cluster.refusing.put("a", Refusal.OVERLOADED);
     CompletableFuture<WriteOutcome> older = write();
-    world.runFor(ofMillis(100));
-    CompletableFuture<WriteOutcome> newer = write();
-    for (long sent = writesHeard(); writesHeard() == sent; ) {
-      world.runFor(ofMillis(1));
-    }
+    world.runFor(ofMillis(110));
     cluster.refusing.clear();
+    cluster.writesTake = ofMillis(1);
+    List<CompletableFuture<WriteOutcome>> newer = Stream.generate(this::write).limit(1000).toList();
 
     assertThat(((Committed) world.await(older)).version())
-        .isLessThan(((Committed) world.await(newer)).version());
+        .isLessThan(((Committed) world.await(newer.get(100))).version());
   }
 
   @Test
@@ -223,6 +263,27 @@ class WritesTest {
         Stream.generate(this::write).limit(50).toList();
 
     assertThat(outcomes).allMatch(outcome -> world.await(outcome) instanceof Refused);
+  }
+
+  @Test
+  void aServerOfAnEarlierReleaseGetsWritesWithNoDeadline() {
+    cluster.tellsTime = false;
+    cluster.moveAllTo("b");
+    world.runFor(ofMillis(100));
+
+    assertThat(world.await(write())).isInstanceOf(Committed.class);
+    assertThat(cluster.heard(Request.Write.class))
+        .singleElement()
+        .matches(sent -> sent.deadline() == null);
+  }
+
+  @Test
+  void aWriteOnALinkThatWasLongIdleIsNotSentAlreadyExpired() {
+    world.await(write());
+    world.runFor(ofMinutes(10));
+
+    assertThat(world.await(write())).isInstanceOf(Committed.class);
+    assertThat(writesHeard()).isEqualTo(2);
   }
 
   @Test

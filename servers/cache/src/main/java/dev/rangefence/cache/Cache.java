@@ -47,64 +47,63 @@ public final class Cache {
   private static final Duration HANDOVER_QUIET = Duration.ofMillis(250);
 
   private final CacheSettings settings;
-  private final Loop firstLoop;
+  private final Loop bulkLoop;
   private final Shared shared;
   private final Shards shards;
   private final Donor donor;
   private final Prefetcher prefetcher;
-  private final MapWatchers watchers = new MapWatchers();
+  private final MapWatchers watchers;
 
   private Cache(
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
       List<Loop> loops,
+      Loop bulkLoop,
       Network network,
       MeterRegistry meters) {
     this.settings = settings;
-    this.firstLoop = loops.getFirst();
+    this.bulkLoop = bulkLoop;
+    this.watchers = new MapWatchers(ownership, bulkLoop);
     this.shared =
         new Shared(
             ownership,
-            new Entries(settings.memoryBytes(), settings.indexBytes(), loops),
+            new Entries(settings.memoryBytes(), settings.indexBytes(), settings.linked(), loops),
             new KeySets(),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes()),
             new WritePauses(),
-            firstLoop.clock(),
+            bulkLoop.clock(),
             new Counters(),
-            new ReadSamples(ownership, firstLoop.clock()),
-            new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),
-            new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
+            new ReadSamples(ownership, bulkLoop.clock()),
+            new Latencies("rangefence.cache.read.latency", meters, bulkLoop.clock()),
+            new Latencies("rangefence.cache.write.latency", meters, bulkLoop.clock()));
     this.shards =
         new Shards(shared, loops, stores, settings.keySetBytes(), settings.listingBytes());
-    this.donor = new Donor(shared, shards, firstLoop);
+    this.donor = new Donor(shared, shards, bulkLoop);
     this.prefetcher =
         new Prefetcher(
-            network,
-            loops.getLast(),
-            shared,
-            shards,
-            settings.memoryBytes(),
-            settings.handoverBytes());
+            network, bulkLoop, shared, shards, settings.memoryBytes(), settings.handoverBytes());
   }
 
   /**
    * Starts to serve, and starts {@code ownership}, which from now on belongs to the cache.
    *
    * @param loops as many as the settings say. Several caches may share them.
+   * @param bulkLoop for hand-overs and maps, which would keep hits waiting on one of {@code loops}
    */
   public static Cache start(
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
       List<Loop> loops,
+      Loop bulkLoop,
       Network network,
       Server server,
       MeterRegistry meters) {
     Invariant.check(
         loops.size() == settings.loops(), "a cache has the loops that its settings name");
-    Cache cache = new Cache(settings, ownership, stores, loops, network, meters);
+    Cache cache = new Cache(settings, ownership, stores, loops, bulkLoop, network, meters);
     CacheMeters.register(cache, settings, meters);
     StatsGatherer stats = new StatsGatherer(ownership::runAside, cache::stats);
     server.serve(
@@ -112,7 +111,7 @@ public final class Cache {
         loops,
         link ->
             new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
-    server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
+    server.serve(HandoverMessage.PROTOCOL, List.of(cache.bulkLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;
   }
@@ -153,7 +152,7 @@ public final class Cache {
     CompletableFuture<Void> left = new CompletableFuture<>();
     Futures.whenDone(
         shared.ownership().leave(),
-        firstLoop,
+        bulkLoop,
         (_, failure) -> {
           if (failure == null) {
             linger(left);
@@ -167,7 +166,7 @@ public final class Cache {
   /** Clients that still route here meanwhile are told of the new map. */
   private void linger(CompletableFuture<Void> left) {
     long pagesBefore = donor.pagesSent();
-    firstLoop.schedule(
+    bulkLoop.schedule(
         HANDOVER_QUIET,
         () -> {
           if (donor.pagesSent() == pagesBefore) {

@@ -61,6 +61,7 @@ abstract class Story {
             owner,
             stores,
             List.of(process.loop(), process.newLoop()),
+            process.newLoop(),
             process,
             process,
             new CompositeMeterRegistry());

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node is given up only for a silence during which others were heard. So after a long outage
  * of all storage, or of the network to it, the first nodes to return do not take over from the
  * rest.
+ *
+ * <p>A whole zone that falls silent has more likely lost its network or its power than its disks,
+ * and a third of all data would have to be copied. So it is waited for three times as long.
  */
 final class NodeReports {
   static final Duration SILENT_AFTER = Duration.ofSeconds(2);
@@ -35,28 +40,75 @@ final class NodeReports {
   /** Longer than a replica takes to open its files. */
   private static final Duration EMPTY_AFTER = Duration.ofSeconds(15);
 
+  private static final int PATIENCE_FOR_A_ZONE = 3;
+
   /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
   private static final int REPORTS_KEPT = 4;
 
   /** A group's leader, its account of the group, and how far it had applied a moment ago. */
-  record Lead(String node, long earlierIndex, LeaderReport report) {
+  record Lead(String node, long earlierIndex, LeaderReport report, Holdings holdings) {
     long bytes() {
-      return owned().stream().mapToLong(TabletInfo::bytes).sum();
+      return holdings.bytes();
     }
 
     List<TabletInfo> owned() {
-      return report.tablets().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+      return holdings.owned();
     }
 
     boolean isMovingTablets() {
-      return report.tablets().stream().anyMatch(tablet -> tablet.phase() != TabletPhase.SERVING);
+      return holdings.moving();
+    }
+  }
+
+  /**
+   * A leader's tablets, summed up once for each report, since the planners ask many times a tick.
+   *
+   * @param share of all positions
+   */
+  record Holdings(List<TabletInfo> owned, long bytes, double share, boolean moving) {
+    static Holdings of(LeaderReport report) {
+      List<TabletInfo> owned = new ArrayList<>(report.tablets().size());
+      long bytes = 0;
+      double share = 0;
+      boolean moving = false;
+      for (TabletInfo tablet : report.tablets()) {
+        moving |= tablet.phase() != TabletPhase.SERVING;
+        if (tablet.phase().isOwned()) {
+          owned.add(tablet);
+          bytes += tablet.bytes();
+          share += tablet.route().bounds().share();
+        }
+      }
+      return new Holdings(owned, bytes, share, moving);
     }
   }
 
   private record Heard(
-      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos) {
+      List<NodeReport> newestFirst,
+      long atNanos,
+      Map<Integer, Long> emptySinceNanos,
+      Map<Integer, Holdings> holdings) {
     NodeReport report() {
       return newestFirst.getFirst();
+    }
+  }
+
+  private static final class Zone {
+    final Set<String> nodes = new TreeSet<>();
+    long heardNanos;
+    long returnedNanos;
+
+    Zone(long nowNanos) {
+      heardNanos = nowNanos;
+      returnedNanos = nowNanos;
+    }
+
+    void hear(String node, long nowNanos) {
+      nodes.add(node);
+      if (nowNanos - heardNanos >= SILENT_AFTER.toNanos()) {
+        returnedNanos = nowNanos;
+      }
+      heardNanos = nowNanos;
     }
   }
 
@@ -64,6 +116,7 @@ final class NodeReports {
   private final Clock clock;
   private final Duration goneAfter;
   private final Map<String, Heard> heard = new TreeMap<>();
+  private final Map<String, Zone> zones = new TreeMap<>();
   private long nowNanos;
   private long anyHeardNanos;
   private long hearingSinceNanos;
@@ -88,6 +141,7 @@ final class NodeReports {
   void hear(NodeReport report) {
     readClock();
     anyHeardNanos = nowNanos;
+    zones.computeIfAbsent(report.zone(), _ -> new Zone(nowNanos)).hear(report.name(), nowNanos);
     List<NodeReport> earlier =
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
@@ -104,7 +158,8 @@ final class NodeReports {
         new Heard(
             Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
             nowNanos,
-            emptySinceNanos));
+            emptySinceNanos,
+            new TreeMap<>()));
   }
 
   /**
@@ -121,6 +176,7 @@ final class NodeReports {
 
   void forget(String node) {
     heard.remove(node);
+    zones.values().forEach(zone -> zone.nodes.remove(node));
   }
 
   Optional<NodeReport> lastReport(String node) {
@@ -137,7 +193,19 @@ final class NodeReports {
   }
 
   boolean isGone(String node) {
-    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos) > goneAfter.toNanos();
+    long silence = Math.min(silenceNanos(node), nowNanos - hearingSinceNanos);
+    return silence > PATIENCE_FOR_A_ZONE * goneAfter.toNanos()
+        || (silence > goneAfter.toNanos() && !isAwaited(zoneOf(node)));
+  }
+
+  /** Whether the zone is silent, or its nodes may still be returning one by one. */
+  private boolean isAwaited(String zone) {
+    Zone known = zones.get(zone);
+    return !zone.isEmpty()
+        && known != null
+        && known.nodes.size() > 1
+        && (nowNanos - known.heardNanos >= SILENT_AFTER.toNanos()
+            || nowNanos - known.returnedNanos <= goneAfter.toNanos());
   }
 
   NodeState state(String node) {
@@ -250,9 +318,16 @@ final class NodeReports {
       ReplicaReport replica = replica(member, group).orElse(null);
       if (replica != null && replica.leader() != null && replica.term() > term) {
         term = replica.term();
-        NodeReport oldest = requireNonNull(heard.get(member)).newestFirst().getLast();
+        Heard last = requireNonNull(heard.get(member));
+        NodeReport oldest = last.newestFirst().getLast();
         long earlierIndex = replicaIn(oldest, group).orElse(replica).appliedIndex();
-        lead = new Lead(member, earlierIndex, replica.leader());
+        LeaderReport report = replica.leader();
+        lead =
+            new Lead(
+                member,
+                earlierIndex,
+                report,
+                last.holdings().computeIfAbsent(group, _ -> Holdings.of(report)));
       }
     }
     return lead;

@@ -22,8 +22,7 @@ final class Owner implements DataPath {
   boolean finishesRecalls = true;
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
-  Owner(
-      SimProcess process, List<Address> controllers, Store store, CompletableFuture<Void> warmUp) {
+  Owner(SimProcess process, List<Address> controllers, Store store) {
     this.process = process;
     this.agent =
         new OwnerAgent(
@@ -35,7 +34,6 @@ final class Owner implements DataPath {
             process,
             process.loop(),
             store);
-    agent.warmUpWith(() -> warmUp);
     agent.start(this);
   }
 
@@ -49,7 +47,7 @@ final class Owner implements DataPath {
     return !process.crashed()
         && tenure != null
         && tenure.isUnbroken(position)
-        && tenure.lease().isValid();
+        && tenure.isLeasedAt(position);
   }
 
   boolean writes(long position) {

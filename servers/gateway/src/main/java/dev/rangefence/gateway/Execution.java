@@ -42,7 +42,7 @@ final class Execution {
   private final Map<Key, Version> watchedKeys;
   private final Map<ListCursor, Listing> watchedPages = new HashMap<>();
   private final long deadlineNanos;
-  private final List<Key> written = new ArrayList<>();
+  private final boolean writes;
   private final List<ListCursor> cursors = new ArrayList<>();
   private final Set<Key> keysToRead;
 
@@ -61,23 +61,16 @@ final class Execution {
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
     this.keysToRead = Draft.keysToRead(commands);
     watchedPrefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
+    writes = commands.stream().anyMatch(DataCommand.Write.class::isInstance);
     for (DataCommand command : commands) {
-      if (command instanceof DataCommand.Write write) {
-        written.addAll(write.keys());
-      } else if (command instanceof DataCommand.ListKeys list) {
+      if (command instanceof DataCommand.ListKeys list) {
         cursors.add(list.cursor());
       }
     }
-    if (written.isEmpty()) {
+    if (!writes) {
       keysToRead.addAll(watchedKeys.keySet());
       cursors.addAll(watchedPages.keySet());
-    } else if (cursors.isEmpty()) {
-      List<Key> all = new ArrayList<>(written);
-      all.addAll(keysToRead);
-      all.addAll(watchedKeys.keySet());
-      watchedPrefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
-      Draft.requireOneTag(all);
-    } else {
+    } else if (!cursors.isEmpty()) {
       throw new BadCommand(
           "EXECABORT a transaction that writes cannot list: use RF.WATCH before it");
     }
@@ -99,7 +92,7 @@ final class Execution {
   }
 
   private Resp failed(Throwable read) {
-    return written.isEmpty() ? Failures.ofRead(read) : Failures.refused(Failures.describe(read));
+    return writes ? Failures.refused(Failures.describe(read)) : Failures.ofRead(read);
   }
 
   private CompletableFuture<Seen> read(Snapshot view) {
@@ -132,7 +125,7 @@ final class Execution {
     try {
       Draft draft =
           new Draft(commands, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
-      return written.isEmpty() ? completedFuture(draft.reply(Version.ABSENT)) : commit(draft, seen);
+      return writes ? commit(draft, seen) : completedFuture(draft.reply(Version.ABSENT));
     } catch (BadCommand conflict) {
       return completedFuture(conflict.reply());
     }

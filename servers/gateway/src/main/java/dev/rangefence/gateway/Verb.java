@@ -9,13 +9,25 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The table of commands.
  *
  * @param minWords the fewest words that it takes, counting its name
+ * @param parser null unless it reads or writes keys
  */
-record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action) {
+record Verb(
+    Kind kind,
+    int minWords,
+    int maxWords,
+    KeyWords keys,
+    Action action,
+    @Nullable Function<Command, DataCommand> parser) {
+  private Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action) {
+    this(kind, minWords, maxWords, keys, action, null);
+  }
+
   /** Which of a command's arguments are keys, or prefixes of keys. */
   enum KeyWords {
     NONE,
@@ -38,7 +50,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     /** A read that no other may overtake. */
     WATCH,
     WRITE,
-    /** Its commands had their rights checked as they were queued. */
+    /** Needs the rights of all that its transaction has queued and watched. */
     EXEC
   }
 
@@ -87,7 +99,12 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             (from, it, time) -> from.transaction().watchPrefix(it, time)));
     add(
         "EXEC",
-        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(time)));
+        new Verb(
+            Kind.EXEC,
+            1,
+            1,
+            KeyWords.NONE,
+            (from, _, time) -> from.transaction().exec(from, time)));
     add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
@@ -145,7 +162,8 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             from.transaction().isOpen()
                 ? completedFuture(
                     from.transaction().queue(parser.apply(command), command.heldBytes()))
-                : LoneCommands.run(from, parser.apply(command), timeout));
+                : LoneCommands.run(from, parser.apply(command), timeout),
+        parser);
   }
 
   /** A command that touches no key, so that a transaction need only queue its reply. */
@@ -206,15 +224,28 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     }
   }
 
+  /** The write that this command stands for, or null if it is none or would be turned down. */
+  DataCommand.@Nullable Write asWrite(Conversation from, Command command) {
+    if (kind != Kind.WRITE || parser == null) {
+      return null;
+    }
+    try {
+      check(from, command);
+      return (DataCommand.Write) parser.apply(command);
+    } catch (BadCommand _) {
+      return null; // It gets its error when it starts by itself.
+    }
+  }
+
   private void check(Conversation from, Command command) {
     boolean reads = kind == Kind.READ || kind == Kind.WATCH;
+    Right right = reads ? Right.READ : Right.WRITE;
     if (kind != Kind.OPEN && !from.loggedIn()) {
       throw new BadCommand("NOAUTH Authentication required.");
-    } else if (reads && !from.may(Right.READ)) {
-      throw from.deny("read");
-    } else if (kind == Kind.WRITE && !from.may(Right.WRITE)) {
-      throw from.deny("write");
-    } else if (command.dropped() != null) {
+    } else if (reads || kind == Kind.WRITE) {
+      from.require(right);
+    }
+    if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
       throw command.wrongNumberOfArguments();
@@ -222,14 +253,14 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
     } else if (!from.mayUseEveryKey()) {
-      checkKeys(from, command);
+      checkKeys(from, right, command);
     }
   }
 
-  private void checkKeys(Conversation from, Command command) {
+  private void checkKeys(Conversation from, Right right, Command command) {
     for (int word = 1; word < command.size(); word++) {
-      if (keys.include(word) && !from.mayUse(command.key(word))) {
-        throw from.deny("keys outside its prefixes");
+      if (keys.include(word)) {
+        from.require(right, command.key(word));
       }
     }
   }

@@ -16,13 +16,10 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Takes one rule out of the shipped classes at a time, and requires the checks to notice. */
-@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugsTest {
-  private static final int MAX_SEEDS = 1000;
+  static final int MAX_SEEDS = 1000;
 
   @BeforeAll
   static void quiet() {
@@ -47,6 +44,13 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() {
+    assertCaught(
+        "had ended undid",
+        new Mutant("cache.keys.AcceptedWrite", "hasExpired", Mutant::returnFalse));
+  }
+
+  @Test
   void withLeaseExpiryIgnoredTwoServersOwnAKey() {
     Consumer<CodeBuilder> forEver = code -> code.loadConstant(1_000_000_000L).lreturn();
     assertCaught("SINGLE_OWNER", new Mutant("cache.owner.HeldLease", "nanosLeft", forEver));
@@ -61,12 +65,6 @@ class PlantedBugsTest {
   @Test
   void withAnyGuardTakenForItsOwnAServerKeepsALeaseThatHasEnded() {
     assertCaught("SINGLE_OWNER", new Mutant("storage.tablet.Guards", "areFor", Mutant::returnTrue));
-  }
-
-  @Test
-  void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
-    assertCaughtInMoves(
-        "SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
   }
 
   @Test
@@ -184,9 +182,30 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withItsHitsNotLookedUpAgainALinkedSnapshotIsTorn() {
+    assertCaught(
+        "ONE_INSTANT",
+        new Mutant("linked.LocalReads", "areHits", Mutant::returnTrue),
+        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasEveryWayIn));
+  }
+
+  @Test
   void withMarksIgnoredAListingIsStale() {
     assertCaught(
         "ONE_INSTANT", new Mutant("cache.keys.Listings", "hasMarkedKey", Mutant::returnFalse));
+  }
+
+  @Test
+  void withNoRecallOfItsPrefixesAWriteLeavesAStaleListing() {
+    assertCaught(
+        "ONE_INSTANT",
+        new Mutant("cache.leases.ReadLeases", "recallPrefixesOf", CodeBuilder::return_));
+  }
+
+  @Test
+  void withAPrefixLeasedWhileAWriteClaimsAKeyUnderItAListingIsStale() {
+    assertCaught(
+        "ONE_INSTANT", new Mutant("cache.keys.Claims", "anyChangesUnder", Mutant::returnFalse));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.rangefence.bench;
 
-import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.report.JsonReport;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.report.TextReport;
@@ -22,10 +21,7 @@ final class Output {
     PrintWriter out = command.commandLine().getOut();
     out.println(json ? JsonReport.of(title, results) : TextReport.of(title, results));
     boolean wrong =
-        results.values().stream()
-            .flatMap(List::stream)
-            .filter(run -> run.contender() == Contender.RANGEFENCE)
-            .anyMatch(run -> run.staleReads() + run.wrongReads() > 0);
+        results.values().stream().flatMap(List::stream).anyMatch(RunResult::breaksPromises);
     return wrong ? 1 : 0;
   }
 }

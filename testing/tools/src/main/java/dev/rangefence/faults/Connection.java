@@ -28,7 +28,7 @@ final class Connection implements AutoCloseable {
   }
 
   /** Relays {@code head} and all that follows, and returns when both sides have finished. */
-  void relay(Address target, byte[] head, BiConsumer<Pipe, byte[]> inspector)
+  void relay(Address target, byte[] head, BiConsumer<Pipe, byte[]> inspector, Bandwidths bandwidths)
       throws InterruptedException {
     try {
       near.setTcpNoDelay(true);
@@ -43,12 +43,12 @@ final class Connection implements AutoCloseable {
     Thread answers =
         Thread.startVirtualThread(() -> {
           try {
-            back.deliver();
+            back.deliver(bandwidths);
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
         });
-    forth.deliver();
+    forth.deliver(bandwidths);
     answers.join();
   }
 

@@ -87,8 +87,9 @@ final class Pipe {
   }
 
   /** Delivers until the end of the stream has crossed. */
-  void deliver() throws InterruptedException {
+  void deliver(Bandwidths bandwidths) throws InterruptedException {
     for (byte[] bytes = dequeue(); bytes.length > 0; bytes = dequeue()) {
+      bandwidths.carry(sender, receiver, bytes.length);
       try {
         sink.getOutputStream().write(bytes);
       } catch (IOException _) {

@@ -49,6 +49,7 @@ final class Gate {
   private final ForkCheck forks;
   private final VoterProgress progress;
   private final ReadAhead readAhead;
+  private final CopySource source;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
@@ -63,6 +64,7 @@ final class Gate {
       ForkCheck forks,
       VoterProgress progress,
       ReadAhead readAhead,
+      CopySource source,
       NodeContext context) {
     this.group = group;
     this.node = node;
@@ -73,6 +75,7 @@ final class Gate {
     this.forks = forks;
     this.progress = progress;
     this.readAhead = readAhead;
+    this.source = source;
     this.context = context;
   }
 
@@ -162,9 +165,10 @@ final class Gate {
     return admission.mayFollow()
         && switch (request) {
           case AppendEntriesRequest _, InstallSnapshotRequest _ ->
-              admission.mayStand() && vitals.responsive();
+              admission.mayStand() && vitals.responsive() && !vitals.makingWay;
           case RequestVoteRequest vote ->
               admission.mayStand()
+                  && !vitals.makingWay
                   && maySupport(vote)
                   && (!vote.getPreVote() || pacer.precedence.mayAskForPreVotes());
           case TimeoutNowRequest _ -> true;
@@ -206,7 +210,8 @@ final class Gate {
         }
         yield answer;
       }
-      case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
+      case InstallSnapshotRequest install ->
+          node.handleInstallSnapshot(source.choose(from, install), done);
       default -> node.handleTimeoutNowRequest((TimeoutNowRequest) request, done);
     };
   }

@@ -4,7 +4,6 @@ import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
@@ -13,9 +12,9 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.RosterFile;
+import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
-import dev.rangefence.raft.snapshot.Throttle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +39,6 @@ public final class JRaftConsensus implements Consensus {
 
   private final Path folder;
   private final NodeContext context;
-  private final Timer diskCheck;
   private final Map<String, Supervisor<?, ?>> open = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> destroying = new HashMap<>();
   private final Set<String> stored;
@@ -49,7 +47,7 @@ public final class JRaftConsensus implements Consensus {
     this.folder = folder;
     this.stored = stored;
     this.context = context;
-    this.diskCheck = context.loop().every(DISK_CHECK_PAUSE, context.disk()::measure);
+    context.ticks().every(DISK_CHECK_PAUSE, context.disk()::measure);
   }
 
   /**
@@ -93,11 +91,13 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
+            new Metronome(loop),
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
-            new Throttle(settings.snapshotBytesPerSecond()),
+            new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
+            new DiskShare(),
             disk);
     JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
     new Switchboard(consensus.open, context).serveOn(server);
@@ -153,9 +153,10 @@ public final class JRaftConsensus implements Consensus {
       ends = List.copyOf(destroying.values());
     }
     ends.forEach(end -> end.exceptionally(failure -> null).join());
-    diskCheck.cancel();
+    context.ticks().stop();
     context.peers().close();
     context.snapshotPeers().close();
+    context.successors().close();
   }
 
   private CompletableFuture<Void> folderFree(String name) {

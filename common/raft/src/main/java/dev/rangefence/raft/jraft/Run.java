@@ -28,17 +28,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class Run<C, R> {
   private static final Logger LOG = System.getLogger(Run.class.getName());
-  private static final Duration TICK = Duration.ofMillis(50);
+  private static final Duration TICK = Metronome.BEAT;
+
+  /** A healthy replica that has had no news reviews its members, log and disk only this seldom. */
+  private static final int QUIET_TICKS = 10;
+
+  private record News(long term, boolean leading, long logged, long applied, long gossip) {}
 
   final Shelf shelf;
   final Vitals vitals;
-  final LeaderTerm<C, R> leaderTerm;
+  final MachineLeadership<C, R> leaderTerm;
   final MachineDriver<C, R> driver;
   final ElectionPacer pacer;
   final Gate gate;
   final Admission admission;
   final Changes changes;
   final VoterProgress progress;
+  final SlowLinks slowLinks;
 
   private final Group<C, R> group;
   private final NodeContext context;
@@ -55,6 +61,8 @@ final class Run<C, R> {
   private final Scrubber scrubber;
   private final FullDisks fullDisks;
   private Timer ticker = Timer.NONE;
+  private @Nullable News news;
+  private long quietTicks;
   private boolean machineOpen;
   private String reported = "";
   private volatile @Nullable String obstacle = "starting";
@@ -82,11 +90,13 @@ final class Run<C, R> {
 
     progress = new VoterProgress(context.self().name());
     logStorage = new LogAdapter(log, vitals, progress);
-    snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
+    CopySource source = new CopySource(group.name(), roster, context, this::lastIndex);
+    snapshotStorage = new SnapshotAdapter(group.name(), shelf, source, roster, context, faults);
 
     node = Library.newNode(context.self().name());
     tasks = new TaskExecutor(node, context.loop());
-    leaderTerm = new LeaderTerm<>(node, group.machine(), group.loop(), context.loop(), vitals);
+    leaderTerm =
+        new MachineLeadership<>(node, group.machine(), group.loop(), context.loop(), vitals);
     driver =
         new MachineDriver<>(
             group.machine(),
@@ -100,7 +110,7 @@ final class Run<C, R> {
         new ElectionPacer(node, context.self().name(), TICK, context.settings().electionTimeout());
     replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
-    gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
+    gossip = new Gossip(context.ticks(), roster, replica, context.peersOf(group.name()));
     ForkCheck forks =
         new ForkCheck(
             log,
@@ -120,13 +130,23 @@ final class Run<C, R> {
             forks,
             progress,
             new ReadAhead(logStorage, context.loop(), context.workers()),
+            source,
             context);
-    snapshots = new SnapshotPolicy(group, node, shelf, log, driver, vitals.logLimit);
+    snapshots =
+        new SnapshotPolicy(
+            group,
+            node,
+            shelf,
+            log,
+            driver,
+            vitals.logLimit,
+            new Stragglers(gossip, changes, progress, context.loop().clock()));
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);
     fullDisks =
         new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
+    slowLinks = new SlowLinks(group.name(), gossip, changes, replica, vitals, context);
     options = Library.options(gate, roster.founders(), context.settings());
     options.setFsm(driver);
   }
@@ -145,7 +165,7 @@ final class Run<C, R> {
     admission.start();
     gossip.start();
     scrubber.start();
-    ticker = context.loop().every(TICK, this::tick);
+    ticker = context.ticks().every(TICK, this::tick);
     tick();
   }
 
@@ -168,7 +188,7 @@ final class Run<C, R> {
 
   /** Why a command would be refused now. */
   Optional<Reason> refusal(boolean needsRoom) {
-    if (!leaderTerm.leading()) {
+    if (!leaderTerm.leading() || vitals.makingWay) {
       return Optional.of(Reason.NOT_LEADER);
     }
     return vitals.responsive() ? fullDisks.refusal(needsRoom) : Optional.of(Reason.BUSY);
@@ -179,6 +199,13 @@ final class Run<C, R> {
     pacer.lostConnectionFrom(peer);
     gossip.forget(peer);
     fullDisks.tick(leaderTerm.leading());
+  }
+
+  /** See {@link CopySource}. Call it on the peer loop. */
+  Optional<Manifest> lendIfLevelIn(long term) {
+    return admission.mayStand() && vitals.responsive() && replica.last().term() == term
+        ? shelf.lendWhileAsked()
+        : Optional.empty();
   }
 
   @Nullable String trouble() {
@@ -193,13 +220,41 @@ final class Run<C, R> {
     obstacle =
         admission.mayStand() && !vitals.catchUp.done() ? "catching up" : admission.obstacle();
     report();
-    changes.refresh();
-    snapshots.tick();
+    boolean reviewing = isReviewDue();
+    if (reviewing) {
+      changes.refresh();
+      snapshots.tick();
+    }
     pacer.allowElections(admission.mayStand());
     if (admission.mayFollow()) {
       pacer.tick();
     }
-    fullDisks.tick(leaderTerm.leading());
+    if (reviewing) {
+      slowLinks.tick(leaderTerm.leading(), driver.followed().isPresent());
+      fullDisks.tick(leaderTerm.leading());
+    }
+  }
+
+  private boolean isReviewDue() {
+    News now =
+        new News(
+            vitals.term(),
+            leaderTerm.leading(),
+            log.lastIndex(),
+            replica.appliedIndex(),
+            gossip.answers());
+    boolean quiet =
+        now.equals(news)
+            && obstacle == null
+            && !context.disk().tight()
+            && !vitals.logLimit.isReached();
+    news = now;
+    quietTicks = quiet ? quietTicks + 1 : 0;
+    return quietTicks % QUIET_TICKS == 0;
+  }
+
+  private long lastIndex() {
+    return replica.last().index();
   }
 
   private void onFork(long term, boolean rebuilt) {
@@ -216,7 +271,7 @@ final class Run<C, R> {
 
   /** Logs each change of state that an operator would want to trace. */
   private void report() {
-    String state = trouble();
+    String state = vitals.makingWay ? "making way, as its links to its peers are slow" : trouble();
     if (state == null) {
       state =
           leaderTerm.leading()

@@ -1,7 +1,6 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.time.Clock;
-import java.lang.management.ManagementFactory;
 
 /** This machine's clocks. */
 public enum SystemClock implements Clock {
@@ -15,11 +14,5 @@ public enum SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
-  }
-
-  /** Only servers ask, so an application needs no {@code java.management}. */
-  @Override
-  public long threadCpuNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }

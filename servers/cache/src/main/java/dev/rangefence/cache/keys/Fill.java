@@ -15,10 +15,11 @@ import org.jspecify.annotations.Nullable;
  * write is sent, so what it returns was current when each of them arrived, or is newer. That is
  * enough to answer them, but not to make an entry.
  */
-final class Fill implements ReadBudget.Read {
+final class Fill implements StorageQueues.Call<Stored> {
   private final KeyState state;
   private final List<Reader> readers = new ArrayList<>(2);
   private boolean overlapped;
+  private boolean checked;
 
   Fill(KeyState state) {
     this.state = state;
@@ -26,6 +27,11 @@ final class Fill implements ReadBudget.Read {
 
   void join(Reader reader) {
     readers.add(reader);
+  }
+
+  @Override
+  public List<Reader> waiters() {
+    return readers;
   }
 
   /** A write to the key is about to be sent. */
@@ -60,8 +66,15 @@ final class Fill implements ReadBudget.Read {
     readers.forEach(reader -> reader.declined(why));
   }
 
-  /** Takes storage's word on the hint: the key's version, or null if there was no answer. */
+  /**
+   * Takes storage's word on the hint: the key's version, or null if there was no answer. Only the
+   * first word counts, since no write is noticed after it.
+   */
   void checked(@Nullable Version version) {
+    if (checked) {
+      return;
+    }
+    checked = true;
     if (version != null && mayEnterCache()) {
       state.settleHint(version);
     }

@@ -43,12 +43,8 @@ final class KeyState {
     return tenure.id() == other.id();
   }
 
-  boolean isMarked() {
-    return mark != null;
-  }
-
   boolean isLeaseValid() {
-    return tenure.lease().isValid();
+    return tenure.isLeasedAt(key.position());
   }
 
   boolean isTenureUnbroken() {
@@ -67,7 +63,7 @@ final class KeyState {
       fillIsCheck = false;
       reader.waitsFor(Trace.Wait.MISS);
       started.join(reader);
-      shard.fills().read(key, started);
+      shard.queues().read(key, started);
     }
   }
 
@@ -133,10 +129,12 @@ final class KeyState {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
     shard.hints().willWrite(key);
+    shard.leases().noteWrite(key, nowNanos());
     Entry entry = shard.entries().find(key);
     mark =
         new Mark(
             shard, this, entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null, next);
+    shard.marked().add(this);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();
@@ -160,6 +158,7 @@ final class KeyState {
   private List<Reader> unmark() {
     List<Reader> readers = requireNonNull(mark).end();
     mark = null;
+    shard.marked().remove(this);
     shard.recentWrites().ended(key.hashCode());
     forgetIfQuiet();
     return readers;

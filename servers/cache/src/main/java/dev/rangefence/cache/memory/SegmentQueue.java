@@ -14,6 +14,9 @@ final class SegmentQueue {
 
   @Nullable Segment open;
 
+  /** Also being filled, with the entries that would leave much of {@link #open} empty. */
+  @Nullable Segment elastic;
+
   private final SequencedSet<Segment> full = new LinkedHashSet<>();
   private volatile int size;
   private volatile long oldest = NEVER;
@@ -27,6 +30,10 @@ final class SegmentQueue {
     return oldest;
   }
 
+  boolean isFilling(Segment segment) {
+    return segment.equals(open) || segment.equals(elastic);
+  }
+
   boolean contains(Segment segment) {
     return full.contains(segment);
   }
@@ -37,10 +44,8 @@ final class SegmentQueue {
     publish();
   }
 
-  Segment removeFirst() {
-    Segment first = full.removeFirst();
-    publish();
-    return first;
+  Segment first() {
+    return full.getFirst();
   }
 
   void remove(Segment segment) {

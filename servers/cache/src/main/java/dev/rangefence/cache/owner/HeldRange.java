@@ -4,7 +4,6 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller.Install;
 import dev.rangefence.core.Token;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One range under one token. A split, a merge or a fresh token makes a new one. */
@@ -21,11 +20,7 @@ final class HeldRange {
 
   final Grant grant;
   final Claim claim;
-
-  /** Shared by all ranges with this token, which splits make. */
-  final AtomicLong sequence;
-
-  final long issuedNanos;
+  final TokenUse use;
 
   /** The claim's token, or one that was offered for a fallback (M7). */
   volatile Token writeToken;
@@ -47,16 +42,15 @@ final class HeldRange {
   /** The guard went in, whatever has become of it. */
   boolean wasGuarded;
 
-  Stage stage = Stage.HELD;
+  volatile Stage stage = Stage.HELD;
   boolean controllerKnowsFenced;
   @Nullable Install install;
 
-  HeldRange(Grant grant, AtomicLong sequence, long issuedNanos) {
-    this.issuedNanos = issuedNanos;
+  HeldRange(Grant grant, TokenUse use) {
     this.claim = grant.claim();
     this.grant = grant;
     this.writeToken = claim.token();
-    this.sequence = sequence;
+    this.use = use;
   }
 
   /** Whether its guard went in, and the controllers have recorded that. */

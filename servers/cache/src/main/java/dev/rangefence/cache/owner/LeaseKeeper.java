@@ -89,7 +89,6 @@ final class LeaseKeeper {
   private final StorageRenewals storageRenewals;
   private volatile CacheServer self;
   private volatile HeldLease lease;
-  private Level newsLevel = Level.INFO;
   private volatile Duration term = Duration.ZERO;
   private long nonce;
   private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
@@ -247,14 +246,10 @@ final class LeaseKeeper {
     }
   }
 
-  void logQuietly() {
-    newsLevel = Level.DEBUG;
-  }
-
   private void noteValidity() {
     if (lease.isValid() != wasValid) {
       wasValid = !wasValid;
-      LOG.log(newsLevel, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
+      LOG.log(Level.INFO, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
       listener.onValidityChanged(wasValid);
     }
   }
@@ -347,9 +342,12 @@ final class LeaseKeeper {
         long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        lease.extend(asked, granted, vouched, listener::beforeRenewal);
+        listener.beforeRenewal();
+        storageRenewals.beforeRenewal(lease, vouched);
+        lease.extend(asked, granted);
+        storageRenewals.afterRenewal(lease, vouched);
         term = granted;
-        lastWarning = vouched ? "" : "the controllers are waiting for storage";
+        lastWarning = "";
         asked = null;
         backoff.reset();
         dropScout();

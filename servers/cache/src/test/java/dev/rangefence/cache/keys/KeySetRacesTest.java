@@ -22,10 +22,6 @@ final class KeySetRacesTest {
   @Test
   void aListedKeyIsNeverRuledOutWhileTheSetGrowsAndCompletes() {
     growAndComplete(new Interval(KEYS[0].position(), KEYS[0].position()));
-  }
-
-  @Test
-  void norIfTheSetCoversItsWholeSlice() {
     growAndComplete(SLICE);
   }
 
@@ -93,8 +89,7 @@ final class KeySetRacesTest {
     });
   }
 
-  private record Serving(long id, long firstEpoch, Lease lease, long guardedSinceNanos)
-      implements Tenure {
+  record Serving(long id, long firstEpoch, Lease lease, long guardedSinceNanos) implements Tenure {
     @Override
     public Phase phaseAt(long position) {
       return Phase.SERVING;

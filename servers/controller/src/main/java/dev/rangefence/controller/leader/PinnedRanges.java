@@ -9,24 +9,24 @@ import java.util.SequencedMap;
 final class PinnedRanges {
   private static final Duration PERIOD = Duration.ofMinutes(2);
 
-  private final LeaderTerm leaderTerm;
+  private final Leadership leadership;
 
   /** When each was pinned, by its first position, oldest first. */
   private final SequencedMap<Long, Long> pinnedNanos = new LinkedHashMap<>();
 
-  PinnedRanges(LeaderTerm leaderTerm) {
-    this.leaderTerm = leaderTerm;
+  PinnedRanges(Leadership leadership) {
+    this.leadership = leadership;
   }
 
   void pin(Range range) {
-    pinnedNanos.putLast(range.first(), leaderTerm.nanos());
-    while (leaderTerm.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
+    pinnedNanos.putLast(range.first(), leadership.nanos());
+    while (leadership.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
       pinnedNanos.pollFirstEntry();
     }
   }
 
   boolean holds(Range range) {
     Long since = pinnedNanos.get(range.first());
-    return since != null && !leaderTerm.passed(PERIOD, since);
+    return since != null && !leadership.passed(PERIOD, since);
   }
 }

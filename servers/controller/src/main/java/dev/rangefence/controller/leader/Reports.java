@@ -44,7 +44,7 @@ final class Reports {
     leader.leases.all().forEach(server -> newest.putLast(server.name(), server));
     return new ClusterStatus(
         leader.self.address(),
-        leader.leaderTerm.controllers(),
+        leader.leadership.controllers(),
         newest.values().stream().map(this::describe).toList(),
         state.ranges().size(),
         unsettled(),
@@ -88,7 +88,7 @@ final class Reports {
     ServerRecord from = leader.leases.get(move.from);
     return from != null
         && leader.leases.isPresent(from)
-        && !leader.leaderTerm.passed(LONGEST_MOVE, move.startNanos);
+        && !leader.leadership.passed(LONGEST_MOVE, move.startNanos);
   }
 
   private List<HotKey> hotKeys() {

@@ -42,7 +42,8 @@ public final class CacheCommand extends MemberCommand {
   Starter prepare() {
     store.check();
     CacheSettings settings =
-        new CacheSettings(memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory());
+        new CacheSettings(
+            memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory(), false);
     MachineMemory.require(
         "a cache server",
         "--memory",

@@ -3,6 +3,7 @@ package dev.rangefence.launcher.roles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,11 +42,13 @@ final class NodeProcess {
   private final Monitoring monitoring;
   private final NodeHost host;
   private final HttpEndpoint http;
+  private final boolean tuneThreads;
 
   /** Kept only so that the collector does not close them, and with that release their locks. */
   private final List<DataFolder> folders = new ArrayList<>();
 
-  NodeProcess(HostSettings settings, @Nullable TlsFolder certificates) {
+  NodeProcess(HostSettings settings, @Nullable TlsFolder certificates, boolean tuneThreads) {
+    this.tuneThreads = tuneThreads;
     reloader =
         certificates == null
             ? null
@@ -66,7 +70,7 @@ final class NodeProcess {
   Path claim(Path folder) {
     folders.add(DataFolder.claim(folder, host.identity()));
     folders.getLast().keepIdOf(host.network().affiliation());
-    monitoring.watchDisk(folder);
+    monitoring.watchDisk(folder, host);
     return folders.getLast().contents();
   }
 
@@ -81,6 +85,7 @@ final class NodeProcess {
     http.listen(httpAddress);
     if (reloader != null) {
       reloader.start();
+      host.addHealthNote("users", reloader::usersProblem);
       host.addHealthNote(
           "certificate",
           () ->
@@ -91,7 +96,9 @@ final class NodeProcess {
     RunningNode node = role.start(this);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     host.markStarted();
-    ThreadPriorities.keep(kind);
+    if (tuneThreads) {
+      ThreadPriorities.keep(kind);
+    }
     HandshakeCheck.check(host, host.controllers());
     LOG.log(
         Level.INFO,
@@ -116,7 +123,13 @@ final class NodeProcess {
     try {
       done.copy().orTimeout(seconds, SECONDS).join();
     } catch (CompletionException e) {
-      LOG.log(Level.WARNING, "could not " + step + " within " + seconds + " s: " + e.getCause());
+      LOG.log(
+          Level.WARNING,
+          "could not "
+              + step
+              + (e.getCause() instanceof TimeoutException
+                  ? " within " + seconds + " s"
+                  : ": " + Causes.unwrap(e).getMessage()));
     }
   }
 }

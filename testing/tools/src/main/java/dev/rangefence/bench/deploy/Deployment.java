@@ -18,6 +18,8 @@ public interface Deployment extends AutoCloseable {
   /** Starts moving ranges, in a system that has any. */
   default void startMoves() {}
 
+  default void stopMoves() {}
+
   /** Adds the moves since the last call to {@code moves}. */
   default void takeMoves(Latencies moves) {}
 

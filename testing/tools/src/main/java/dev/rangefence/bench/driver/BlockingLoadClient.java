@@ -22,9 +22,6 @@ import java.util.List;
 
 /** One Rangefence client, read through its blocking {@code getAll}. Writes do not hold it up. */
 final class BlockingLoadClient implements LoadClient {
-  /** Of all clients together: about as many as a servlet container has. */
-  private static final int POOL_THREADS = 256;
-
   private final RangefenceClient client;
   private final Loop loop;
   private final Traffic traffic;
@@ -34,12 +31,12 @@ final class BlockingLoadClient implements LoadClient {
   private int dueKeys;
 
   BlockingLoadClient(
-      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
+      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int threads) {
     this.client = client;
     this.loop = loop;
     this.traffic = traffic;
     this.caller = caller;
-    this.threads = Math.max(1, POOL_THREADS / clients);
+    this.threads = threads;
   }
 
   @Override
@@ -92,7 +89,7 @@ final class BlockingLoadClient implements LoadClient {
     }
   }
 
-  private static void check(Query query, Iterator<Versioned> answers) {
+  static void check(Query query, Iterator<Versioned> answers) {
     for (int index = 0; index < query.size(); index++) {
       Versioned answer = answers.next();
       if (answer.found()) {

@@ -1,0 +1,55 @@
+# A copy that outlives its leader
+
+Status: current. Evidence: tests, and one run for each figure.
+
+## The problem
+
+A replica of the target's size has 100 GB of files, and copying them takes many minutes. No two replicas have the same files, so any election in that time threw the work away.
+And copies were capped at 1 GiB/s for a node, which is all of a slow disk and too little for a quick one.
+
+## Going on after an election
+
+| Option | Verdict |
+|---|---|
+| Copy rows instead of files, so that any peer can go on | Not built. It is the only way that survives the sender's death, but it is a second kind of snapshot, and every value passes through RocksDB on both sides |
+| Copy from a follower | The follower fails as often as the leader |
+| Give the lead back to the sender | It costs a second election, and the follower must keep the files meanwhile anyway |
+| **The follower stays with its sender** (`CopySource`) | Chosen |
+
+We had thought that JRaft accepts only the present leader's snapshot. But its follower takes the index and the source from the request, and our gate can replace both.
+The follower asks the former leader for its *latest* snapshot, which shares nearly all its files with the earlier one. So this also works after that node has restarted.
+
+The leader is then told that its own offer was installed. JRaft counts no entry as stored for that answer: it only moves the next index, and the next append is refused and moves it back.
+A new member can be promoted a little early, if the leader's snapshot is within 256 entries of its log's end.
+
+The former leader lends only once its log has an entry of the new term. Before that, its snapshot might hold entries that the group gave up after a rollback.
+
+**How long to wait.** If the sender is dead, the group may have no majority until the copy ends, so waiting lengthens an outage. The follower waits a tenth of the time that it has spent on the files,
+and at least 2 s. Halfway through a copy of the target's size that is about 25 s, enough for a restart.
+
+What is left:
+
+- A sender that stays dead still costs the whole copy. So does a restart of the follower while it copies from a node that does not lead.
+- The new leader's log may not reach back to the borrowed snapshot, and a second copy follows. That needs a state of under about 5 GB, where cuts are no further apart than snapshots.
+- A node of 0.2.0 does not know the request, and closes the connection. The follower then copies from the leader.
+
+## The pace
+
+A rate cannot be right for every disk, and a disk's speed cannot be measured while it is throttled. So copies go by time (`DiskShare`): after 20 ms or more of reads and syncs, all of a node's copies rest for as long.
+We first thought of one step at a time under a lock, but a cloud disk gives half its bandwidth only to several reads at once. Steps that overlap therefore count once.
+
+Nothing limits the network but TCP, which shares a full link between a copy's connection and the log's. We did not measure on a slow link.
+
+## Figures
+
+`bench storage --recovery --with-tls --writes-per-second 1000`, on 8 cores and one disk of a very busy host, where the floor's p50 was 4 to 5 ms in place of 0.9. We have no run of the old cap in the same hour.
+
+| | 12,000 keys of 20 KB | 120,000 |
+|---|---|---|
+| A killed node is level again, s | 7.0 | 6.6 |
+| A wiped node, s | 10.2 | 18.1 |
+| A fourth node has its share, s | 13.3 | 35.0 |
+| A node is drained, s | 6.4 | 29.3 |
+| The slowest write in all that, ms | 516 | 1,802 |
+
+No time grew faster than the data. The write of 1.8 s fell in the step that kills a node and deletes its 4 GB from the shared disk. We did not trace it.

@@ -1,0 +1,36 @@
+# Checking an upgrade
+
+Status: current. Evidence: `verify upgrade` from 7c8a25b4.
+
+## The problem
+
+The last upgrade stopped every node and every application at once. A file of formats shows that a message has changed, but not whether an old node still understands it, or still keeps its promises beside a new one.
+
+## Running the old release
+
+We use the old release only through its command, as an operator would. Its nodes start by its own script, and its clients are its own `verify record`, on the same keys as the new clients.
+The other way was to load the old client's jars into the new process behind a proxy of the interface. That gives one exact history, but it breaks whenever a type is renamed, and would test an arrangement that nobody runs.
+
+The old recorder runs for a fixed time, so on a slow machine another is started before it ends. The order within each role comes from the seed, so that different seeds put different releases in the lead.
+
+## Our wrong guess
+
+We first gave the histories to the checker for separate machines. It checks once for each history, and can place a foreign operation only between two reads that tie the clocks together.
+Old recorders that never overlapped had no ties, so each one's operations were concurrent with all of the other's. The check of five histories took 28 GB, and we stopped it after five minutes.
+
+On one machine the clocks differ only by a constant. So the tightest ties bound it for the whole run, and one check of one merged history is enough. The old clients' operations are widened by that bound.
+A read of theirs that is stale by less than that could pass, so the scenario prints the bound, and fails above 20 ms.
+
+The widening also raised a false alarm. A write of just under a second looked slow, so the check of promise 4 waited for a retry that its client had seen no reason to send, and found an "outage" of 46 s.
+Outages are now timed on operations of their true length.
+
+## What it found
+
+The old leader can hand over in the middle of a move, with the move's token in storage and not yet issued. The new controllers took storage for newer than themselves and rebuilt:
+every lease lapsed for 14 s, and about 4,000 writes were refused. That happened in one of three runs on an idle machine.
+
+Such a token may also be that of a move that was served and then forgotten, so it cannot simply be skipped. The old release asked every cache server, and we did not want that mechanism back for one upgrade.
+But forgetting needs a voter that restarts on an old disk. A controller that followed a working leader until under a second ago has left no time for that, so it now skips the token. Any other still rebuilds.
+Seeds 1 to 3 then passed on eight cores, with no failed write.
+
+On a machine with three to seven times more runnable threads than cores, the scenario fails even before the first node is upgraded, because the old cluster itself starves. It needs its eight cores.

@@ -1,0 +1,35 @@
+package dev.rangefence.bench.load;
+
+import java.util.stream.IntStream;
+
+/**
+ * The clients that one generator process plays: of {@code total}, every one whose number leaves
+ * {@code process} when it is divided by {@code processes}.
+ */
+public record Clients(int total, int process, int processes) {
+  /** As many as a servlet container has. */
+  private static final int POOL_THREADS = 256;
+
+  public static Clients all(int total) {
+    return new Clients(total, 0, 1);
+  }
+
+  int[] numbers() {
+    return IntStream.range(0, total).filter(client -> client % processes == process).toArray();
+  }
+
+  /** This process's part of the load. */
+  double share() {
+    return (double) numbers().length / total;
+  }
+
+  /** Each client's part of the pool of threads that makes blocking calls. */
+  public int poolThreads() {
+    return Math.max(1, POOL_THREADS / total);
+  }
+
+  /** This process's part of the cores that all may use. */
+  public int cores() {
+    return Math.max(1, Runtime.getRuntime().availableProcessors() / processes);
+  }
+}
