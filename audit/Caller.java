@@ -85,7 +85,7 @@ record Caller(PrintWriter record, String name, Door door) {
     }
     long endNanos = System.nanoTime();
     if (views.isEmpty()) {
-      noteNoAnswer(prefix == null ? keys.getFirst() : prefix, failure, startNanos, endNanos);
+      noteNoAnswer(prefix, failure, startNanos, endNanos);
     }
     for (Door.View view : views) {
       endNanos++; // Lines with the same times count as one read.
@@ -93,7 +93,10 @@ record Caller(PrintWriter record, String name, Door door) {
         noteAnswer(keys.get(i), view.answers().get(i), startNanos, endNanos);
       }
       if (view.listed() != null) {
-        noteListing(prefix, view.listed(), startNanos, endNanos);
+        String items = String.join(",", view.listed()).replace(prefix, "");
+        String value = items.isEmpty() ? Door.NONE : items;
+        Door.Outcome ok = new Door.Outcome("ok", Door.NONE);
+        note("list", prefix, value, Door.NONE, startNanos, endNanos, ok);
       }
     }
   }
@@ -120,12 +123,6 @@ record Caller(PrintWriter record, String name, Door door) {
 
   void noteAnswer(String key, Door.Seen seen, long start, long end) {
     note("read", key, seen.name(), Door.NONE, start, end, new Door.Outcome("ok", seen.version()));
-  }
-
-  void noteListing(String prefix, List<String> keys, long start, long end) {
-    String items = String.join(",", keys).replace(prefix, "");
-    String value = items.isEmpty() ? Door.NONE : items;
-    note("list", prefix, value, Door.NONE, start, end, new Door.Outcome("ok", Door.NONE));
   }
 
   void noteNoAnswer(String key, String why, long start, long end) {

@@ -1,8 +1,6 @@
 import java.io.IOException;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 
 /** A way into the cluster. A value is known by its name, which no other write uses. */
 interface Door {
@@ -32,10 +30,7 @@ interface Door {
   /** Answers for the first keys that were asked for, and a listing unless it is null. */
   record View(List<Seen> answers, List<String> listed) {}
 
-  /**
-   * Reads and lists as of one instant. Gives what each attempt saw, and none if it failed. The
-   * libraries take a null prefix for no listing.
-   */
+  /** Reads and lists as of one instant. Gives what each attempt saw, and none if it failed. */
   List<View> look(List<String> keys, String prefix) throws IOException;
 
   Outcome commit(Changes changes) throws IOException;
@@ -51,21 +46,9 @@ interface Door {
       int least = name.endsWith(LARGE) ? 1 << 20 : 1 << 10;
       int bytes =
           least + Math.floorMod(name.hashCode() * 7919, name.endsWith(LARGE) ? 1 << 18 : 1 << 15);
-      return filled(name, bytes / (name.length() + 1) + 1);
+      return (name + " ").repeat(bytes / (name.length() + 1) + 1);
     }
-    return filled(name, name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
-  }
-
-  /** The name so many times, or for half of the names as long a text that does not compress. */
-  private static String filled(String name, int times) {
-    String word = name + " ";
-    SplittableRandom random = new SplittableRandom(name.hashCode());
-    if (random.nextBoolean()) {
-      return word.repeat(times);
-    }
-    byte[] noise = new byte[word.length() * (times - 1)];
-    random.nextBytes(noise);
-    return word + Base64.getEncoder().encodeToString(noise).substring(0, noise.length);
+    return (name + " ").repeat(name.endsWith("07") ? 1500 : 1 + Math.floorMod(name.hashCode(), 40));
   }
 
   static String nameOf(String value) {

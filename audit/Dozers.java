@@ -29,6 +29,5 @@ final class Dozers {
   private static void readAll(Caller dozer) {
     Load.keys("mostly", 0, 12).forEach(key -> dozer.read(List.of(key)));
     dozer.read(Load.keys("quiet", 0, 16));
-    Instants.viewShelf(dozer, Instants.QUIET_SHELF);
   }
 }

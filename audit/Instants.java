@@ -7,10 +7,6 @@ import java.util.Map;
 /** Load that leaves a trace if a read spans two instants, or a batch applies in part. */
 final class Instants {
   private static final List<String> DOORS = List.of("client", "linked", "gateway");
-
-  /** It is listed far more often than it is renamed, so clients lease its listing. */
-  static final String QUIET_SHELF = "{shelf2}";
-
   private static final long RACE_NANOS = 400_000_000;
 
   private final Caller caller;
@@ -29,9 +25,7 @@ final class Instants {
     load.repeat(1, 30, () -> caller.look(someChain(), someShelf() + "item/"));
     load.repeat(1, 100, this::writeSet);
     load.repeat(1, 25, () -> caller.read(someSet()));
-    load.repeat(1, 25, () -> viewShelf(caller, someShelf()));
-    load.repeat(1, 2400, () -> rename(QUIET_SHELF));
-    load.repeat(1, 15, () -> viewShelf(caller, QUIET_SHELF));
+    load.repeat(1, 25, this::viewShelf);
     load.repeat(1, 2, this::race);
   }
 
@@ -41,7 +35,7 @@ final class Instants {
     rename(someShelf());
   }
 
-  static List<String> someChain() {
+  private static List<String> someChain() {
     List<String> keys = new ArrayList<>(Load.keys("chain-" + DOORS.get(Load.random(3)), 0, 5));
     Collections.shuffle(keys);
     return keys;
@@ -72,7 +66,8 @@ final class Instants {
     }
   }
 
-  static void viewShelf(Caller caller, String shelf) {
+  private void viewShelf() {
+    String shelf = someShelf();
     caller.look(Load.random(2) == 0 ? List.of() : List.of(shelf + "head"), shelf + "item/");
   }
 

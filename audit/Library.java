@@ -105,7 +105,7 @@ record Library(RangefenceClient client) implements Door {
     List<View> runs = new ArrayList<>();
     try {
       if (keys.isEmpty()) {
-        return List.of(new View(List.of(), list(Prefix.of(prefix))));
+        return List.of(new View(List.of(), names(client.list(Prefix.of(prefix)))));
       }
       client.snapshot(view -> runInSteps(view, keys, prefix, runs));
     } catch (ReadException e) {
@@ -113,24 +113,6 @@ record Library(RangefenceClient client) implements Door {
     }
     Caller.count("functions that were run again", runs.size() - 1);
     return runs;
-  }
-
-  /** Half the time with values, each of which must be the one that its key is named after. */
-  private List<String> list(Prefix prefix) {
-    if (Load.random(2) == 0) {
-      return names(client.list(prefix));
-    }
-    ListCursor cursor = ListCursor.of(prefix);
-    List<Listing> pages = client.listAll(List.of(cursor.withValues(), cursor.limit(999)));
-    Listing page = pages.getFirst();
-    boolean whole = page.items().equals(pages.getLast().items());
-    for (int i = 0; i < page.items().size(); i++) {
-      Listing.Item item = page.items().get(i);
-      Versioned value = page.values().get(i);
-      whole &= value.version().equals(item.version());
-      whole &= item.key().toString().startsWith(prefix + seen(value).name() + ":");
-    }
-    return whole ? names(page) : List.of(DAMAGED.name());
   }
 
   /** Takes two keys a step, and then pages of two. A run that is given up is kept too. */
@@ -141,9 +123,6 @@ record Library(RangefenceClient client) implements Door {
     for (int i = 0; i < keys.size(); i += 2) {
       List<Key> step = keys.stream().skip(i).limit(2).map(Key::of).toList();
       view.getAll(step).forEach(answer -> answers.add(seen(answer)));
-    }
-    if (prefix == null) {
-      return true;
     }
     List<String> listed = new ArrayList<>();
     Optional<ListCursor> next = Optional.of(ListCursor.of(Prefix.of(prefix)).limit(2));
@@ -156,7 +135,7 @@ record Library(RangefenceClient client) implements Door {
     return true;
   }
 
-  static List<String> names(Listing page) {
+  private static List<String> names(Listing page) {
     return page.keys().stream().map(Key::toString).toList();
   }
 

@@ -46,7 +46,7 @@ public final class Recorder {
               builder.cluster("audit").zone("c").tls(Access.KEYRING.resolve("cache"));
             }
             if (args.length > 4) {
-              builder.store(PostgresStorage.at(args[4], null, args[5]));
+              builder.store(PostgresStorage.connect(args[4], null, args[5]));
             }
             yield new Library(builder.join(args[2]));
           }
@@ -69,15 +69,11 @@ public final class Recorder {
     String job = name.split("-")[0];
     switch (job) {
       case "pipeline" -> Pipelines.writes(caller, "{stall}long", 10_000);
-      case "holder" -> {
-        load.repeat(2, 15, () -> read("mostly", 0, 12));
-        load.repeat(1, 15, () -> Instants.viewShelf(caller, Instants.QUIET_SHELF));
-      }
+      case "holder" -> load.repeat(2, 15, () -> read("mostly", 0, 12));
       case "shortcuts" -> new Shortcuts(caller, address).start(load);
       case "sharers" -> {
         new Sharers(caller, address).start(load);
         Dozers.start(load, caller, address);
-        new Spreaders(caller, address).start(load);
       }
       case "storm" -> {
         Storms storms = new Storms(caller, address);
@@ -110,8 +106,6 @@ public final class Recorder {
     if (caller.door() instanceof Library(RangefenceClient client)) {
       Caller.count(
           "leased reads of the holder", name.equals("holder") ? client.stats().local() : 0);
-      Caller.count("listings from a leased copy", client.stats().listings().local());
-      Caller.count("listings that were revalidated", client.stats().listings().revalidated());
       client.close();
       Caller closed = caller.as("closed", caller.door());
       Load.keys("probe", 0, PROBES).forEach(key -> closed.read(List.of(key)));
@@ -150,12 +144,6 @@ public final class Recorder {
     load.repeat(1, 30, () -> new Thread(this::writeOnce).start());
     load.repeat(1, 400, () -> caller.read(doubtful.stream().limit(1024).toList()));
     new Instants(caller).start(load);
-    if (Boolean.getBoolean("partial")) {
-      String seeds = System.getProperty("caches");
-      Door gateway = new Redis(portOf(System.getProperty("gateway")), Access.SHOP);
-      Latecomers.start(load, caller, seeds, gateway);
-      Bystanders.start(load, caller, seeds);
-    }
     if (Boolean.getBoolean("large")) {
       startLargeValues();
     }

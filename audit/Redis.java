@@ -26,7 +26,7 @@ record Redis(int port, Access access, Queue<Wire> idle) implements Door {
     return seen(reply.subList(0, keys.size()), version);
   }
 
-  static List<Seen> seen(List<String> values, String version) {
+  private static List<Seen> seen(List<String> values, String version) {
     return values.stream()
         .map(value -> value.equals("_") ? ABSENT : new Seen(Door.nameOf(value), version))
         .toList();

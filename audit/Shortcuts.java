@@ -5,6 +5,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class Shortcuts {
   private record Reply(long startNanos, long endNanos, List<Versioned> answers) {}
-
-  private static final String FLOODED = "{flood}written";
 
   private final String seeds;
   private final RangefenceClient copyless;
@@ -46,7 +45,7 @@ final class Shortcuts {
   private void throng() throws InterruptedException {
     List<CompletableFuture<Reply>> reads = new ArrayList<>();
     for (int i = 0; i < 8; i++) {
-      reads.add(ask(List.of("crowd:0")));
+      reads.add(ask("crowd:0", 1));
       Thread.sleep(Load.random(2));
     }
     Map<Bytes, Integer> readers = new IdentityHashMap<>();
@@ -62,31 +61,28 @@ final class Shortcuts {
   private void flood() {
     List<CompletableFuture<Reply>> reads = new ArrayList<>();
     for (int i = 0; i < 24; i++) {
-      // The keys differ, or all would share one fetch and none would wait.
-      List<String> keys = new ArrayList<>(List.of(FLOODED));
-      keys.addAll(Load.keys("{flood}", i * 1023, 1023));
-      reads.add(ask(keys));
+      reads.add(ask("flood:0", 1024));
     }
     // Lets the client's loop end the turn in which it took the reads.
     for (int turn = 0; turn < 2; turn++) {
       copyless.ready().exceptionally(_ -> null).join();
     }
     String small = crowd.fresh() + "s";
-    crowd.put(FLOODED, small);
+    crowd.put("flood:0", small);
     long passed =
-        await(FLOODED, reads).stream().filter(a -> Library.seen(a).name().equals(small)).count();
+        await("flood:0", reads).stream().filter(a -> Library.seen(a).name().equals(small)).count();
     Caller.count("reads held back until a later write had passed", passed);
   }
 
-  private CompletableFuture<Reply> ask(List<String> keys) {
+  private CompletableFuture<Reply> ask(String key, int times) {
     long startNanos = System.nanoTime();
     return copyless
-        .getAllAsync(keys.stream().map(Key::of).toList())
+        .getAllAsync(Collections.nCopies(times, Key.of(key)))
         .exceptionally(_ -> List.of())
         .thenApply(answers -> new Reply(startNanos, System.nanoTime(), answers));
   }
 
-  /** Records and returns the answer for each read's first key. */
+  /** Records and returns each read's different answers. */
   private List<Versioned> await(String key, List<CompletableFuture<Reply>> reads) {
     List<Versioned> all = new ArrayList<>();
     for (CompletableFuture<Reply> read : reads) {
@@ -94,7 +90,7 @@ final class Shortcuts {
       if (reply.answers.isEmpty()) {
         crowd.noteNoAnswer(key, "failed", reply.startNanos, reply.endNanos);
       }
-      for (Versioned answer : reply.answers.stream().limit(1).toList()) {
+      for (Versioned answer : reply.answers.stream().distinct().toList()) {
         crowd.noteAnswer(key, Library.seen(answer), reply.startNanos, reply.endNanos);
         all.add(answer);
       }

@@ -2,15 +2,13 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.core.Key;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 
 /**
  * Users with few rights, each through the Java client and the gateway. What they may do is recorded
- * under the door {@code allowed}, and what they may not under {@code forbidden}, or {@code
- * impostor} for another user's transaction. A user who is to lose its secret has a door of its own
- * name.
+ * under the door {@code allowed}, and what they may not under {@code forbidden}. A user who is to
+ * lose its secret has a door of its own name.
  */
 final class Users {
   private final Caller caller;
@@ -40,45 +38,13 @@ final class Users {
     doorsOf("reader").forEach(door -> tryToWrite(load, caller.as("forbidden", door)));
     doorsOf("writer").forEach(door -> tryToRead(load, caller.as("forbidden", door)));
     doorsOf("watchman").forEach(door -> tryToRead(load, caller.as("forbidden", door)));
-    for (String user : List.of("removed", "rotated", "narrowed")) {
+    for (String user : List.of("removed", "rotated")) {
       for (Door door : doorsOf(user)) {
         Caller doomed = caller.as(user, door);
         // These keys seldom change, so the client holds leased copies when it loses its rights.
         load.repeat(1, 20, () -> doomed.read(Load.keys("mostly", Load.random(12), 1)));
-        load.repeat(1, 20, () -> doomed.look(List.of(), Instants.QUIET_SHELF + "item/"));
         load.repeat(1, 200, () -> doomed.put("quiet:" + Load.random(200)));
       }
-      Redis redis = new Redis(gatewayPort, Access.of(user));
-      load.repeat(2, 1000, () -> executeLate(caller.as(user, redis), redis, null));
-      load.repeat(1, 1000, () -> executeLate(caller.as("impostor", redis), redis, "watchman"));
-    }
-  }
-
-  /** Queues a read, and sends EXEC seconds later, if {@code successor} is not null as that user. */
-  private static void executeLate(Caller user, Redis redis, String successor)
-      throws InterruptedException {
-    String key = "mostly:" + Load.random(12);
-    try (Wire wire = redis.open()) {
-      wire.send(Redis.encode(List.of("MULTI")) + Redis.encode(List.of("GET", key)));
-      if (!wire.reply().equals(List.of("+OK")) || !wire.reply().equals(List.of("+QUEUED"))) {
-        return;
-      }
-      Thread.sleep(4000);
-      if (successor != null) {
-        wire.send(Redis.encode(List.of("AUTH", successor, Access.of(successor).login().secret())));
-        wire.reply();
-      }
-      long startNanos = System.nanoTime();
-      wire.send(Redis.encode(List.of("EXEC")));
-      List<String> reply = wire.reply();
-      if (reply.getFirst().startsWith("-")) {
-        user.noteNoAnswer(key, "failed", startNanos, System.nanoTime());
-      } else {
-        user.noteAnswer(
-            key, Redis.seen(reply, Door.NONE).getFirst(), startNanos, System.nanoTime());
-      }
-    } catch (IOException e) {
-      Caller.count("queued transactions whose connection was closed", 1);
     }
   }
 

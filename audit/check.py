@@ -3,7 +3,6 @@ import gc
 import json
 import multiprocessing
 import sys
-from bisect import bisect_right
 from collections import Counter, defaultdict, namedtuple
 from concurrent.futures import ProcessPoolExecutor
 from math import inf
@@ -19,8 +18,7 @@ DOORS = ("client", "linked", "gateway")
 WAYS = ("leased reads of the holder", "keys read in place", "reads that shared a reply",
         "reads held back until a later write had passed", "copies that a backup confirmed",
         "values that a backup sent", "closed clients whose leases held up no write", "pipelines in RESP3",
-        "values withdrawn from a provisional reader", "functions that were run again",
-        "listings from a leased copy", "listings that were revalidated")
+        "values withdrawn from a provisional reader", "functions that were run again")
 WAYS_OF_FULL_RUNS = ("reads through readEach", "large values that were announced", "writes refused in a surge",
                      "copies that outlasted a lapse")
 Event = namedtuple("Event", "what start end detail")
@@ -63,69 +61,6 @@ def linearizable(ops, events):
     keys = grouped((with_deadline(op, moves) for op in ops if not op.key.startswith("ordered")),
                    lambda op: op.key)
     return f"{len(keys)} keys", [op for op in map(first_unexplained, keys.values()) if op]
-
-
-def revocations_stand(ops, events):
-    """Promise 3: a grant that was held, and revoked before it arrived, is not what storage has at the end"""
-    releases = named(events, "overtaken")
-    counts, faults = Counter(), []
-    for history in grouped((op for op in ops if op.key.startswith("{late}")), lambda op: op.key).values():
-        grant = next((op for op in writes(history) if op.value.endswith("grant")), None)
-        for revocation in (op for op in writes(history) if op is not grant and op.outcome == "ok"):
-            faults += [op for op in history if op.kind == "read" and op.value == grant.value
-                       and op.start > revocation.end]
-            release = next((e for e in releases if e.start > grant.start), None)
-            if release and revocation.end < release.start:
-                counts[release.detail, grant.door, "itself" if revocation.door == grant.door else "another"] += 1
-    return ("\n       ".join(f"{link}: {n} of {door}, revoked by {by}" for (link, door, by), n in sorted(counts.items())),
-            faults + [f"not exercised: {e.detail}" for e in releases if all(link != e.detail for link, *_ in counts)])
-
-
-def crowds(ops, _):
-    """Promise 2: reads did begin after a write, while an earlier read of their client was still on its way"""
-    flash = [op for op in ops if op.key.startswith("flash") and op.outcome == "ok"]
-    acknowledged = {key: sorted(op.end for op in each) for key, each in grouped(writes(flash), lambda op: op.key).items()}
-    tempted = Counter()
-    for (door, key), reads in grouped((op for op in flash if op.door.startswith("flash")), lambda op: (op.door, op.key)).items():
-        reads.sort(key=lambda op: op.start)
-        ends = acknowledged.get(key, [])
-        tempted[door] += sum(later.start < first.end and bisect_right(ends, first.start) < bisect_right(ends, later.start)
-                             for first, later in zip(reads, reads[1:]))
-    return (", ".join(f"{n} by {door}" for door, n in sorted(tempted.items())),
-            [] if tempted and all(tempted.values()) else ["not exercised"])
-
-
-def mixed_snapshots(_, events):
-    """Promise 5: linked snapshots did mix local and foreign keys"""
-    mixed = counted(events)["linked snapshots of local and foreign keys"]
-    return f"{mixed} snapshots", [] if mixed else ["not exercised"]
-
-
-def none_fails(ops, spells, concerns):
-    """Judges the doors' operations that begin in each spell and concern it. One that ends later may have been saved by the repair."""
-    figures, faults = [], []
-    for spell in spells:
-        tried = [op for op in ops if spell.start < op.start < spell.end and op.door in DOORS and concerns(op, spell)]
-        failed = [op for op in tried if op.outcome != "ok"]
-        slowest = max((op.end - op.start for op in tried), default=0) / SECOND
-        figures.append(f"{len(failed)} of {len(tried)} failed, slowest {slowest:.2f} s: {spell.detail or spell.what}")
-        faults += failed + [f"not exercised: {door}" for door in DOORS if not any(op.door == door and within(op, spell) for op in tried)]
-    return "\n       ".join(figures) or "not checked on this store", faults
-
-
-def settled(ops, events):
-    """Promise 4: 30 s after a link has turned slow or the wall clocks have stepped, no probe and no miss fails"""
-    return none_fails(ops, named(events, "settled"), lambda op, _: op.key.startswith(("probe", "cold")))
-
-
-def other_groups(ops, events):
-    """Promise 4: beside a storage group without a majority, the others' keys go on through a controller election, and are taken over"""
-    return none_fails(ops, named(events, "spared"), lambda op, spell: op.key in spell.detail.split())
-
-
-def hits_without_storage(ops, events):
-    """Promise 4: moves that are asked for while storage is down take no cached key out of service"""
-    return none_fails(ops, named(events, "storeless"), lambda op, _: op.key.startswith("still"))
 
 
 def in_order(ops, _):
@@ -300,7 +235,7 @@ def unnoticed(ops, events):
     """Moves, a drain and a rolling restart fail no read and no write. The gateway's clients reconnect"""
     restarts, spells = named(events, "gateway-restart"), named(events, "maintenance")
     seen = {op.value for op in ops if op.kind == "read" and op.outcome == "ok"} - {ABSENT}
-    during = [op for op in ops if op.door not in ("closing", "closed", "hurried", "forbidden", "impostor", "removed", "rotated", "narrowed")
+    during = [op for op in ops if op.door not in ("closing", "closed", "forbidden", "removed", "rotated")
               and any(e.start < op.start < e.end for e in spells)]
 
     def only_reconnected(op):
@@ -315,7 +250,7 @@ def unnoticed(ops, events):
 def without_controllers(ops, events):
     """Promise 4: while all controllers are down for longer than a lease, no read and no write fails"""
     spells = named(events, "headless")
-    during = [op for op in ops if op.door not in ("closing", "closed", "hurried") and any(within(op, e) for e in spells)]
+    during = [op for op in ops if op.door not in ("closing", "closed") and any(within(op, e) for e in spells)]
     late = sum(any(e.start + 7 * SECOND < op.start < e.end for e in spells) for op in writes(during))
     return (f"{len(during)} operations, of which {late} writes after 7 s",
             [op for op in during if op.outcome not in ("ok", "conflict")] + ([] if late else ["not exercised"]))
@@ -428,9 +363,7 @@ def inherited(_, events):
 
 def only_with_rights(ops, events):
     """Security: whatever fails, nobody reads, lists or writes without the right, or outside its prefix"""
-    # The gateway of 0.2.0 does not check rights again at EXEC, as the changelog says.
-    mended = max((e.start for e in named(events, "upgraded") if e.detail == "gateway-1"), default=-inf)
-    tried = [op for op in ops if op.door == "forbidden" or op.door == "impostor" and op.start > mended]
+    tried = [op for op in ops if op.door == "forbidden"]
     allowed = sum(op.door == "allowed" and op.outcome == "ok" for op in ops)
     return (f"{len(tried)} forbidden attempts, beside {allowed} allowed ones that succeeded",
             [op for op in tried if op.outcome in ("ok", "conflict")]
@@ -445,7 +378,7 @@ def denied_alone(_, events):
 
 
 def revoked(ops, events):
-    """Security: a removed user, an old secret or a withdrawn prefix gets nothing after 2 s: a second, a read lease and a margin"""
+    """Security: a removed user, or an old secret, gets nothing after 2 s: a second, a read lease and a margin"""
     figures, faults = [], []
     for event in named(events, "revoked"):
         served = [op for op in ops if op.door == event.detail and op.outcome == "ok"]
@@ -467,83 +400,25 @@ def overloaded(_, events):
             + [f"not exercised: none {what}" for what in fine[:2] if what not in counts])
 
 
-def on_several_loops(ops, _):
-    """Client: reads on several loops and through a decoder were judged, and one with a timeout of 0.2 s ends within 1.2 s"""
-    served = Counter(op.door for op in ops if op.kind == "read" and op.outcome == "ok")
-    hurried = [op for op in ops if op.door == "hurried"]
-    slowest = max((op.end - op.start for op in hurried), default=0) / SECOND
-    return (f"{served['spread']} on loops, {served['decoder']} decoded, "
-            f"{sum(op.outcome != 'ok' for op in hurried)} of {len(hurried)} hurried ones failed, slowest {slowest:.2f} s",
-            [op for op in hurried if op.end - op.start > 1.2 * SECOND]
-            + [f"not exercised: {door}" for door in ("spread", "decoder", "hurried") if not served[door]])
-
-
-def upgraded(ops, events):
-    """Upgrade: no read of a library fails while a node restarts on the new release"""
-    restarts = named(events, "upgraded")
-    during = [op for op in ops if op.door in ("client", "linked", "holder", "spread", "decoder")
-              and any(within(op, e) for e in restarts)]
-    lost = sum(op.outcome not in ("ok", "conflict") for op in writes(during))
-    return (f"{len(during)} operations in {len(restarts)} restarts, and {lost} writes failed",
-            [op for op in during if op.kind == "read" and op.outcome != "ok"] if during else ["not exercised"])
-
-
-def lost_keys(events):
-    return {key for event in named(events, "lost") for key in event.detail}
-
-
-def written_off(ops, events):
-    """Lost tablets: each key is linearizable, but that `restore-lost` writes the backup's value to the lost ones"""
-    lost, (restore,) = lost_keys(events), named(events, "written-off")
-    keys = grouped((op for op in ops if not op.key.startswith("ordered")), lambda op: op.key)
-    went_back, faults = 0, []
-    for key, history in keys.items():
-        if key in lost:
-            saved = next((op.value for op in history if op.door == "backup"), ABSENT)
-            went_back += first_unexplained(history) is not None
-            # No earlier write may land on top of the restored value, as for any other write.
-            history = [*history, Op("restore", "write", key, saved, "any", restore.start, restore.end, "ok", "-")]
-        faults += filter(None, [first_unexplained(history)])
-    return (f"{len(keys)} keys, {len(lost & keys.keys())} lost, of which {went_back} were seen to go back",
-            faults + ([] if went_back else ["not exercised"]))
-
-
-def of_the_rest(check):
-    """The check, for all but the lost keys."""
-    def narrowed(ops, events):
-        lost = lost_keys(events)
-        return check([op for op in ops if op.key not in lost], events)
-    narrowed.__doc__ = check.__doc__
-    return narrowed
-
-
 def exit_codes(_, events):
     """Exit codes: of writes, `status` beside an older controller disk, `recover`, health checks and SQL past the cache"""
     pairs = [event.detail.split() for event in named(events, "exit")]
     return (" ".join(got for _, got, *_ in pairs),
-            [" ".join([got, "in place of", due, *command]) for due, got, *command in pairs if got not in due.split("|")])
+            [" ".join([got, "in place of", due, *command]) for due, got, *command in pairs if due != got])
 
 
 CHECKS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, stalled,
           older_disks, back_in_time, unaided, unnoticed, gateway_answers, gateway_pipelines,
           pipeline_stalled, in_order, paused_holder, closed_client, leases_given_back, exit_codes,
           without_controllers, rejoined, fell_back, swept, whole_pairs,
-          backups_of_one_instant, restored, inherited, exercised, on_several_loops)
+          backups_of_one_instant, restored, inherited, exercised)
 CHECKS_OF_BURSTS = (linearizable, applied_once, versions_differ, in_bursts)
 CHECKS_OF_DEPLOYMENTS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner,
                          older_disks, back_in_time, unnoticed, gateway_answers, gateway_pipelines, in_order,
                          closed_client, exit_codes, backups_of_one_instant, restored, only_with_rights, revoked,
-                         denied_alone, overloaded, swept, on_several_loops)
-CHECKS_OF_PARTIAL_FAULTS = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner,
-                            revocations_stand, crowds, mixed_snapshots, back_in_time, settled, other_groups,
-                            hits_without_storage, unaided, gateway_answers, gateway_pipelines, in_order, closed_client,
-                            on_several_loops)
-CHECKS_OF_UPGRADES = (linearizable, applied_once, versions_differ, one_instant, whole_batches, one_winner, upgraded,
-                      back_in_time, in_order, closed_client, exit_codes, only_with_rights, on_several_loops)
-CHECKS_OF_WRITE_OFFS = (written_off, versions_differ, whole_batches, back_in_time, unaided, exit_codes, on_several_loops,
-                        *map(of_the_rest, (applied_once, one_instant, in_order)))
+                         denied_alone, overloaded, swept)
 NOT_IN_SHORT_RUNS = (stalled, unnoticed, pipeline_stalled, without_controllers, rejoined, fell_back, swept,
-                     whole_pairs, restored, on_several_loops)
+                     whole_pairs, restored)
 
 
 def rows(path):
@@ -557,10 +432,6 @@ def load(folder):
     if (folder / "inherited.jsonl").exists():
         files = ("heirlooms.jsonl", "inherited.jsonl", "export.jsonl")
         events.append(Event("inherited", 0, 0, [heirlooms.read(folder / name) for name in files]))
-    if (folder / "positions").exists():
-        tablets = [[int(end, 16) for end in name.split("-")] for name in (folder / "lost-tablets").read_text().split()]
-        events.append(Event("lost", 0, 0, [key for position, key in rows(folder / "positions")
-                                           if any(first <= int(position, 16) <= last for first, last in tablets)]))
     ops = [Op(*map(sys.intern, row[:5]), int(row[5]), int(row[6]), *map(sys.intern, row[7:]))
            for path in folder.glob("*.ops") for row in rows(path)]
     stored = {row.get("key"): row for row in map(json.loads, (folder / "export.jsonl").open())}
@@ -603,20 +474,16 @@ def main(folder):
         print(f"  {door} {kind}:", dict(Counter(op.outcome for op in group).most_common()))
     checks = CHECKS_OF_BURSTS if named(events, "bursts") else CHECKS
     checks = CHECKS_OF_DEPLOYMENTS if named(events, "deployed") else checks
-    checks = CHECKS_OF_PARTIAL_FAULTS if named(events, "partial") else checks
-    checks = CHECKS_OF_UPGRADES if named(events, "upgrade") else checks
-    checks = CHECKS_OF_WRITE_OFFS if named(events, "written-off") else checks
     if named(events, "short"):
         checks = [check for check in checks if check not in NOT_IN_SHORT_RUNS]
         return report(checks, (check(ops, events) for check in checks))
-    RECORD[:] = checks, ops, events
+    RECORD[:] = ops, events
     with ProcessPoolExecutor(4, multiprocessing.get_context("fork")) as pool:
-        return report(checks, pool.map(judge, range(len(checks))))
+        return report(checks, pool.map(judge, checks))
 
 
-def judge(number):
-    checks, ops, events = RECORD
-    return checks[number](ops, events)
+def judge(check):
+    return check(*RECORD)
 
 
 def report(checks, verdicts):

@@ -107,23 +107,13 @@ add_users() {
     user add "$name" --rights read,write
   done
   user add tenant --rights read,write --prefix tenant:
-  user add narrowed --rights read,write --prefix tenant: --prefix mostly: --prefix quiet: --prefix '{shelf2}'
   user add reader --rights read
   user add writer --rights write
   user add watchman --rights monitor
 }
 
 deploy() {
-  local linked=()
-  set_up_nodes
-  recorder users "$caches" "$gateway"
-  recorder sharers "$caches"
-  start_recorders "${linked[@]}"
-}
-
-# Sets the caller's $linked to the linked recorder's arguments.
-set_up_nodes() {
-  local number zone_names=(- a b c) nodes=(controller-{1,2,3} cache-{1,2,3} gateway-1)
+  local number zone_names=(- a b c) linked=() nodes=(controller-{1,2,3} cache-{1,2,3} gateway-1)
   keyring=$work/keyring
   issue_certificates
   add_users
@@ -137,13 +127,16 @@ set_up_nodes() {
   gateway=$(address_of gateway-1)
   if [[ $store == postgres ]]; then
     create_database
-    linked=("jdbc:postgresql://127.0.0.1:$((port + 99)),127.0.0.1:$((port + 97))/postgres?user=audit&sslmode=disable" audit)
+    linked=("jdbc:postgresql://127.0.0.1:$((port + 99)),127.0.0.1:$((port + 97))/postgres?user=audit" audit)
     settings=("store = ${linked[0]}")
   else
     nodes+=(storage-{1,2,3})
   fi
   configure controller-{1,2,3}
   revive "${nodes[@]}"
+  recorder users "$caches" "$gateway"
+  recorder sharers "$caches"
+  start_recorders "${linked[@]}"
 }
 
 # No log may have a secret, or a value, which is a name said several times.

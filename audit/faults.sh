@@ -93,8 +93,7 @@ stall_writes() {
   give '{stall}' cache-2
   must fault hold cache-2 storage
   event held "$(now)" "before storage"
-  # Behind the other writes, it may expire before the owner has sent it. The search holds a refusal to its word.
-  cli_put '3|4' '{stall}cli' cli3 any --timeout 2s
+  cli_put 4 '{stall}cli' cli3 any --timeout 2s
   hand_over cache-3
   hand_over app-1
   sleep 1
@@ -102,15 +101,6 @@ stall_writes() {
   must fault heal
   await_service
   must sharder on
-}
-
-# Runs once the recorders have stopped, so this write does leave its owner, and nobody can know its fate.
-lose_a_write() {
-  give '{stall}' cache-1
-  cli_put 0 '{stall}cli' cli5 any --timeout 30s
-  must fault hold cache-1 storage
-  cli_put 4 '{stall}cli' cli6 any --timeout 2s
-  must fault heal
 }
 
 pause_recorder() {

@@ -28,15 +28,6 @@ def changes(op):
     return op.kind != "read" and op.outcome != "conflict"
 
 
-def overtakes(op, other):
-    """An unknown write never lands on top of an acknowledged one that began after it had ended."""
-    return op.outcome == "ok" and changes(op) and other.outcome == "unknown" and other.end < op.start
-
-
-def expiry(op):
-    return op.deadline, op.end if op.outcome == "unknown" else inf
-
-
 def timeline(ops):
     """Yields (time, order, what, op). A doubtful write that somebody saw must have happened."""
     first_seen = {}
@@ -69,15 +60,12 @@ def first_unexplained(ops):
         elif what == "offer":
             offered[me] = op
         elif what == "withdraw":
-            offered.pop(me, None)
+            del offered[me]
         else:
             states = complete(me, states, pending, offered)
             del pending[me]
             if not states:
                 return op
-            if gone := {n for n, other in offered.items() if overtakes(op, other)}:
-                offered = {n: other for n, other in offered.items() if n not in gone}
-                states = {(v, done, used - gone) for v, done, used in states}
     return None
 
 
@@ -106,12 +94,11 @@ def successors(state, pending, offered):
         return {n for n, op in waiting.items() if not changes(op) and fits(op, new)}
 
     for n, op in waiting.items():
-        if changes(op) and fits(op, value) and not any(overtakes(op, other) for other in waiting.values()):
-            gone = {m for m, other in offered.items() if overtakes(op, other)}
-            yield op.value, done | {n} | satisfied_by(op.value), used | gone
-    # A doubtful write is spent only when an open operation needs it, and of like ones the first to expire.
+        if changes(op) and fits(op, value):
+            yield op.value, done | {n} | satisfied_by(op.value), used
+    # A doubtful write is spent only when an open operation needs it, and like ones in order.
     tried = set()
-    for n, op in sorted(offered.items(), key=lambda offer: expiry(offer[1])):
+    for n, op in offered.items():
         new = ABSENT if op.value == ABSENT else UNSEEN
         if n not in used and (new, op.test) not in tried and fits(op, value):
             tried.add((new, op.test))

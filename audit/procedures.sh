@@ -38,7 +38,7 @@ renew_and_restart() {
 }
 
 revoke_users() {
-  say "a user is removed, an old secret ends and a user loses prefixes, while each server owns some of the keys that they lease"
+  say "a user is removed, and an old secret ends, while each server owns some of the keys that they lease"
   give mostly:0 app-1
   give mostly:1 cache-1
   give mostly:2 cache-2
@@ -46,8 +46,6 @@ revoke_users() {
   event revoked "$(now)" removed
   user rotate rotated --finish
   event revoked "$(now)" rotated
-  sed -i --follow-symlinks -E 's/^(narrowed \S+ \S+) .*/\1 tenant%3A/' "$keyring"/users "$keyring"/*/users
-  event revoked "$(now)" narrowed
   expect_exit 3 as_user reader move probe:0 --to cache-1
   expect_exit 3 as_user tenant export "$work/forbidden.jsonl"
   expect_exit 3 as_user watchman get probe:0
@@ -352,7 +350,7 @@ restore_postgres_cluster() {
   restore_dump --clean
   expect_exit 0 answers cache-1 503 accept-loss
   expect_exit 3 quietly get doomed
-  must accept-loss --yes
+  must accept-loss
   await_nodes cache-{1,2,3}
   expect_exit 1 quietly get doomed --timeout 30s
   expect_exit 0 test "$(rf put doomed again)" -gt "$lost"

@@ -12,8 +12,6 @@
 
   <properties>
     <distribution>${project.basedir}/../distribution</distribution>
-    <!-- Each takes about a minute or more. -Pscenarios runs them too, and so does -Dit.test=NAME. -->
-    <long.tests>**/AlertsIT,**/ArchiveIT,**/BackupIT,**/BenchIT,**/CommandLineIT,**/FrameworksIT,**/MaintenanceIT,**/SecurityIT,**/StatusPageIT</long.tests>
   </properties>
 
   <dependencies>
@@ -24,11 +22,6 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-tools</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -48,23 +41,10 @@
       <version>4.53.0</version>
       <scope>test</scope>
     </dependency>
-    <!-- Only for order: real clusters need the machine to themselves, and these two fill it. -->
+    <!-- Only for order: real clusters need the machine to themselves, and the simulation fills it. -->
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-simulation</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-      <exclusions>
-        <exclusion>
-          <groupId>*</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
-      <groupId>dev.rangefence</groupId>
-      <artifactId>rangefence-model</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>test</scope>
@@ -154,12 +134,7 @@
             <configuration>
               <!-- Each test class starts a cluster of ten JVMs, which keeps about four cores busy. -->
               <forkCount>0.15C</forkCount>
-              <!-- The same in every checkout, and none of the longest classes comes last. -->
-              <runOrder>alphabetical</runOrder>
               <excludedGroups>scenarios</excludedGroups>
-              <excludes>
-                <exclude>${long.tests}</exclude>
-              </excludes>
             </configuration>
           </execution>
         </executions>
@@ -171,9 +146,6 @@
     <!-- The scenarios' limits are in real time, so they run last, with nothing beside them. -->
     <profile>
       <id>scenarios</id>
-      <properties>
-        <long.tests/>
-      </properties>
       <build>
         <plugins>
           <plugin>

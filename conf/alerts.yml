@@ -33,18 +33,6 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} have no leader"}
 
-      - alert: GroupUnheard
-        expr: max by (cluster) (rangefence_controller_groups_unheard) > 0
-        for: 30s
-        labels: {severity: page}
-        annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} are down, or cut off from the controllers"}
-
-      - alert: StorageUnreachable
-        expr: avg by (cluster) (rangefence_cache_storage_silent) > 0.5
-        for: 30s
-        labels: {severity: page}
-        annotations: {summary: "The database or storage of {{ $labels.cluster }} does not answer most cache servers"}
-
       - alert: GroupWithoutSpare
         expr: max by (cluster) (rangefence_controller_groups_degraded) > 0
         for: 15m
@@ -97,12 +85,6 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is over 80% full"}
-
-      - alert: DiskSlow
-        expr: rangefence_disk_sync_seconds > 0.1
-        for: 2m
-        labels: {severity: ticket}
-        annotations: {summary: "A small synced write takes {{ $value }} s on the disk of {{ $labels.node }}"}
 
       - alert: CertificateExpiring
         expr: rangefence_certificate_expiry_seconds - time() < 30 * 86400

@@ -45,6 +45,7 @@
         <include>conf/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
       <excludes>
         <exclude>**/target/**</exclude>
@@ -61,14 +62,6 @@
     <fileSet>
       <directory>${project.basedir}/../libraries/linked/target/reports/apidocs</directory>
       <outputDirectory>javadoc/linked</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../libraries/control/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/control</outputDirectory>
-    </fileSet>
-    <fileSet>
-      <directory>${project.basedir}/../common/postgres/target/reports/apidocs</directory>
-      <outputDirectory>javadoc/postgres</outputDirectory>
     </fileSet>
   </fileSets>
 </assembly>

@@ -1,7 +1,5 @@
 # A backup of one instant
 
-Status: current. Evidence: tests, one run.
-
 ## The problem
 
 An export walks through the keys while writes go on. One that was taken during "revoke, then share a secret" left 17 users able to

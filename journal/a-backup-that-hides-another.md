@@ -1,6 +1,8 @@
 # A backup that hides another
 
-Status: current. Evidence: `RestoreIT` and `LineReaderTest`.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `RestoreIT` and `LineReaderTest`.
 
 ## The problem
 

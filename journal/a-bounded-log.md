@@ -1,7 +1,5 @@
 # A log that outruns its snapshots
 
-Status: current. Evidence: tests.
-
 ## The problem
 
 `SnapshotPolicy` looked every 50 ms, and nothing slowed a writer while a snapshot was late. So the log had no bound. A test that writes 40 MB and expects under 30 MB of log

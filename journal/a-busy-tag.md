@@ -1,7 +1,5 @@
 # Batches on a busy tag
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 Flooded, `tables` left a third of the cores idle, its writes took 2.6 to 3 s at p99, and some were refused. [Earlier](reads-that-follow-writes.md) we had blamed storage's throughput.

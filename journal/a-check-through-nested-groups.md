@@ -1,6 +1,8 @@
 # A check through nested groups
 
-Status: current. Evidence: `bench groups` on an idle machine of 8 cores, once at three sizes and once more at 25 groups.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `bench groups` on an idle machine of 8 cores, once at three sizes and once more at 25 groups.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # A cold cluster, and the JDK's ahead-of-time cache
 
-Status: current. Evidence: one run of each variant, and repeated runs of `owner-crash`.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each variant, and repeated runs of `owner-crash`.
 
 ## The problem
 

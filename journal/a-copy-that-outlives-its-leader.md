@@ -1,6 +1,8 @@
 # A copy that outlives its leader
 
-Status: current. Evidence: tests, and one run for each figure.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests, and one run for each figure.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # A core for each loop
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 `catalog`'s query p99 should be half of memcached's. Its median was already lower, but 6% of queries stood in a server's queue for 2 ms on average.
@@ -46,7 +44,7 @@ Neither half is enough alone, which is why [the first attempt](whose-turn-on-a-c
 So both are now decided twice a second, from what the kernel reports:
 
 - `HomeCore` pins a loop only where Linux has been keeping it, on a core that nobody else needs, and frees it after one period in which somebody does. Servers need no agreement.
-- `CompilerPriority` lowers the other threads only while some core has a fifth of its time to spare. A server at its peak compiles at the full share.
+- `RightOfWay` lowers the other threads only while some core has a fifth of its time to spare. A server at its peak compiles at the full share.
 
 Only a process with `RLIMIT_NICE` may raise a rank again. Without it, the second compiler and the collector get nice 10 for good, after a minute of work, which is about the middle column.
 The collector never goes into `SCHED_IDLE`, since every thread would wait for it at the next safepoint.

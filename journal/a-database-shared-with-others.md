@@ -1,6 +1,8 @@
 # A database that others set up, pool and maintain
 
-Status: current. Evidence: tests on PostgreSQL 15.18 and PgBouncer 1.18, one recorded run under faults, and timings from a shared machine at a load of 80 to 200, which are noisy.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests on PostgreSQL 15.18 and PgBouncer 1.18, one recorded run under faults, and timings from a shared machine at a load of 80 to 200, which are noisy.
 
 ## The problem
 

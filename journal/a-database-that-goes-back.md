@@ -1,7 +1,5 @@
 # A database that goes back in time
 
-Status: current. Evidence: tests, repeated runs.
-
 ## The problem
 
 The first release trusted PostgreSQL to keep every commit, and said so in its manual. An audit showed two ways past that.

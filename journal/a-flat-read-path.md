@@ -1,7 +1,5 @@
 # What a read costs in the client
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 The product tied its peers, and a bare prototype, with no storage, leases or snapshots, had about twice their rate. Its client took

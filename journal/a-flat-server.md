@@ -1,7 +1,5 @@
 # A flat hit and a flat write on the server
 
-Status: superseded in part by [what-the-cache-server-lost.md](what-the-cache-server-lost.md), which removes the arrays by slice. Evidence: profiles.
-
 ## The problem
 
 [the-servers-hit-path.md](the-servers-hit-path.md) left our server far above the bare prototype with our rules added: 24 µs a query against 17.6 on

@@ -1,6 +1,8 @@
 # A fleet that fell onto its storage
 
-Status: current. The defect is not fixed. Evidence: one run of each of two clusters, and their logs. The cause is read from the logs, and was not confirmed by an experiment.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each of two clusters, and their logs. The cause is read from the logs, and was not confirmed by an experiment.
 
 ## The runs
 

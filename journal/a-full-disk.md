@@ -1,7 +1,5 @@
 # What a full disk still takes
 
-Status: current. Evidence: tests, one run.
-
 ## The problem
 
 A group whose disks were full refused every command. That included deletes, guard installs and the steps that move a

@@ -1,6 +1,8 @@
 # A gap in the table of fallbacks, and a harness that could not see it
 
-Status: current. Evidence: each test fails with its fix taken out.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: each test fails with its fix taken out.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # A hot key during a dump, and what one database carries
 
-Status: current. Evidence: tests that count pages, and one run of each variant.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests that count pages, and one run of each variant.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # A lease for storage's leaders
 
-Status: current. Evidence: model, tests, repeated runs.
-
 ## The problem
 
 A reader of a key that is being written [asks storage which version is committed](reads-that-overlap-writes.md). That is half of the reads on `hot-key`, and

@@ -1,7 +1,5 @@
 # A mass takeover
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 The full `verify mass-takeover` kills the owners of 50,000 ranges while every core spins. On a slow 8-core virtual machine its longest outage was 31.2, 28.5 and 33.1 s, against a promise of 30.

@@ -1,7 +1,5 @@
 # A miss needs no quorum
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 With a cache of a third of `catalog`, an eighth of all reads go to storage, and most queries have one. Each waited for a round of heartbeats among three nodes (G8), which cost more

@@ -1,7 +1,5 @@
 # A move in one commit of the controllers
 
-Status: superseded by [no-reserved-token.md](no-reserved-token.md). Evidence: three runs in turn.
-
 ## The problem
 
 A move should have a p99 of 10 ms, and had 16 to 22. Timed in the leader, its steps' medians were: prefetch 0.3 ms, release 1.3,

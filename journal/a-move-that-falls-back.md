@@ -1,7 +1,5 @@
 # A move that falls back
 
-Status: superseded in part by [no-reserved-token.md](no-reserved-token.md), which replaces the early guards and the lent tokens. Evidence: model, tests, one run.
-
 ## The problem
 
 With all controllers down, owners go on under storage's word ([renewing-a-lease-from-storage.md](renewing-a-lease-from-storage.md)). But a range that had been released

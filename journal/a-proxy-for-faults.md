@@ -1,7 +1,5 @@
 # A proxy for faults
 
-Status: current. Evidence: reasoning.
-
 ## The problem
 
 The story that matters most is a write that arrives long after its sender has lost the range, or has died. Real

@@ -1,7 +1,5 @@
 # A quick commit
 
-Status: superseded in part by [what-a-write-costs.md](what-a-write-costs.md) and [no-timer-on-the-wall-clock.md](no-timer-on-the-wall-clock.md), which replace the number of entries in flight and the way that flushes are paced. Evidence: repeated runs.
-
 ## The problem
 
 Reads that overlap a write wait for its commit, and so does every move. At 16,000 queries a second, `catalog`'s writes took 4.4 ms at the median and

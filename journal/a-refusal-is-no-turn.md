@@ -1,6 +1,8 @@
 # A refusal is no turn
 
-Status: current. Evidence: a seeded simulation, 14 seeds for each variant.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: a seeded simulation, 14 seeds for each variant.
 
 ## The problem
 

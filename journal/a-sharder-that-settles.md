@@ -1,6 +1,8 @@
 # A sharder that settles
 
-Status: current. Evidence: a seeded simulation of the real controller, one seed.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: a seeded simulation of the real controller, one seed.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # A short lease without storms
 
-Status: current. Evidence: tests, one run.
-
 ## The problem
 
 A dead server's ranges should take writes within 3 s, and took 7. With storage renewing leases ([renewing-a-lease-from-storage.md](renewing-a-lease-from-storage.md)),

@@ -1,6 +1,8 @@
 # A shorter build
 
-Status: current. Evidence: the log of one whole run before the change, and parts timed on a busy machine.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: the log of one whole run before the change, and parts timed on a busy machine.
 
 ## The problem
 

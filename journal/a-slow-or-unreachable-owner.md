@@ -1,7 +1,5 @@
 # A slow or unreachable owner
 
-Status: superseded in part by [one-queue-for-each-storage-group.md](one-queue-for-each-storage-group.md) and [one-fetch-for-a-crowd.md](one-fetch-for-a-crowd.md), which replace `StalledMisses` and the budgets for hedged reads. Evidence: one run.
-
 ## A second read
 
 A client turned to the backup only after 140 ms of silence. So an owner that froze for 100 ms cost each of its readers that long.

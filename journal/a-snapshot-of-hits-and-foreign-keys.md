@@ -1,6 +1,8 @@
 # A linked snapshot with a few foreign keys
 
-Status: current. Evidence: three rounds in turn for each commit, on a busy machine. The simulation catches a planted bug.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: three rounds in turn for each commit, on a busy machine. The simulation catches a planted bug.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A starved machine should cost time, not reads
 
-Status: superseded in part by [flow-control-for-reads.md](flow-control-for-reads.md) and [flow-control-for-writes.md](flow-control-for-writes.md), which replace its rules for overload. The longer pauses for slow readers and the reservations for large writes remain. Evidence: one run.
+**Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # When a storage leader fails, or a follower catches up
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 No write should stall for over 1.5 s when a storage node dies or comes back. On twelve machines one had stalled for 3.6 s while a node

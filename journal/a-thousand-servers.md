@@ -1,7 +1,5 @@
 # A thousand servers
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 The control plane passed every simulated story, and a run with 50 real servers. The first run with 1,000 collapsed.

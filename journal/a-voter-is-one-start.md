@@ -1,7 +1,5 @@
 # A voter is one start of one node
 
-Status: current. Evidence: model, tests.
-
 ## The problem
 
 Admission as first built ([recognising-old-disks.md](recognising-old-disks.md)) held through crashes, pauses and cuts. Three things

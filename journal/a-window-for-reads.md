@@ -1,7 +1,5 @@
 # Where a backlog of reads should stand
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 Above some load the query p99 did not rise, it jumped, to hundreds of milliseconds. It then stayed there for several trials after

@@ -1,6 +1,8 @@
 # Showing that a late write meets the guard
 
-Status: current. Evidence: the demo failed 2 of 4 runs on an idle machine before, and passed 50 in a row on a busy one after.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: the demo failed 2 of 4 runs on an idle machine before, and passed 50 in a row on a busy one after.
 
 ## The problem
 

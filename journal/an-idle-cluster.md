@@ -1,6 +1,8 @@
 # What an idle cluster burns
 
-Status: current. Evidence: one run of each build, side by side on an 8-core virtual machine. Three controllers, three storage nodes and three cache servers, from 45 to 60 s after their start.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each build, side by side on an 8-core virtual machine. Three controllers, three storage nodes and three cache servers, from 45 to 60 s after their start.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # As many loops as the load needs
 
-Status: current. Evidence: tests and seeded simulations for the client's rules; one or two runs of each variant for the figures.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests and seeded simulations for the client's rules; one or two runs of each variant for the figures.
 
 ## The client
 

@@ -1,7 +1,5 @@
 # The baseline
 
-Status: current. Evidence: one run.
-
 The baseline is commit `d693291`: the first on which the demo, the crash tests and the benchmark all held.
 Later speed is measured against it.
 

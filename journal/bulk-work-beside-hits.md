@@ -1,6 +1,8 @@
 # Keep bulk work away from hits
 
-Status: current. Evidence: 2,000 moves on real processes, CPU time of the index, and round trips counted in a held story. The gain in p99 was not measured.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: 2,000 moves on real processes, CPU time of the index, and round trips counted in a held story. The gain in p99 was not measured.
 
 ## Many moves to one server
 

@@ -1,6 +1,6 @@
 # Where the cache keeps its entries
 
-Status: superseded in part by [one-tag-as-a-unit.md](one-tag-as-a-unit.md), [keys-that-do-not-exist.md](keys-that-do-not-exist.md) and [memory-that-holds-data.md](memory-that-holds-data.md), which replace the cap on entries and the fixed size of segments. Evidence: one run.
+**Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 ## The problem
 

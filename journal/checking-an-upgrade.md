@@ -1,6 +1,8 @@
 # Checking an upgrade
 
-Status: current. Evidence: `verify upgrade` from 7c8a25b4.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `verify upgrade` from 7c8a25b4.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Checking histories
 
-Status: current. Evidence: tests.
-
 ## The problem
 
 A ten-minute scenario records about three million operations, a fifth of them on eight keys. Linearizability is

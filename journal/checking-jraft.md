@@ -1,7 +1,5 @@
 # What JRaft really does
 
-Status: current. Evidence: reasoning, tests.
-
 We read the sources of jraft-core 1.4.1 for each thing that we assume of it. These findings come from reading unless they say
 otherwise. The last column is where our code deals with it.
 
@@ -50,7 +48,7 @@ otherwise. The last column is where our code deals with it.
 
 ## The leader's lease and the gate on acknowledgements
 
-These came later, and were checked against the same release in a separate reading.
+These came later, and were read against the same release by someone who had not written them.
 
 | Assumption | Where we looked | Result |
 |---|---|---|

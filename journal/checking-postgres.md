@@ -1,7 +1,5 @@
 # What the store assumes of PostgreSQL
 
-Status: current. Evidence: reasoning, tests.
-
 We read the source of 15.18, which the tests run on, and compared `syncrep.c` with 14 to 18. The pool is HikariCP 7.1.0, read from its source jar. For the
 driver we read 42.7.13, since no source jar of our 42.7.15 was to be had. Findings come from reading unless they say otherwise.
 

@@ -1,7 +1,5 @@
 # What storage assumes of RocksDB
 
-Status: current. Evidence: reasoning, tests.
-
 We run 11.8.1, and read the source of its main branch at 11.9. `RocksEngineTest` pins the assumptions
 marked as tested to the version that ships.
 

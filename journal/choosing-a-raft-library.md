@@ -1,7 +1,5 @@
 # Which Raft library, and how much of it
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 Storage and the controller both need consensus with membership changes, snapshots and reads that rely on no clock.

@@ -1,7 +1,5 @@
 # Batches: claims in arrival order
 
-Status: current. Evidence: reasoning, tests.
-
 ## The problem
 
 A catalog built on single-key writes was wrong although every key was fresh. "Create table" and "drop the schema if it is

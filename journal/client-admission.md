@@ -1,7 +1,5 @@
 # Which copies a client keeps
 
-Status: partly superseded by [room-for-copies](room-for-copies.md), which prices a request anew and adds a second tier. Evidence: one run.
-
 ## The problem
 
 Early measurements showed that sending 20 KB costs every server about the same, 80 to 90% of it in the kernel.

@@ -1,7 +1,5 @@
 # Revalidation, read leases, and what they cost
 
-Status: superseded in part by [leases-on-quiet-links.md](leases-on-quiet-links.md) and [leases-that-save-messages.md](leases-that-save-messages.md), which replace when to ping and when to lease. Evidence: one run.
-
 All runs here were on one shared 32-core machine under heavy load from other work, where identical runs differed
 by up to a factor of two. Trust the shares and the waits, and only large ratios of speed.
 [The published figures](../docs/performance.md) come from a quiet machine.

@@ -1,7 +1,5 @@
 # How the client tells of failure, and notices it
 
-Status: superseded in part by [which-cluster-is-this.md](which-cluster-is-this.md) and [writes-round-a-cut-link.md](writes-round-a-cut-link.md), which replace its handling of a re-created cluster and of writes to a silent owner. Evidence: reasoning, tests.
-
 ## Outcomes that cannot be overlooked
 
 The obvious API returns a sealed outcome from `put`. But Java lets a caller drop a return value, and

@@ -1,6 +1,8 @@
 # Cliffs that appear only at size
 
-Status: superseded in part by [a-copy-that-outlives-its-leader.md](a-copy-that-outlives-its-leader.md), which replaces the cap on copies and carries them on after an election. Evidence: a small program for each cliff, run before and after on a shared and very busy machine, once each unless it says otherwise.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: a small program for each cliff, run before and after on a shared and very busy machine, once each unless it says otherwise.
 
 A group of the target's size has 60 GB of data in 100 GB of files, and takes 40 MB/s of writes. Nothing here ran at that size. The refill is a scale model with those ratios.
 

@@ -1,6 +1,8 @@
 # Values are compressed by default
 
-Status: current. Evidence: codecs timed on real policies, benchmarks with compression on and off, the simulation with processes that lack compression, and an upgrade from 7c8a25b4.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: codecs timed on real policies, benchmarks with compression on and off, the simulation with processes that lack compression, and an upgrade from 7c8a25b4.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Compressing values
 
-Status: superseded by [compressed-by-default.md](compressed-by-default.md). [the-floor.md](the-floor.md#a-fleet-runs-out-of-bytes-first) doubts the reason, since a large fleet runs out of network before CPU. Evidence: one run.
-
 Real metadata compresses severalfold, and a cache tier is sized by network and memory. We would compress at the writer by default
 only if `tables` gained and `catalog` lost nothing.
 

@@ -1,7 +1,5 @@
 # Certificates, users and secrets
 
-Status: current. Evidence: reasoning, tests.
-
 The aim was that a team gets a safe cluster from one command, with nothing to choose.
 
 ## A certificate for each role, not for each node
@@ -12,7 +10,7 @@ every node keeps current. They would also make adding a machine need the authori
 one certificate, and nodes check no host names. The price is that a leaked key means a new authority and
 a restart of the whole cluster. Stock Redis clients and Prometheus do check host names, hence `--hosts`.
 
-The JDK has no public API that signs certificates. We use Bouncy Castle, which servers also need to [read keys](hand-written-security-files.md#keys).
+The JDK has no public API that signs certificates. We use Bouncy Castle, in the command line only.
 Calling `keytool` or `openssl` would have put passwords on command lines, or added a program to install.
 
 ## Generated secrets, and a plain hash

@@ -1,6 +1,8 @@
 # Deadlines put writes in order
 
-Status: current. Evidence: `model/write-order.pml` and its six planted bugs, `WriteStoriesTest`, the `Overtaken` check of every history, and a planted bug in the simulation.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `model/write-order.pml` and its six planted bugs, `WriteStoriesTest`, the `Overtaken` check of every history, and a planted bug in the simulation.
 
 ## The problem
 

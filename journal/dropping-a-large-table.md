@@ -1,6 +1,8 @@
 # Dropping a large table
 
-Status: current. Evidence: tests on a real cluster, with a dropper that dies after each of its batches, and with 20,000 grants beside rivals.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests on a real cluster, with a dropper that dies after each of its batches, and with 20,000 grants beside rivals.
 
 ## The problem
 

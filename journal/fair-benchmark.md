@@ -1,7 +1,5 @@
 # Making the comparison fair
 
-Status: current. Evidence: one run.
-
 The claim is a ratio to Valkey and memcached, so every per cent that a peer loses to our set-up is a per cent that we
 would claim falsely. We tuned the peers before we could run our own system.
 

@@ -1,6 +1,6 @@
 # Power loss, partitions and replacements on separate machines
 
-Status: current. Evidence: one run.
+**Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 ## The problem
 

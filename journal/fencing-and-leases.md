@@ -1,7 +1,5 @@
 # What we take from earlier work on fencing and leases
 
-Status: current. Evidence: reasoning, one run.
-
 ## The problem
 
 A cache in front of a database is fresh only if no write reaches the database behind its back. Giving each

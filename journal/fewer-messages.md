@@ -1,7 +1,5 @@
 # Fewer messages for a busy server
 
-Status: superseded by [flow-control-for-reads.md](flow-control-for-reads.md). Evidence: repeated runs.
-
 ## The problem
 
 On `permissions` a flooded server took 2.3 to 2.6 µs a query. At 200,000 queries/s the same server took 8.5, of which over half was the kernel, and its core was 85% busy.

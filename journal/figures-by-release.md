@@ -1,6 +1,6 @@
 # Figures, by release
 
-Status: current. Evidence: repeated runs.
+**Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 The docs hold the latest figures. This page keeps every run behind them, and those of earlier releases, so that a
 change can be told from noise. The baseline is commit d693291.

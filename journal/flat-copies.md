@@ -1,7 +1,5 @@
 # Flat copies, and what a blocked thread costs
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 On `permissions` our p99 was 10 ms where Valkey's was 1.2, and [no rule explained](a-flat-read-path.md) why our client cost half as much again as the prototype's.

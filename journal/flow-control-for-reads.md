@@ -1,6 +1,8 @@
 # Flow control for reads
 
-Status: current. Evidence: `ReadOverloadTest` and `ReadSurgesTest`, which are seeded simulations, and three runs of real clusters for each build.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `ReadOverloadTest` and `ReadSurgesTest`, which are seeded simulations, and three runs of real clusters for each build.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # Flow control for writes
 
-Status: superseded in part by [light-links-first.md](light-links-first.md), which replaces the gate, the queue's order and the margins. Evidence: `WriteFlowTest`, `verify surplus`, and runs of 0.2.0 and of this design under the loads below.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `WriteFlowTest`, `verify surplus`, and runs of 0.2.0 and of this design under the loads below.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Stalled clients and the gateway's memory
 
-Status: superseded in part by [paused-readers.md](paused-readers.md), which replaces how soon a reader is cut off. Evidence: one run.
-
 ## The problem
 
 Each thread had its own limit, and a client kept what it held for as long as it liked. We opened 200 connections that each asked for 16 MiB values, or sent all but the

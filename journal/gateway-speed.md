@@ -1,7 +1,5 @@
 # The gateway's speed
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 `catalog` through the gateway had two thirds of the best peer's rate per core. The aim was the peer's rate, with at most 1.5 times its p99. **It is not met.** A first attempt gave no gain

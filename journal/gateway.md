@@ -1,7 +1,5 @@
 # Speaking Redis without inheriting its hazards
 
-Status: superseded in part by [pipelined-writes.md](pipelined-writes.md) and [transactions-in-the-gateway.md](transactions-in-the-gateway.md), which replace one commit for each write, and the refusal of `MULTI`. Evidence: tests, repeated runs.
-
 ## The problem
 
 An early reading of six Redis clients' source found that most resend a write after a timeout or a broken
@@ -14,7 +12,7 @@ must answer everything, in under Jedis's 2 s, with error words of its own, and n
 |---|---|
 | Order commands only key by key | Fast, but `DEL acl:bob` followed by `SET doc secret` could take effect the other way round |
 | One command at a time | A pipeline of reads would cost a round trip each |
-| Reads together, each write alone | Chosen. Writes under one tag now [commit together](pipelined-writes.md) |
+| Reads together, each write alone | Chosen. One connection commits one write at a time |
 
 That choice collides with the time limit. Counted from arrival, the tail of a pipeline of 1,000 writes is refused on a
 healthy cluster. Counted from each command's start, ten writes behind a dead owner are answered after 15 s. So the

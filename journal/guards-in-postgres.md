@@ -1,7 +1,5 @@
 # Enforcing guards in PostgreSQL
 
-Status: superseded in part by [a-database-shared-with-others.md](a-database-shared-with-others.md), which replaces its settings for whole sessions. Evidence: tests, one run.
-
 ## The problem
 
 A write must check its guard and change its row in one step, and an install must not return while a write
@@ -70,8 +68,6 @@ counts as doubtful. That is needed, since an error can follow the procedure's co
 
 That left a gap: a commit is visible once its wait for the standby ends, however it ends. And counting every error as doubtful hid
 its cause. [A database that goes back in time](a-database-that-goes-back.md) deals with both.
-
-[A database that others set up, pool and maintain](a-database-shared-with-others.md) has what poolers needed besides.
 
 ## A wrong guess
 

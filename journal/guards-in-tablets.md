@@ -1,7 +1,5 @@
 # Where a guard lives, and what it means to lose one
 
-Status: current. Evidence: reasoning.
-
 ## The problem
 
 A guard is only worth something if a write cannot slip between the check and the change, and if a

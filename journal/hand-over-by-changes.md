@@ -1,7 +1,5 @@
 # A hand-over costs what changed
 
-Status: current. Evidence: model, one run.
-
 ## The problem
 
 The new owner had storage confirm the version of every copied entry, and scanned storage for its range's keys. With

@@ -1,6 +1,8 @@
 # Users and keys that were written by hand
 
-Status: current. Evidence: `FileAccountsTest` and `OwnCertificatesTest`, which runs `openssl`.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `FileAccountsTest` and `OwnCertificatesTest`, which runs `openssl`.
 
 ## The list of users
 

@@ -1,6 +1,8 @@
 # Keeping decoded values
 
-Status: current. Evidence: tests on real clusters, through the client and in linked mode. The two timings below are a user's, not repeated.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests on real clusters, through the client and in linked mode. The two timings below are a user's, not repeated.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Answering "not found" without having seen the key
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 With warm hand-over on, `catalog` still missed on 0.4% of the keys that reached a server. At several

@@ -1,6 +1,8 @@
 # Lease a listing under its prefix's hash
 
-Status: current. Evidence: a model, seeds with planted bugs, held stories, and one timed run.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: a model, seeds with planted bugs, held stories, and one timed run.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Read leases on quiet links
 
-Status: current. Evidence: model, tests, one run.
-
 ## The problem
 
 With [600 clients and 100 servers](six-hundred-clients.md), a moderate load had a query p99 of 890 ms, and only 5% of reads were local. We had three suspects, and no large cluster to try them on.

@@ -1,6 +1,8 @@
 # Lease a key only where that saves messages
 
-Status: current. Evidence: arithmetic, and a held story that counts the recalls.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: arithmetic, and a held story that counts the recalls.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # Light links first, and a crowd that is slowed without being shed
 
-Status: current. Evidence: `WriteFlowTest`, `WriteGateTest`, and runs of `verify surplus --short` and `bench flash` on idle machines of 8 cores.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `WriteFlowTest`, `WriteGateTest`, and runs of `verify surplus --short` and `bench flash` on idle machines of 8 cores.
 
 It replaces the gate, the queue's order and the margins of [flow-control-for-writes](flow-control-for-writes.md).
 

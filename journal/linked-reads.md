@@ -1,7 +1,5 @@
 # Lending values to the application
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 A linked read should cost about what a bare in-process cache does, and hand over the value without a

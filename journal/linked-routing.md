@@ -1,7 +1,5 @@
 # Eight linked servers behind a front end
 
-Status: superseded in part by [a-snapshot-of-hits-and-foreign-keys.md](a-snapshot-of-hits-and-foreign-keys.md), which replaces its reads in steps. Evidence: one run.
-
 ## The problem
 
 Linked mode had been timed with no moves and no routing. The aim was five times the best peer's rate per core on `tables`, with eight servers, moves and a kill.

@@ -1,7 +1,5 @@
 # Listing from memory while the tag is written
 
-Status: current. Evidence: reasoning, one run.
-
 ## The problem
 
 With no listing, a catalog kept its 2,000 tables in one index key, which cost 23,000 conflicts and 516 MB of writes. A listing

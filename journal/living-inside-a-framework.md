@@ -1,7 +1,5 @@
 # Living inside a framework
 
-Status: current. Evidence: tests.
-
 ## The problem
 
 `RangefenceClient.builder(...).build()` threw `NoClassDefFoundError` in any application under the BOM of Spring Boot 3.5 or

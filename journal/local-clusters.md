@@ -1,7 +1,5 @@
 # A cluster of real processes on one machine
 
-Status: current. Evidence: reasoning, tests.
-
 The demo, the benchmark, the fault scenarios and the acceptance tests all need ten or more server
 processes, and many such clusters run side by side on one machine. `LocalCluster` starts each node with
 the same command and config file as an operator would, so that every test also tests those.

@@ -1,6 +1,8 @@
 # A long run of chaos: its memory, and steps of the wall clock
 
-Status: current. Evidence: `OperationLogTest`, `WallClocksTest`, and the runs below.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `OperationLogTest`, `WallClocksTest`, and the runs below.
 
 ## The recorder's memory
 

@@ -1,6 +1,8 @@
 # Measuring what applications do
 
-Status: current. Evidence: the old product under the new benchmark, one run of each workload on an idle machine.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: the old product under the new benchmark, one run of each workload on an idle machine.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Memory for replies
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 Each link held at most 2 MiB of unsent replies, and one more value. We took that for a bound, as we once had with

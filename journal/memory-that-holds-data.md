@@ -1,6 +1,8 @@
 # Memory that holds data
 
-Status: current. Evidence: fill counted at each size, before and after, and a run of a linked and a stand-alone server.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: fill counted at each size, before and after, and a run of a linked and a stand-alone server.
 
 ## The problem
 

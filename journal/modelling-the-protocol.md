@@ -1,7 +1,5 @@
 # Modelling the protocol
 
-Status: superseded in part by [leases-on-quiet-links.md](leases-on-quiet-links.md), which replaces its finding that a lapse must end read leases. Evidence: model.
-
 ## The problem
 
 The protocol's safety lies in a few dozen rules, each of which prevents one interleaving. Tests on real processes meet

@@ -1,6 +1,8 @@
 # Moving a range only to a server that can serve it
 
-Status: current. Evidence: simulated stories (`FitTargetTest`). The faults were first seen on real processes.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: simulated stories (`FitTargetTest`). The faults were first seen on real processes.
 
 ## The problem
 

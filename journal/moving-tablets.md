@@ -1,7 +1,5 @@
 # Moving tablets, and who decides
 
-Status: superseded in part by [a-bounded-freeze.md](a-bounded-freeze.md), which replaces the pace of the copy. Evidence: tests.
-
 ## The problem
 
 Storage must grow and shrink under load, with guards intact, while any process may die at any step.

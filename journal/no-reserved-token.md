@@ -1,6 +1,8 @@
 # No reserved token, and tokens that age only for tombstones
 
-Status: current. Evidence: one run of each commit, on a busy machine. The counts are firm, and the times are not.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each commit, on a busy machine. The counts are firm, and the times are not.
 
 ## The problem
 

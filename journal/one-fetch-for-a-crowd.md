@@ -1,6 +1,8 @@
 # One fetch for a crowd
 
-Status: current. Evidence: `CrowdsTest` and `FanOutTest`, and a prototype on 600 client processes.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `CrowdsTest` and `FanOutTest`, and a prototype on 600 client processes.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # One queue for each storage group
 
-Status: current. Evidence: held stories for each rule (`FlowControlTest`), and the simulation.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: held stories for each rule (`FlowControlTest`), and the simulation.
 
 ## The problem
 

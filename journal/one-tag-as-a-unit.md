@@ -1,7 +1,5 @@
 # One tag as a unit
 
-Status: current. Evidence: tests, one run.
-
 Batches and listings make a `{tag}` the unit of modelling, so one tag may be large. Two things stood in its way.
 
 ## It got one thread's share of the memory
@@ -34,7 +32,7 @@ The guess was that a hand-over fills a linear-probing table in hash order. Copyi
 | 2,800,000 | 0.67 | 34 s | 1.4 s |
 
 These are single runs on a busy machine. The guess was right, but only above a load of a half: the walk wraps around the smaller table, and its second pass then
-overfills one end. With the first row alone we would have dismissed it.
+overfills one end. With the 2 million keys of the report alone we would have dismissed it.
 
 Each size of table now has its own order, which needs no random seed and so keeps the simulation repeatable. The price is that growing a table writes to random
 places: the slowest page, in which 4 million slots are made, took about 60 ms, against 30 to 80 before. A scan's cursor now names its table's size, and starts a

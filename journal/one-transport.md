@@ -1,7 +1,5 @@
 # One transport, with one protocol to a connection
 
-Status: current. Evidence: reasoning, one run.
-
 ## The problem
 
 Clients, cache servers, controllers and Raft all need links. TLS, the fault proxy and the simulation each

@@ -1,7 +1,5 @@
 # Operators at the worst moment
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 Hours of `chaos` found no wrong answer in 0.1.0, and yet a few commands by hand lost acknowledged writes. `chaos` did wipe

@@ -1,7 +1,5 @@
 # The pace of a hand-over
 
-Status: superseded in part by [bulk-work-beside-hits.md](bulk-work-beside-hits.md), which moves pages off the serving loops and drops the pause. Evidence: single runs.
-
 ## The problem
 
 A range of `catalog` has 2 MB, which went in 24 pages back to back. By our estimate that raised both loops' load from a half to four fifths for 12 ms, eight times a second.

@@ -1,7 +1,5 @@
 # Pacing a surplus
 
-Status: superseded in part by [flow-control-for-reads.md](flow-control-for-reads.md) and [flow-control-for-writes.md](flow-control-for-writes.md), which replace all but `BulkWriter`. Evidence: one run.
-
 ## The problem
 
 The [first design](where-a-surplus-waits.md) held a surplus back only once a server had refused something. Four things still went wrong.

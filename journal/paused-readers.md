@@ -1,6 +1,8 @@
 # Keeping a Redis client that pauses
 
-Status: current. Evidence: `MemoryTest`, and the runs below. It replaces the 0.5 s for readers in [gateway-memory.md](gateway-memory.md).
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `MemoryTest`, and the runs below. It replaces the 0.5 s for readers in [gateway-memory.md](gateway-memory.md).
 
 ## The problem
 

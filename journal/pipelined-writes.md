@@ -1,6 +1,8 @@
 # Committing a pipeline's writes together
 
-Status: current. Evidence: `WriteGroupTest`, and the timings below.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `WriteGroupTest`, and the timings below.
 
 ## The problem
 

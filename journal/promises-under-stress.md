@@ -1,6 +1,8 @@
 # Second rounds and promises under stress
 
-Status: rejected for now. Evidence: variants in turns within single runs, which differ greatly.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: variants in turns within single runs, which differ greatly.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # A leader that only its followers can hear
 
-Status: current. Evidence: tests, one run.
-
 Cut a storage leader from the cache servers alone, and Raft sees nothing wrong. Its keys stayed
 unwritable for as long as the cut lasted.
 

@@ -1,7 +1,5 @@
 # Granting read leases without leaving the link's thread
 
-Status: superseded in part by [leases-on-quiet-links.md](leases-on-quiet-links.md) and [leases-that-save-messages.md](leases-that-save-messages.md), which replace what a lapse ends and who decides on a lease. Evidence: reasoning, tests.
-
 ## The problem
 
 Rule R3 wants a holder to be registered and its reply queued in one step. Hits are answered on the

@@ -1,7 +1,5 @@
 # Where a read's CPU goes, and what we did about it
 
-Status: superseded in part by [the-servers-hit-path.md](the-servers-hit-path.md) and [the-floor.md](the-floor.md), which replace its argument about what the kernel allows. Evidence: one run.
-
 The aim was twice the queries/s per core of the best peer on `catalog`. The model behind it was simple: sending 20 KB
 costs every server the same, 56% of our reads send nothing, so we should need less than half. The
 [baseline](baseline.md) did 6,050 per core, and Valkey over 8,000. [docs/performance.md](../docs/performance.md) has today's figures.

@@ -1,7 +1,5 @@
 # Reads are never held, and storage is rationed by concurrency
 
-Status: superseded in part by [one-queue-for-each-storage-group.md](one-queue-for-each-storage-group.md), which replaces the limit on reads of storage. Evidence: reasoning.
-
 ## Holding or asking storage
 
 For a few milliseconds of each move nobody serves the range. It would be safe to hold requests

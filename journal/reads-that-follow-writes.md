@@ -1,7 +1,5 @@
 # When the most read keys are the most written
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 On `contended` we had 0.70 times memcached's queries per core, and a p99 of 75 ms against its 2.2. The aim is 1.2 times, within 1 ms of its p99.

@@ -1,7 +1,5 @@
 # Reads that overlap writes
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 A read of a marked key [waited for the commit](waiting-for-a-commit.md), so its tail was that of three disks. Its answer then had no age, and

@@ -1,7 +1,5 @@
 # Recognising a disk that has forgotten
 
-Status: superseded by [a-voter-is-one-start.md](a-voter-is-one-start.md). Evidence: tests.
-
 The design below lost writes, and was replaced: see [a-voter-is-one-start.md](a-voter-is-one-start.md). Its argument for entering
 through a leader, and its rule on damage, still hold.
 

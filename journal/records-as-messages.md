@@ -1,7 +1,5 @@
 # Messages are records, and their codec is derived
 
-Status: current. Evidence: reasoning, repeated runs.
-
 ## The problem
 
 The system has about ten protocols and several replicated state machines. Each message needs a binary form

@@ -1,6 +1,8 @@
 # Relayed writes hid an owner that was cut off
 
-Status: current. Evidence: one failure of `verify traps`, the controller's figures in two runs, and a simulated test.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one failure of `verify traps`, the controller's figures in two runs, and a simulated test.
 
 `traps` cuts an owner off from all its clients, and waits for the controllers to replace it (L8). Once it waited 90 s in vain, although every promise held: reads went through backups, and writes through relays.
 

@@ -1,7 +1,5 @@
 # Renewing a lease from storage
 
-Status: superseded in part by [vouching-group-by-group.md](vouching-group-by-group.md), which no longer waits for every storage group. Evidence: Spin, the simulation and real processes.
-
 ## The problem
 
 With all controllers down, every lease lapsed after 6 s. From then on each read went to storage and each write was refused: at peak load that

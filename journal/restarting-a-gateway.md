@@ -1,6 +1,8 @@
 # Transactions that lose their connection, and Spring's lost errors
 
-Status: current. Evidence: `RestartTest`, `RevocationTest`, and runs with Lettuce 7.9, Jedis 8.0, ioredis 6.2, node-redis 6.4 and Spring Data Redis 4.2.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `RestartTest`, `RevocationTest`, and runs with Lettuce 7.9, Jedis 8.0, ioredis 6.2, node-redis 6.4 and Spring Data Redis 4.2.
 
 ## A restart cut transactions
 

@@ -1,7 +1,5 @@
 # Restarting everything, and running short of CPU
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 No range may be out for more than 30 s. After all processes were killed, full `chaos` runs had outages of 24 to 30 s.

@@ -1,6 +1,8 @@
 # Retries on a beat
 
-Status: current. Evidence: one run of each on a busy machine, and profiles.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each on a busy machine, and profiles.
 
 ## The problem
 

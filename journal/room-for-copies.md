@@ -1,6 +1,8 @@
 # Room for copies that grows, in slabs
 
-Status: current. Evidence: one run of each design under each collector, seeded tests, and replays.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: one run of each design under each collector, seeded tests, and replays.
 
 ## The problem
 

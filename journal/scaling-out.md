@@ -1,7 +1,5 @@
 # What broke between 12 and 129 machines
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 Nothing in the design grows with servers times ranges, and a thousand servers had run on one machine. But

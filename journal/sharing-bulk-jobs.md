@@ -1,6 +1,8 @@
 # Sharing an import, a backup or a restore
 
-Status: current. Evidence: tests (`SharedJobsIT`, `PartCopierTest`), and one run of each variant on one machine. Nothing of the example's size has been run.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests (`SharedJobsIT`, `PartCopierTest`), and one run of each variant on one machine. Nothing of the example's size has been run.
 
 ## The problem
 

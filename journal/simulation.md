@@ -1,7 +1,5 @@
 # Simulating the shipped classes, with an oracle inside storage
 
-Status: current. Evidence: tests.
-
 ## The problem
 
 The dangerous states are narrow: a fill in flight while a write commits, on a server whose lease has a

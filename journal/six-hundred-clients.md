@@ -1,6 +1,6 @@
 # Six hundred clients and a hundred servers
 
-Status: current. Evidence: one run.
+**Partly not shipped.** What this entry says of commits after 7c8a25b4 describes the tree of 03daedd8, which was never released.
 
 ## The problem
 

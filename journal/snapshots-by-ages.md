@@ -1,7 +1,5 @@
 # Snapshots by ages
 
-Status: current. Evidence: model, repeated runs.
-
 ## The problem
 
 Every key was fresh, and a permission service was still wrong. A writer removed Ada from a group and then shared a secret with it.

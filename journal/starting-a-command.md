@@ -1,7 +1,5 @@
 # How long a command takes to start
 
-Status: current. Evidence: repeated runs.
-
 Scripts call `get`, `put` and `status` in loops, and each call starts a JVM that loads about 3,500 classes.
 We timed `get` against a local cluster, ten runs each with `hyperfine`, on eight cores of a busy shared
 machine. All had the quick compiler only, and the serial collector.

@@ -1,7 +1,5 @@
 # When the controllers go back in time and storage does not
 
-Status: current. Evidence: model, tests.
-
 ## Tokens and versions
 
 Restored controllers issued tokens again. New owners then wrote under old versions, and storage

@@ -1,7 +1,5 @@
 # Storage vouches for the controllers
 
-Status: superseded in part by [vouching-group-by-group.md](vouching-group-by-group.md), which no longer waits for every storage group. Evidence: Spin, the simulation and real processes.
-
 ## The problem
 
 Controllers that were restored from a copy issued tokens a second time, and storage took the new writes for resends.
@@ -19,7 +17,7 @@ beside the next owner. So a tenure now begins to serve one commit later, when it
 move from that same commit. `witness.pml` gives a stale hit without this rule, and holds with it (8.2 million states; 35 million
 with four grants).
 
-[a-move-in-one-commit.md](a-move-in-one-commit.md) later merged that commit with the grant's, and [no-reserved-token.md](no-reserved-token.md) parted them again.
+[a-move-in-one-commit.md](a-move-in-one-commit.md) later merged that commit with the grant's.
 
 ## What went wrong on the way
 

@@ -1,7 +1,5 @@
 # Ten times the data, and what levels off
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 Storage had never held more than 5 GB a node. And in 45 minutes of churn a controller's folder had grown

@@ -1,7 +1,5 @@
 # Putting admission where a search can reach it
 
-Status: current. Evidence: model, tests.
-
 ## The problem
 
 The simulation had passed 100,000 seeds at `b9f948d`, in 6.4 hours of CPU time. Then ordinary operator actions lost acknowledged

@@ -1,7 +1,5 @@
 # The commit tail, and what a commit costs
 
-Status: superseded in part by [what-a-write-costs-beside-the-floor.md](what-a-write-costs-beside-the-floor.md), which takes `O_DIRECT` after all. Evidence: one run.
-
 ## The problem
 
 Early measurements with JRaft's log on RocksDB gave a p99 of 140 to 300 ms, because the log flushed 220 MB at a time.

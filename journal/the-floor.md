@@ -1,6 +1,8 @@
 # The floor, and what was tried to reach it
 
-Status: current. Evidence: bare programs in turns with 7c8a25b4, over loopback on one virtual machine. The read ratios are from two sittings, and most trials from one.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: bare programs in turns with 7c8a25b4, over loopback on one virtual machine. The read ratios are from two sittings, and most trials from one.
 
 ## Why a floor
 

@@ -1,7 +1,5 @@
 # How near the server's hit path can come to a bare one
 
-Status: current. Evidence: repeated runs.
-
 ## The problem
 
 [read-speed.md](read-speed.md) argued that the kernel's share forbids twice the peers' rate. A bare prototype, with no storage,

@@ -1,7 +1,5 @@
 # What TLS costs
 
-Status: superseded in part by [tls-records.md](tls-records.md), which replaces the buffers that TLS uses. Evidence: repeated runs.
-
 ## The problem
 
 TLS took 31% of the flooded `catalog` rate per core, and 64% in an application that had not added BoringSSL by itself. The aim was 20%, with no set-up.

@@ -1,6 +1,8 @@
 # TLS records through the loop's own buffers
 
-Status: current. Evidence: `TlsRecordsTest`, and the paired timings below.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `TlsRecordsTest`, and the paired timings below.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Tracing slow queries
 
-Status: current. Evidence: one run.
-
 ## The problem
 
 Query p99 was 2 to 13 times memcached's. Moves and writes each seemed to spoil it, and two cures that we tried on a guess did nothing.

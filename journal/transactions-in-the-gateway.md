@@ -1,7 +1,5 @@
 # Transactions in the gateway
 
-Status: current. Evidence: reasoning.
-
 ## The problem
 
 redis-py's `pipeline()` sends `MULTI` by default, so the most common Python code failed outright. And batches were of no use to anyone outside Java.

@@ -1,7 +1,5 @@
 # Bounding unfinished frames
 
-Status: current. Evidence: tests, one run.
-
 The transport limited each frame, each link's backlog and the number of links, and we took that for a bound on
 memory. It was not one: 16,384 links may each hold most of a 24 MiB frame.
 

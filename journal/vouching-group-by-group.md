@@ -1,6 +1,8 @@
 # Vouching and renewing group by group
 
-Status: current. Evidence: `witness.pml` with `GROUPS`, `SilentGroupTest`, `DiskDisastersTest`, and runs on one shared machine, whose times are noisy.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `witness.pml` with `GROUPS`, `SilentGroupTest`, `DiskDisastersTest`, and runs on one shared machine, whose times are noisy.
 
 ## The problem
 

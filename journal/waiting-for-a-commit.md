@@ -1,7 +1,5 @@
 # Reads that wait for a commit
 
-Status: superseded in part by [reads-that-overlap-writes.md](reads-that-overlap-writes.md), which replaces the wait for the commit. Evidence: repeated runs.
-
 ## The problem
 
 On `hot-key` that key's read p99 was 70 ms, and on `contended` the query p99 was 73 ms, where storage alone commits

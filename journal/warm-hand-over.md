@@ -1,7 +1,5 @@
 # Copying a range while it moves
 
-Status: superseded in part by [hand-over-by-changes.md](hand-over-by-changes.md), which replaces the check of every copied entry. Evidence: one run.
-
 ## The problem
 
 An early model said that ranges which arrive cold cost 6.5% misses with 1,000 ranges at 500 moves a

@@ -1,7 +1,5 @@
 # A server warms up before it takes ranges
 
-Status: superseded by [what-the-cache-server-lost.md](what-the-cache-server-lost.md). Evidence: two joins each, confounded with another change.
-
 ## The problem
 
 A server that joined was given its share of the ranges within a second, and served them from the interpreter. On

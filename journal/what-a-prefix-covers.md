@@ -1,6 +1,8 @@
 # A withdrawn prefix ends all that a link holds
 
-Status: current. Evidence: a reproduction on real processes, and held stories for each case (`PrefixesTest`).
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: a reproduction on real processes, and held stories for each case (`PrefixesTest`).
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # What a write costs beside the floor
 
-Status: current. Evidence: `bench storage --keys 100000 --writes-per-second 3000 --round 8s --rounds 2 --recovery`, three runs of each build in turns, alone on 32 AMD EPYC cores with one disk, without TLS.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `bench storage --keys 100000 --writes-per-second 3000 --round 8s --rounds 2 --recovery`, three runs of each build in turns, alone on 32 AMD EPYC cores with one disk, without TLS.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # What a write and a move cost
 
-Status: superseded in part by [no-reserved-token.md](no-reserved-token.md), which replaces the steps of a move. Evidence: repeated runs.
-
 ## The problem
 
 A write should take 1.5 ms at the median and 5 ms at p99, and a move 10 ms at p99. They took 2.5, 13 and 27. We had two cures in mind that were never built: a flat write path at the owner, and a cheaper move.

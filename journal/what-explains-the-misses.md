@@ -1,7 +1,5 @@
 # Which rule explains each miss of the read path
 
-Status: current. Evidence: repeated runs.
-
 ## The question
 
 The read path misses its aims on `permissions`, on `catalog`, through blocking calls and through the gateway. For each we wanted the bare prototype with only the responsible rule added, or the finding that no rule is responsible.

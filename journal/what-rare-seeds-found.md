@@ -1,7 +1,5 @@
 # What rare seeds found after the lease changed
 
-Status: current. Evidence: tests.
-
 ## The problem
 
 Leases that storage renews, hand-over without version checks, and reads that overlap a write came within an hour of each other. Each passed its

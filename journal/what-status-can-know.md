@@ -1,6 +1,8 @@
 # What status can know
 
-Status: current. Evidence: `ReportingTest`, `PlannersTest`, `AlertsIT`, `PostgresIT`, and single runs of real processes. The slow disk is tested with a scripted clock only.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: `ReportingTest`, `PlannersTest`, `AlertsIT`, `PostgresIT`, and single runs of real processes. The slow disk is tested with a scripted clock only.
 
 ## The problem
 

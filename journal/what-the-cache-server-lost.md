@@ -1,6 +1,8 @@
 # Removing the rehearsal and the shortcuts by slice
 
-Status: current. Evidence: arithmetic for the target.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: arithmetic for the target.
 
 Both were tuned on two or three servers and 1,024 ranges. The target has over a hundred servers and 64,000 ranges.
 

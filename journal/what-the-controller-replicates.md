@@ -1,7 +1,5 @@
 # What the controller replicates
 
-Status: superseded in part by [no-reserved-token.md](no-reserved-token.md), which ages a token only after a delete. Evidence: reasoning.
-
 ## The problem
 
 A move should take under 20 ms at the 99th percentile. Early measurements put a Raft commit at 2 ms at the median and

@@ -1,7 +1,5 @@
 # What the scenarios found
 
-Status: current. Evidence: one run.
-
 No run with crashes, pauses and cuts has shown a stale read, or a write that was lost, late or applied twice. What they found was
 about availability, and was hidden from the simulation because it needs a real Raft library, real disks or a slow machine.
 

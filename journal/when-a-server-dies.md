@@ -1,7 +1,5 @@
 # What a dead server costs the others
 
-Status: superseded in part by [a-short-lease-without-storms.md](a-short-lease-without-storms.md), which replaces the lease of 6 s. Evidence: one run.
-
 ## The problem
 
 With one of three servers killed, the p99 of queries that touch none of its ranges rose from 1.6 to 10 ms. The aim is

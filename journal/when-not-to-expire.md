@@ -1,7 +1,5 @@
 # When not to expire a lease
 
-Status: current. Evidence: reasoning, tests.
-
 ## The problem
 
 A controller outage must leave the cache warm. A new leader gives every lease a full term, which covers controllers

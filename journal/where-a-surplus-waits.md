@@ -1,7 +1,5 @@
 # Where a surplus waits
 
-Status: superseded by [flow-control-for-reads.md](flow-control-for-reads.md) and [flow-control-for-writes.md](flow-control-for-writes.md). Evidence: one run.
-
 ## The problem
 
 Every queue had a bound, and a client that met one tried again until its time was up. So under a lasting overload each operation was

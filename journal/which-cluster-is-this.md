@@ -1,7 +1,5 @@
 # Which cluster is this?
 
-Status: current. Evidence: reasoning, tests.
-
 ## The problem
 
 Release 0.1.0 knew a cluster by its name. A cache server and a client that outlived a wiped cluster served its values for

@@ -1,7 +1,5 @@
 # Whose turn on a core
 
-Status: superseded in part by [a-core-for-each-loop.md](a-core-for-each-loop.md), which replaces its rejection of pinning and of `SCHED_IDLE`. Evidence: repeated runs.
-
 ## The problem
 
 `perf sched` showed storage's loops waiting for a core as long as they ran, or longer, behind compilers, RocksDB's flushes and each other.

@@ -1,7 +1,5 @@
 # Who remembers how far a storage group had come
 
-Status: current. Evidence: tests, one run.
-
 ## The problem
 
 One node is down, a second is rolled back in place, and the third lags. The two that answer form a

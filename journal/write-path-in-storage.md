@@ -1,7 +1,5 @@
 # What a write costs in storage
 
-Status: superseded in part by [a-quick-commit.md](a-quick-commit.md), which replaces the 4 ms between log entries. Evidence: repeated runs.
-
 The Raft log's share of this story is told with the log. This page is about what happens above it:
 RocksDB's options, and how writes are gathered into entries.
 

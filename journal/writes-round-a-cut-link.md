@@ -1,6 +1,8 @@
 # Writes round a cut link
 
-Status: current. Evidence: the stories of `WriteStoriesTest` with a relay, `PrefixesTest`, and a gateway cut from one owner of a local cluster.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: the stories of `WriteStoriesTest` with a relay, `PrefixesTest`, and a gateway cut from one owner of a local cluster.
 
 ## The problem
 

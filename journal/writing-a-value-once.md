@@ -1,6 +1,8 @@
 # Writing a value once
 
-Status: rejected for now. Evidence: two runs of `bench storage --with-tls --writes-per-second 3000` on an 8-core virtual machine, each beside the shipped design. The code is commit `0930a15b`, on the branch `tried-value-once`. It is not shipped.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: two runs of `bench storage --with-tls --writes-per-second 3000` on an 8-core virtual machine, each beside the shipped design. The code is commit `0930a15b`, on the branch `tried-value-once`. It is not shipped.
 
 ## The problem
 

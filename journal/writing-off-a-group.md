@@ -1,6 +1,8 @@
 # Writing off a storage group
 
-Status: current. Evidence: tests (`LostGroupStoriesTest`, `LostGroupIT`), and reasoning. There is no Spin model of it.
+**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+
+Evidence: tests (`LostGroupStoriesTest`, `LostGroupIT`), and reasoning. There is no Spin model of it.
 
 ## The problem
 

@@ -1,7 +1,5 @@
 # Zones
 
-Status: current. Evidence: tests, one run.
-
 ## The problem
 
 Placement spread replicas by count alone, so two copies of a group could share a rack, and a key's backup server could fail together with its owner.

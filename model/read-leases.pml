@@ -7,26 +7,16 @@
  * clocks no worse than that. Any number of ticks may pass between two steps, which covers pauses
  * and slow links. The connection keeps order, and loses what is in it when it breaks.
  *
- * With PAGES the copy is a page of a listing (R7). Writes of two keys under its prefix can overlap,
- * and the grant takes three steps on two loops, between which anything can happen.
- *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
  */
 
 #define TERM 2                /* of read leases, in ticks */
 #define OWNER_TERM 3
-#ifdef PAGES
-#define WRITES 2
-#define WRITERS 2
-#else
 #define WRITES 3
-#define WRITERS 1
-#endif
 #define min(a, b) (a < b -> a : b)
 #define runDown(timer) timer = (timer > 0 -> timer - 1 : 0)
 
-mtype = { Read, Keepalive, Ack, Farewell, Grant, Plain, Recall, Serving, Releasing, Gone,
-          Registered, Found };
+mtype = { Read, Keepalive, Ack, Farewell, Grant, Plain, Recall, Serving, Releasing, Gone };
 
 chan toOwner = [3] of { mtype, byte };          /* kind, number of the recall */
 chan toClient = [3] of { mtype, byte, byte };   /* kind, value or number of the recall, term */
@@ -39,16 +29,10 @@ byte ownLeaseLeft = OWNER_TERM;
 byte formerLeaseLeft;         /* of a lease that was given up, which the next owner outwaits */
 bool holder;                  /* the client may hold a lease on the key */
 byte holderLeft;              /* how long the client's leases can still last */
-byte writing;                 /* the writes that have arrived and are not resolved */
+bool writing;                 /* a write has arrived and is not resolved */
 bool withheld;                /* R4: a recall of a lapsed lease waits for the next reply */
 byte recalls;                 /* the last recall's number */
 byte recallLeft;              /* R2: time to wait for its acknowledgement */
-
-/* A request for a page, on its way through the owner's loops. */
-mtype listing;                /* 0, Registered or Found */
-byte page;
-bool settled;                 /* no write had a claim under the prefix, and the range was serving */
-bool recalledSince;           /* a recall has taken its place on the link since the registration */
 
 /* ---- Client ---- */
 bool leased;
@@ -91,11 +75,11 @@ inline sendWithheld() {
 }
 
 /* Every answer extends the client's leases. A recall ahead of it on the link is seen first (R3). */
-inline reply(kind, value) {
+inline reply(kind) {
 #ifndef BUG_REPLY_PASSES_WITHHELD_RECALL
   sendWithheld();                                                 /* R4 */
 #endif
-  toClient ! kind, value, termToGive;
+  toClient ! kind, stored, termToGive;
   sendWithheld();
   holderLeft = TERM
 }
@@ -114,14 +98,7 @@ inline recall() {
   :: else
   fi;
 #endif
-#ifndef BUG_GRANT_FOLLOWS_ITS_RECALL
-  recalledSince = recalledSince || (holder && listing != 0);      /* R7 */
-#endif
   holder = false
-}
-
-inline endListing() {
-  listing = 0; page = 0; settled = false; recalledSince = false
 }
 
 #ifdef BUG_ANY_ACK_COUNTS
@@ -135,31 +112,12 @@ active proctype Owner() {
 end:
   do
   :: d_step { ownLeaseLeft < OWNER_TERM -> ownLeaseLeft = OWNER_TERM }
-#ifdef PAGES
-  :: d_step { toOwner ? [Read, _] -> toOwner ? _, _; listing = Registered;
-#ifndef BUG_REGISTERED_AFTER_LOOKUP
-       holder = true                                              /* R7: first */
-#endif
-     }
-  :: d_step { listing == Registered ->
-       listing = Found; page = stored; settled = mayGrant && ownLeaseLeft > 0 }
-  :: d_step { listing == Found && roomToReply ->
-#ifdef BUG_REGISTERED_AFTER_LOOKUP
-       holder = true;
-#endif
-       if
-       :: settled && !recalledSince -> reply(Grant, page)
-       :: else -> reply(Plain, page)
-       fi;
-       endListing() }
-#else
   :: d_step { toOwner ? [Read, _] && roomToReply -> toOwner ? _, _;
        if
-       :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant, stored)   /* R3: one step */
-       :: else -> reply(Plain, stored)
+       :: mayGrant && ownLeaseLeft > 0 -> holder = true; reply(Grant)   /* R3: one step */
+       :: else -> reply(Plain)
        fi }
-#endif
-  :: d_step { toOwner ? [Keepalive, _] && roomToReply -> toOwner ? _, _; reply(Plain, stored) }
+  :: d_step { toOwner ? [Keepalive, _] && roomToReply -> toOwner ? _, _; reply(Plain) }
   :: d_step { toOwner ? [Ack, _] -> toOwner ? _, n;
        recallLeft = (acknowledges(n) -> 0 : recallLeft); n = 0 }
   :: d_step { toOwner ? [Farewell, _] -> toOwner ? _, _; holderLeft = 0; recallLeft = 0 }
@@ -174,9 +132,9 @@ end:
 #endif
 
   /* A write: recall, wait, commit (R2). */
-  :: d_step { phase == Serving && writing < WRITERS && stored + writing < WRITES && nfull(toClient) ->
-       writing++; recall() }
-  :: d_step { writing && recallLeft == 0 && phase != Gone -> stored++; writing-- }
+  :: d_step { phase == Serving && !writing && stored < WRITES && nfull(toClient) ->
+       writing = true; recall() }
+  :: d_step { writing && recallLeft == 0 && phase != Gone -> stored++; writing = false }
 
   /* The range leaves, by a move (L6) or with the owner's lease. The server may then get another. */
   :: d_step { phase == Serving && !writing && nfull(toClient) -> phase = Releasing; recall() }
@@ -210,7 +168,6 @@ inline reconnect() {
   :: nempty(toClient) -> toClient ? _, _, _
   :: empty(toOwner) && empty(toClient) -> break
   od;
-  endListing();
 #ifndef BUG_RECONNECT_KEEPS_LEASES
   leased = false;                                                 /* R1 */
 #endif

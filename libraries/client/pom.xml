@@ -21,10 +21,6 @@
       <artifactId>rangefence-wire</artifactId>
     </dependency>
     <dependency>
-      <groupId>com.github.ben-manes.caffeine</groupId>
-      <artifactId>caffeine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>
       <type>test-jar</type>

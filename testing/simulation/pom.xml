@@ -11,11 +11,6 @@
   <artifactId>rangefence-simulation</artifactId>
   <description>The seeded simulation of the shipped protocol classes.</description>
 
-  <properties>
-    <!-- -Pscenarios runs them too, and so does -Dtest=NAME. -->
-    <long.tests>**/DiskDisastersTest,**/PlantedBugsTest,**/ReadSurgesTest,**/SearchedSeedsTest</long.tests>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -57,14 +52,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <excludes>
-            <exclude>${long.tests}</exclude>
-          </excludes>
-        </configuration>
-      </plugin>
       <!-- For bin/simulate. -->
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -84,13 +71,4 @@
       </plugin>
     </plugins>
   </build>
-
-  <profiles>
-    <profile>
-      <id>scenarios</id>
-      <properties>
-        <long.tests/>
-      </properties>
-    </profile>
-  </profiles>
 </project>

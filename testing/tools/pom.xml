@@ -11,10 +11,6 @@
   <artifactId>rangefence-tools</artifactId>
   <description>Local clusters, the fault proxy, the benchmark and the verifier.</description>
 
-  <properties>
-    <test.jvms>0.15C</test.jvms>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.rangefence</groupId>
@@ -23,11 +19,6 @@
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-linked</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>example</groupId>
-      <artifactId>example-catalog</artifactId>
-      <version>1</version>
     </dependency>
     <dependency>
       <groupId>org.apache.commons</groupId>
@@ -59,6 +50,7 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
     </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>

@@ -6,7 +6,6 @@ import dev.rangefence.net.Security;
 import io.netty.handler.ssl.OpenSsl;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Random;
 
 /** Takes a cache server's address, the authority's file, a user and a secret. */
 public final class ClientApplication {
@@ -19,9 +18,7 @@ public final class ClientApplication {
     }
     try (RangefenceClient client = RangefenceClient.builder(args[0]).security(tls).build()) {
       Key key = Key.of("large-" + ProcessHandle.current().pid());
-      byte[] noise = new byte[3_000_000];
-      new Random(1).nextBytes(noise);
-      client.put(key, Bytes.wrap(noise));
+      client.put(key, Bytes.wrap(new byte[3_000_000]));
       System.out.println(client.getAll(List.of(key, Key.of("absent"))).get(0).value().length());
     }
   }

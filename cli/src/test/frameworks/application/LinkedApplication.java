@@ -5,7 +5,6 @@ import dev.rangefence.linked.Owner;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Security;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.Random;
 
 /// Takes a controller's address, the cluster's name, a cache's TLS folder and an address to use.
 void main(String[] args) throws Exception {
@@ -25,9 +24,7 @@ void main(String[] args) throws Exception {
       Thread.sleep(10);
       key = Key.of(Integer.toString(i));
     }
-    byte[] noise = new byte[3_000_000];
-    new Random(1).nextBytes(noise);
-    cache.put(key, Bytes.wrap(noise));
+    cache.put(key, Bytes.wrap(new byte[3_000_000]));
     long length = cache.read(key, values -> values.value(0).byteSize());
     IO.println(length);
   }

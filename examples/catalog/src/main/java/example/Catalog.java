@@ -6,7 +6,6 @@ import static dev.rangefence.client.Condition.ifVersion;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.ConflictException;
-import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Snapshot;
@@ -16,9 +15,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -30,11 +27,8 @@ import java.util.regex.Pattern;
  * {CATALOG}/schema/SCHEMA
  * {CATALOG}/table/SCHEMA/TABLE   the table's id, which a rename keeps
  * {CATALOG}/grant/ID/GROUP
- * {CATALOG}/dropped/ID           a note that a dropped table may still have grants
  * {USER}/group/GROUP
  * {USER}/left                    the group that the user last left
- * {group:GROUP}/group/PARENT     a group is a member of other groups, as a user is
- * {group:GROUP}/left
  * </pre>
  *
  * <p>A change returns false, having done nothing, if what it needs was not so or a rival changed it
@@ -42,11 +36,6 @@ import java.util.regex.Pattern;
  */
 public final class Catalog {
   private static final Pattern NAME = Pattern.compile("[\\w.-]{1,128}");
-
-  /** The most that one step of a snapshot may ask for. */
-  private static final int STEP = 1024;
-
-  private static final int FEW_GRANTS = 100;
 
   private final RangefenceClient client;
   private final String tag;
@@ -90,53 +79,23 @@ public final class Catalog {
                 .put(newKey, id.value()));
   }
 
-  /**
-   * Drops a table with any number of grants. One small batch takes its name away, which is the only
-   * way to its grants, and bars new ones. What follows only frees space.
-   */
+  /** Drops a table together with its grants, of which it may have 1,000. */
   public boolean dropTable(String schema, String table) throws WriteException {
     Key key = tableKey(schema, table);
-    Versioned found = client.get(key);
-    if (!found.found()) {
+    Versioned id = client.get(key);
+    if (!id.found()) {
       return false;
     }
-    String id = found.value().toUtf8();
-    Batch drop =
-        new Batch()
-            .check(key, ifVersion(found.version()))
-            .delete(key)
-            .put(under(dropped(), id), Bytes.EMPTY);
-    if (!commit(drop)) {
-      return false;
-    }
-    sweep(id);
-    return true;
-  }
-
-  /**
-   * Deletes the grants that interrupted drops have left. Call it at start-up and now and then. Any
-   * number of processes may do so at once.
-   */
-  public void sweep() throws WriteException {
-    List<String> ids = client.snapshot(view -> namesUnder(view, List.of(dropped())));
-    for (String id : ids) {
-      sweep(id);
-    }
-  }
-
-  private void sweep(String id) throws WriteException {
-    Prefix grants = grantsOn(id);
-    for (Listing page = client.list(grants); !page.items().isEmpty(); page = client.list(grants)) {
-      Batch batch = new Batch();
-      page.keys().forEach(batch::delete);
-      client.commit(batch);
-    }
-    client.commit(new Batch().delete(under(dropped(), id)));
+    Listing grants = client.list(grantsOn(id));
+    Batch batch =
+        new Batch().check(key, ifVersion(id.version())).checkUnchanged(grants).delete(key);
+    grants.keys().forEach(batch::delete);
+    return commit(batch);
   }
 
   /** The names of a schema's tables, in order and as of one instant. */
   public List<String> listTables(String schema) {
-    return client.snapshot(view -> namesUnder(view, List.of(tablesOf(schema))));
+    return client.snapshot(view -> namesUnder(view, tablesOf(schema)));
   }
 
   public boolean grant(String schema, String table, String group) throws WriteException {
@@ -160,80 +119,30 @@ public final class Catalog {
   }
 
   public boolean join(String user, String group) throws WriteException {
-    return add(userTag(user), group);
-  }
-
-  public void leave(String user, String group) throws WriteException {
-    remove(userTag(user), group);
-  }
-
-  /** Gives the members of {@code group} all that {@code parent} may do. Cycles do no harm. */
-  public boolean nest(String group, String parent) throws WriteException {
-    return add(groupTag(checked(group)), parent);
-  }
-
-  public void unnest(String group, String parent) throws WriteException {
-    remove(groupTag(checked(group)), parent);
-  }
-
-  /**
-   * Whether, at one instant during this call, the user was in a group that had a grant, directly or
-   * through other groups. A snapshot's size allows for about 4,000 groups.
-   */
-  public boolean mayRead(String user, String schema, String table) {
-    Key key = tableKey(schema, table);
-    String member = userTag(user);
-    return client.snapshot(view -> {
-      Versioned id = view.get(key);
-      return id.found() && anyHas(view, allGroups(view, member), grantsOn(id.value().toUtf8()));
-    });
-  }
-
-  /** Most tables have few grants, so one short page has them all. Otherwise it asks by group. */
-  private static boolean anyHas(Snapshot view, Set<String> groups, Prefix grants) {
-    Listing page = view.list(ListCursor.of(grants).limit(FEW_GRANTS));
-    if (page.next().isEmpty()) {
-      return page.items().stream().anyMatch(grant -> groups.contains(nameOf(grant.key())));
-    }
-    List<Key> keys = groups.stream().map(group -> under(grants, group)).toList();
-    for (int from = 0; from < keys.size(); from += STEP) {
-      if (view.getAll(step(keys, from)).stream().anyMatch(Versioned::found)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Lists a whole level of nesting at a time, so each level takes one round trip at most. */
-  private static Set<String> allGroups(Snapshot view, String member) {
-    Set<String> groups = new HashSet<>();
-    List<Prefix> level = List.of(groupsOf(member));
-    while (!level.isEmpty()) {
-      List<Prefix> above = new ArrayList<>();
-      for (String group : namesUnder(view, level)) {
-        if (groups.add(group)) {
-          above.add(groupsOf(groupTag(group)));
-        }
-      }
-      level = above;
-    }
-    return groups;
-  }
-
-  private boolean add(String member, String group) throws WriteException {
-    Key left = lastLeft(member);
+    Key left = lastLeft(user);
     return commit(
         new Batch()
             .check(left, ifVersion(client.get(left).version()))
-            .put(under(groupsOf(member), group), Bytes.EMPTY));
+            .put(under(groupsOf(user), group), Bytes.EMPTY));
   }
 
-  /** As with a revocation, an addition that is still on its way meets a conflict. */
-  private void remove(String member, String group) throws WriteException {
+  /** As with a revocation, a join that is still on its way meets a conflict. */
+  public void leave(String user, String group) throws WriteException {
     client.commit(
-        new Batch()
-            .put(lastLeft(member), Bytes.utf8(group))
-            .delete(under(groupsOf(member), group)));
+        new Batch().put(lastLeft(user), Bytes.utf8(group)).delete(under(groupsOf(user), group)));
+  }
+
+  /** Whether, at one instant during this call, the user was in a group that had a grant. */
+  public boolean mayRead(String user, String schema, String table) {
+    return client.snapshot(view -> {
+      Versioned id = view.get(tableKey(schema, table));
+      if (!id.found()) {
+        return false;
+      }
+      List<String> groups = namesUnder(view, groupsOf(user));
+      List<Key> grants = groups.stream().map(group -> grantKey(id, group)).toList();
+      return view.getAll(grants).stream().anyMatch(Versioned::found);
+    });
   }
 
   private boolean commit(Batch batch) throws WriteException {
@@ -245,29 +154,14 @@ public final class Catalog {
     }
   }
 
-  private static List<String> namesUnder(Snapshot view, List<Prefix> prefixes) {
-    List<String> names = new ArrayList<>();
-    List<ListCursor> pages = new ArrayList<>();
-    prefixes.forEach(prefix -> pages.add(ListCursor.of(prefix)));
-    for (int done = 0; done < pages.size(); ) {
-      for (Listing page : view.listAll(step(pages, done))) {
-        for (Listing.Item item : page.items()) {
-          names.add(nameOf(item.key()));
-        }
-        page.next().ifPresent(pages::add);
-        done++;
-      }
+  private static List<String> namesUnder(Snapshot view, Prefix prefix) {
+    Listing page = view.list(prefix);
+    List<Key> keys = new ArrayList<>(page.keys());
+    while (page.next().isPresent()) {
+      page = view.list(page.next().get());
+      keys.addAll(page.keys());
     }
-    return names;
-  }
-
-  private static <T> List<T> step(List<T> all, int from) {
-    return all.subList(from, Math.min(all.size(), from + STEP));
-  }
-
-  private static String nameOf(Key key) {
-    String text = key.toUtf8();
-    return text.substring(text.lastIndexOf('/') + 1);
+    return keys.stream().map(key -> key.toUtf8().substring(prefix.asKey().length())).toList();
   }
 
   private Key schemaKey(String schema) {
@@ -282,33 +176,20 @@ public final class Catalog {
     return under(tablesOf(schema), table);
   }
 
-  private Prefix dropped() {
-    return Prefix.of(tag + "/dropped/");
-  }
-
-  private Prefix grantsOn(String id) {
-    return Prefix.of(tag + "/grant/" + id + "/");
+  private Prefix grantsOn(Versioned id) {
+    return Prefix.of(tag + "/grant/" + id.value().toUtf8() + "/");
   }
 
   private Key grantKey(Versioned id, String group) {
-    return under(grantsOn(id.value().toUtf8()), group);
+    return under(grantsOn(id), group);
   }
 
-  private static String userTag(String user) {
-    return "{" + checked(user) + "}";
+  private static Prefix groupsOf(String user) {
+    return Prefix.of("{" + checked(user) + "}/group/");
   }
 
-  /** No user's name has a colon, so no user can be taken for a group. */
-  private static String groupTag(String group) {
-    return "{group:" + group + "}";
-  }
-
-  private static Prefix groupsOf(String member) {
-    return Prefix.of(member + "/group/");
-  }
-
-  private static Key lastLeft(String member) {
-    return Key.of(member + "/left");
+  private static Key lastLeft(String user) {
+    return Key.of("{" + checked(user) + "}/left");
   }
 
   private static Key under(Prefix prefix, String name) {

@@ -10,7 +10,6 @@ import dev.rangefence.client.ReadException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Owner;
 import dev.rangefence.linked.Values;
@@ -35,7 +34,6 @@ public final class PermissionService {
   private static final String EVERYTHING = "all";
 
   private static final byte ALLOW = 'y';
-  private static final int SECONDS_FOR_OPEN_REQUESTS = 5;
 
   private final LinkedCache cache;
 
@@ -56,27 +54,11 @@ public final class PermissionService {
         LinkedCache.builder(NAME_PREFIX + port, "127.0.0.1:" + (port + 1))
             .memoryBytes(256 << 20)
             .join(args[1]);
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(cache, http)));
-    PermissionService service = new PermissionService(cache);
-    http.createContext("/", service::handle);
-    http.createContext("/-/health", service::health);
+    Runtime.getRuntime().addShutdownHook(new Thread(cache::close));
+    http.createContext("/", new PermissionService(cache)::handle);
     http.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     http.start();
     System.out.println("Serving http://127.0.0.1:" + port + "/USER/DOCUMENT");
-  }
-
-  /** Requests are answered until the ranges have moved, and the cache closes after the last one. */
-  private static void stop(LinkedCache cache, HttpServer http) {
-    cache.drain().join();
-    http.stop(SECONDS_FOR_OPEN_REQUESTS);
-    cache.close();
-  }
-
-  private void health(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      Health health = cache.health();
-      reply(exchange, health.state() == Health.State.UP ? 200 : 503, health.toString());
-    }
   }
 
   /** The braces make a tag, which gives all of a user's keys one owner. */

@@ -15,7 +15,6 @@ import dev.rangefence.cli.admin.TabletCommand;
 import dev.rangefence.cli.admin.UndrainCommand;
 import dev.rangefence.cli.backup.BackupCommand;
 import dev.rangefence.cli.backup.RestoreCommand;
-import dev.rangefence.cli.backup.RestoreLostCommand;
 import dev.rangefence.cli.data.BatchCommand;
 import dev.rangefence.cli.data.DeleteCommand;
 import dev.rangefence.cli.data.ExportCommand;
@@ -54,7 +53,6 @@ public final class Main {
           ExportCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          RestoreLostCommand.class,
           LocateCommand.class,
           MoveCommand.class,
           DrainCommand.class,

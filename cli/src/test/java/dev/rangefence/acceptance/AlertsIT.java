@@ -3,6 +3,7 @@ package dev.rangefence.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,7 +13,7 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.PortClaim;
-import dev.rangefence.testkit.Installed;
+import java.io.File;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -43,7 +44,10 @@ final class AlertsIT {
 
   @Test
   void eachOutagePagesAndASoundClusterDoesNot() throws IOException {
-    Installed.program("prometheus");
+    assumeTrue(
+        Stream.of(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(bin -> new File(bin, "prometheus").canExecute()),
+        "Prometheus is not installed");
     ClusterSpec spec =
         ClusterSpec.defaults().withCount(Role.CONTROLLER, 1).withCount(Role.GATEWAY, 0);
     try (LocalCluster cluster = LocalCluster.temporary(spec)) {
@@ -68,10 +72,6 @@ final class AlertsIT {
           URI page = cluster.node("controller-1").http("/status.json");
           awaitWords(() -> Cli.on(cluster).run("status").out(), "has no leader", "writes: of ");
           awaitWords(() -> Web.get(page).body(), "has no leader", "writes: of ");
-          awaitFiring(names -> names.contains("StorageUnreachable"));
-          cluster.node("storage-3").kill();
-          awaitFiring(
-              names -> names.contains("GroupUnheard") && !names.contains("GroupWithoutLeader"));
           cluster.up();
           awaitFiring(List::isEmpty);
         }
@@ -147,9 +147,11 @@ final class AlertsIT {
         .start();
   }
 
-  /** A cold cache misses, and the disk is whatever the machine has, so those may fire or not. */
+  /**
+   * A cold cache misses, and the disk is whatever the machine has, so those two may fire or not.
+   */
   private void awaitFiring(Predicate<List<String>> wanted) {
-    String firing = "ALERTS{alertstate='firing', alertname!~'HitRateLow|DiskFilling|DiskSlow'}";
+    String firing = "ALERTS{alertstate='firing', alertname!~'HitRateLow|DiskFilling'}";
     assertThat(
             Waiting.until(PATIENCE, () -> wanted.test(query(firing).findValuesAsText("alertname"))))
         .as(() -> "firing: " + query(firing))

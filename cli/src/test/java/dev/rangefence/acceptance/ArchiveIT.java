@@ -74,20 +74,9 @@ class ArchiveIT {
     }
   }
 
-  @Test
-  void theSharderOfTheDocsCompilesAsShown() throws IOException {
-    String page = Files.readString(home.resolve("docs/sharding.md"));
-    int start = page.indexOf("```java") + "```java".length();
-    String program = page.substring(start, page.indexOf("```", start));
-    Path source = Files.writeString(folder.resolve("Sharder.java"), program);
-
-    Cli.of(Path.of(System.getProperty("java.home"), "bin", "javac"))
-        .ok("-cp", home.resolve("lib") + "/*", source);
-  }
-
   private static String clientJars() throws IOException {
     try (Stream<Path> jars = Files.list(home.resolve("lib"))) {
-      String wanted = "(rangefence-(client|wire)|netty|hash4j|lz4-java|jspecify)-.*";
+      String wanted = "(rangefence-(client|wire)|netty|hash4j|jspecify)-.*";
       return jars.filter(jar -> jar.getFileName().toString().matches(wanted))
           .map(Path::toString)
           .collect(joining(File.pathSeparator));

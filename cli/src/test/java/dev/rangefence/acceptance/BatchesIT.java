@@ -2,6 +2,7 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -25,8 +26,6 @@ import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.testkit.Installed;
-import dev.rangefence.verify.history.Values;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,7 +63,7 @@ final class BatchesIT {
 
   @Test
   void onPostgres(@TempDir Path folder) throws Exception {
-    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
     try (PortClaim port = PortClaim.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), port.port(0), List.of())) {
@@ -96,7 +95,7 @@ final class BatchesIT {
     LinkedBuilder builder = LinkedCache.builder("app", "127.0.0.1:" + port);
     String url = cluster.spec().storeUrl();
     if (url != null) {
-      builder.store(PostgresStorage.at(url, null, cluster.name()));
+      builder.store(PostgresStorage.connect(url, null, cluster.name()));
     }
     return builder.join(cluster.addresses(Role.CACHE).getFirst().toString());
   }
@@ -126,7 +125,7 @@ final class BatchesIT {
   }
 
   private void theLargestBatchesCommit() throws Exception {
-    Bytes value = Values.make(Key.of("noise"), 2, (17 << 10) - 64);
+    Bytes value = Bytes.wrap(new byte[(17 << 10) - 64]);
     List<Key> keys = keys("{shop}/large/", 0, 1024);
     Batch fill = new Batch();
     Batch clear = new Batch();

@@ -1,15 +1,12 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.rangefence.bench.deploy.Peers;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.postgres.LocalPostgres;
-import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,59 +41,6 @@ class BenchIT {
           assertThat(system.path("errors").asInt(-1)).isZero();
         });
     assertThat(systems.path("rangefence").path("moves_per_minute").asDouble()).isPositive();
-  }
-
-  @Test
-  void clientsInSeveralProcessesTakeTurnsWithAPeerThatHasTheSameCallers() {
-    Installed.require(Peers.hasMemcached(), "memcached");
-
-    JsonNode systems =
-        bench(
-                "revoke --json --no-pin --rate 300 --turns 2 --burst --ranges 64 --interface"
-                    + " blocking --client-processes 2 --against memcached-alike"
-                    + SMALL)
-            .exits(0)
-            .json()
-            .path("systems");
-
-    assertThat(systems.fieldNames()).toIterable().containsExactly("rangefence", "memcached-alike");
-    assertThat(systems)
-        .allSatisfy(system -> {
-          assertThat(system.path("common_load_queries_per_second").asInt()).isEqualTo(300);
-          assertThat(system.path("worst_second_query_p99_ms").asDouble())
-              .isPositive()
-              .isGreaterThanOrEqualTo(system.path("query_p99_ms").asDouble());
-          assertThat(system.path("stale_reads").asInt(-1)).isZero();
-          assertThat(system.path("errors").asInt(-1)).isZero();
-        });
-  }
-
-  @Test
-  void theFloorSendsAsManyMessagesAsRangefenceAndEachCostHasItsRatio() {
-    String openSsl = System.getenv("OPENSSL_DIR");
-    Installed.require(openSsl != null, "an OpenSSL for the floor, named by OPENSSL_DIR");
-
-    JsonNode systems =
-        bench(
-                "roofline --json --no-pin --without-peers --servers 4 --ranges 64 --objects 2000"
-                    + " --rate 300 --duration 2s --turns 1 --warm-up 1s --openssl "
-                    + openSsl)
-            .exits(0)
-            .json()
-            .path("systems");
-
-    JsonNode ours = systems.path("rangefence");
-    assertThat(systems.at("/floor/messages_per_query").asDouble())
-        .isCloseTo(ours.path("travelling_keys_per_query").asDouble(), withinPercentage(20));
-    assertThat(systems)
-        .hasSize(3)
-        .allSatisfy(system -> {
-          assertThat(system.path("messages_per_query").asDouble()).isPositive();
-          assertThat(system.path("wake_ups_per_query").asDouble()).isPositive();
-          assertThat(system.path("wire_bytes_per_query").asDouble()).isGreaterThan(1000);
-          assertThat(system.path("client_micros_per_key_to_floor").asDouble()).isPositive();
-          assertThat(system.path("stale_reads").asInt(-1)).isZero();
-        });
   }
 
   @Test
@@ -139,26 +83,6 @@ class BenchIT {
     assertThat(sum.path("writes_per_second").asDouble()).isPositive();
     assertThat(sum.path("stale_reads").asInt(-1)).isZero();
     assertThat(sum.path("errors").asInt(-1)).isZero();
-  }
-
-  @Test
-  void everyFormOfTheCheckThroughNestedGroupsIsRightAndTakesAStepForEachLevel() {
-    Installed.require(LocalPostgres.available(), "PostgreSQL");
-
-    JsonNode rows =
-        bench("groups --json --groups 25 --runs 1 --duration 300ms --warm-up 1s")
-            .exits(0)
-            .json()
-            .path("rows");
-
-    assertThat(rows)
-        .hasSize(5)
-        .allSatisfy(row -> {
-          assertThat(row.path("checks").asLong()).isPositive();
-          assertThat(row.path("wrong_answers").asInt(-1)).isZero();
-          assertThat(row.path("levels").asInt()).isEqualTo(3);
-          assertThat(row.path("steps").asDouble()).isBetween(1.0, 6.0);
-        });
   }
 
   @Test

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -30,30 +29,25 @@ import java.util.stream.IntStream;
  * Unlike the load of the scenarios it retries nothing, so it can be stopped while the cluster is
  * down.
  */
-public final class CheckedLoad implements AutoCloseable {
-  private static final int VALUE_BYTES = 27_000;
+final class CheckedLoad implements AutoCloseable {
+  private static final List<Key> KEYS =
+      IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).toList();
+  private static final int VALUE_BYTES = 20_000;
   private static final Duration WRITE_PAUSE = Duration.ofMillis(200);
   private static final Duration READ_PAUSE = Duration.ofMillis(25);
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
   private final Recorder recorder = new Recorder(SystemClock.INSTANCE, 0);
   private final List<CompletableFuture<Void>> loops = new ArrayList<>();
-  private final List<Key> keys;
   private final RecordedClient writer;
   private final RecordedClient reader;
   private volatile boolean stopped;
 
   /** Returns once every key has a value. */
   CheckedLoad(LocalCluster cluster) {
-    this(cluster, _ -> true);
-  }
-
-  /** Uses only {@code wanted} keys. */
-  public CheckedLoad(LocalCluster cluster, Predicate<Key> wanted) {
-    keys = IntStream.range(0, 48).mapToObj(i -> Key.of("load:" + i)).filter(wanted).toList();
     writer = new RecordedClient("writer", cluster.newClient(), recorder);
     reader = new RecordedClient("reader", cluster.newClient(), recorder);
-    for (Key key : keys) {
+    for (Key key : KEYS) {
       repeat(WRITE_PAUSE, () -> writer.put(key, VALUE_BYTES, Condition.always()).join());
       repeat(READ_PAUSE, () -> readOrFail(key));
     }
@@ -87,7 +81,7 @@ public final class CheckedLoad implements AutoCloseable {
         () ->
             RecentOperations.since(recorder, startNanos)
                 .where(Operation::isCommit)
-                .allAnsweredNanos(keys);
+                .allAnsweredNanos(KEYS);
     assertThat(Waiting.until(PATIENCE, () -> lastNanos.getAsLong() != Long.MAX_VALUE))
         .as("every key takes writes")
         .isTrue();
@@ -95,7 +89,7 @@ public final class CheckedLoad implements AutoCloseable {
   }
 
   /** Ends the load, and waits for the outcomes of the operations under way. */
-  public void stop() {
+  void stop() {
     stopped = true;
     loops.forEach(CompletableFuture::join);
   }
@@ -103,7 +97,7 @@ public final class CheckedLoad implements AutoCloseable {
   /** Reads every key once more, through {@code client}. None of these reads may fail. */
   void readEveryKey(RangefenceClient client) {
     RecordedClient last = new RecordedClient("last reader", client, recorder);
-    keys.forEach(key -> last.read(List.of(key)).join());
+    KEYS.forEach(key -> last.read(List.of(key)).join());
   }
 
   void assertNoFailedRead() {
@@ -111,7 +105,7 @@ public final class CheckedLoad implements AutoCloseable {
         .allMatch(Operation::wasAnswered);
   }
 
-  public void assertNoWrongAnswer() {
+  void assertNoWrongAnswer() {
     History history = recorder.history();
     assertThat(new NothingStale().check(history).violations()).isEmpty();
     assertThat(new NothingLateOrTwice().check(history).violations()).isEmpty();
@@ -121,7 +115,7 @@ public final class CheckedLoad implements AutoCloseable {
                 .map(Operation::value)
                 .distinct())
         .as("writes that were read")
-        .hasSizeGreaterThanOrEqualTo(keys.size());
+        .hasSizeGreaterThanOrEqualTo(KEYS.size());
   }
 
   @Override

@@ -23,12 +23,7 @@ class DemoIT {
   void theDemoTellsItsStoryAndCleansUp() {
     assertThat(cli().ok("demo").out())
         .containsSubsequence(
-            "Hits",
-            "A move",
-            "revocation",
-            "next read: deny",
-            "is refused: FENCED",
-            "next read: deny");
+            "Hits", "A move", "revocation", "next read: deny", "is refused", "next read: deny");
     assertThat(scratch).isEmptyDirectory();
     assertThat(processes()).isEmpty();
   }

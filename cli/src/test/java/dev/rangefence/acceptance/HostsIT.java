@@ -1,17 +1,13 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.link.Role;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,30 +34,6 @@ final class HostsIT {
       String service = "my_cache.1:" + cluster.node("cache-1").address().port();
       assertThat(named.ok("get", "key", "--connect", service).out()).isEqualTo("value");
     }
-  }
-
-  @Test
-  void onlyANodeThatMayTuneItsThreadsHasTheThreadThatDoes() {
-    ClusterSpec spec = ClusterSpec.defaults().withSetting(Role.CACHE, "tune-threads", "false");
-    for (Role role : ClusterSpec.ROLES) {
-      spec = spec.withCount(role, 1);
-    }
-    try (LocalCluster cluster = LocalCluster.temporary(spec)) {
-      Cli.on(cluster).ok("put", "key", "value");
-
-      assertThat(threadsOf(cluster.node("storage-1").pid().orElseThrow())).contains("priorities");
-      assertThat(threadsOf(cluster.node("cache-1").pid().orElseThrow()))
-          .isNotEmpty()
-          .doesNotContain("priorities");
-    }
-  }
-
-  private static List<String> threadsOf(long pid) {
-    return Stream.of(new File("/proc/" + pid + "/task").listFiles())
-        .map(task -> new File(task, "comm"))
-        .filter(File::exists)
-        .map(name -> contentOf(name).strip())
-        .toList();
   }
 
   @Test

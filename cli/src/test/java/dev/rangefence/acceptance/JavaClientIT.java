@@ -29,7 +29,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** The blocking client, at its limits, and the example, against a real cluster. */
@@ -101,13 +100,6 @@ class JavaClientIT {
   }
 
   @Test
-  void aDecoderIsAsFreshAsTheReadBeneathIt() throws Exception {
-    try (RangefenceClient writer = cluster.newClient()) {
-      DecodedReads.check(client, writer, Key.of("decoded-ahead"), Key.of("decoded-behind"));
-    }
-  }
-
-  @Test
   void aClientOfAnotherClusterIsToldSo() {
     try (RangefenceClient stranger =
         RangefenceClient.builder(cluster.addresses(Role.CACHE)).cluster("other").build()) {
@@ -146,13 +138,6 @@ class JavaClientIT {
         .anyMatch(line -> line.startsWith("rangefence_client_keys_total{how=\"local\"}"));
   }
 
-  @Nested
-  class ExampleCatalog extends CatalogTests {
-    ExampleCatalog() {
-      super(cluster);
-    }
-  }
-
   private static String runExample(String folder, String main, String... libraries)
       throws Exception {
     String classPath =
@@ -160,7 +145,7 @@ class JavaClientIT {
             .filter(entry ->
                 Stream.of(libraries).anyMatch(entry::contains)
                     || entry.matches(
-                        ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|lz4-java|jspecify|caffeine)/.*"))
+                        ".*/(wire|client)/target/(classes|[^/]*[0-9].jar)|.*/(io/netty|hash4j|jspecify)/.*"))
             .collect(joining(File.pathSeparator));
     Process example =
         new ProcessBuilder(

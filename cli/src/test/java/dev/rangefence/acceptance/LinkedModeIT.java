@@ -15,14 +15,11 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.linked.Health;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Values;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.CacheStats.Count;
-import io.micrometer.core.instrument.Tag;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.net.URI;
@@ -33,8 +30,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,7 +55,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(10);
+    ports = PortClaim.any(9);
   }
 
   @AfterAll
@@ -73,13 +68,9 @@ final class LinkedModeIT {
   void anApplicationReadsItsOwnKeysInPlaceAndAllOthersOverTheNetwork() throws Exception {
     Key mine = Key.of("mine");
     Key theirs = Key.of("theirs");
-    SimpleMeterRegistry meters = new SimpleMeterRegistry();
     try (RangefenceClient other = cluster.newClient()) {
       try (LinkedCache app =
-          LinkedCache.builder("app", "127.0.0.1:" + ports.port(0)).meters(meters).join(seed())) {
-        assertThat(meters.get("rangefence.cache.reads").meter().getId().getTags())
-            .as("what the dashboard selects by")
-            .contains(Tag.of("cluster", cluster.name()), Tag.of("node", "app"));
+          LinkedCache.builder("app", "127.0.0.1:" + ports.port(0)).join(seed())) {
         give(mine, "app");
         give(theirs, "cache-1");
         assertThat(
@@ -124,8 +115,6 @@ final class LinkedModeIT {
                 });
         assertThat(afterAnInnerRead).containsExactly("m49");
 
-        DecodedReads.check(app, other, theirs, mine);
-
         give(mine, "cache-1");
         other.put(mine, Bytes.utf8("after the move"));
         assertThat(app.read(mine, LinkedModeIT::texts)).containsExactly("after the move");
@@ -143,40 +132,6 @@ final class LinkedModeIT {
     assertThatThrownBy(() -> LinkedCache.builder("lost", "127.0.0.1:" + ports.port(2)).join(nobody))
         .isInstanceOf(StartupException.class)
         .hasMessageContaining(nobody);
-  }
-
-  @Test
-  void anApplicationKnowsWhenItIsReadyAndGoesOnAnsweringThroughItsDrain() throws Exception {
-    Key mine = Key.of("drained");
-    Key shared = Key.of("shared");
-    try (LinkedCache app =
-        LinkedCache.builder("leaver", "127.0.0.1:" + ports.port(9)).join(seed())) {
-      app.serverReady().join();
-      assertThat(app.health().state()).isEqualTo(Health.State.UP);
-      give(mine, "leaver");
-      give(shared, "cache-1");
-      app.put(mine, Bytes.utf8("shared"));
-      app.put(shared, Bytes.utf8("model"));
-      Supplier<String> check =
-          () ->
-              app.snapshot(view -> view.get(Key.of(view.get(mine).value().toUtf8())))
-                  .value()
-                  .toUtf8();
-      long before = app.keysNotLocal();
-      assertThat(check.get()).isEqualTo("model");
-      assertThat(app.keysNotLocal()).isEqualTo(before + 1);
-
-      CompletableFuture<Boolean> drained = app.drain();
-      assertThat(app.health().state()).isEqualTo(Health.State.DRAINING);
-      while (!drained.isDone()) {
-        assertThat(check.get()).isEqualTo("model");
-      }
-
-      assertThat(drained).isCompletedWithValue(true);
-      app.put(shared, Bytes.utf8("newer"));
-      assertThat(check.get()).isEqualTo("newer");
-      assertThat(Waiting.until(PATIENCE, () -> !app.ownerOf(mine).orElseThrow().isSelf())).isTrue();
-    }
   }
 
   @Test

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
-import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.WriteOutcome;
@@ -27,7 +26,6 @@ import dev.rangefence.net.NettyNetwork;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.node.security.TlsFolder;
-import dev.rangefence.node.security.UsersFile;
 import dev.rangefence.store.replicated.StorageMessage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,10 +35,7 @@ import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,7 +65,6 @@ class SecurityIT {
     ADMIN.ok("user", "add", "writer", "--rights", "write", "--keyring", KEYRING.path());
     ADMIN.ok("user", "add", "watcher", "--rights", "monitor");
     ADMIN.ok("user", "add", "shop", "--rights", "read,write,admin", "--prefix", "{shop} é");
-    ADMIN.ok("user", "add", "clerk", "--rights", "read", "--prefix", "hr/", "--prefix", "sales/");
     ADMIN.ok("user", "add", "turner", "--rights", "read");
     ADMIN.ok("user", "add", "leaver", "--rights", "read,write", "--keyring", KEYRING.path());
     try (ClusterAccess last = CLUSTER.accessWith(KEYRING.ofUser("leaver").forClient())) {
@@ -260,28 +254,6 @@ class SecurityIT {
   }
 
   @Test
-  void aWithdrawnPrefixEndsTheLeasedCopiesOfAnOpenClient() throws IOException {
-    Key withdrawn = Key.of("hr/k");
-    Security login = KEYRING.ofUser("clerk").forClient();
-    try (RangefenceClient client =
-        CLUSTER.clientBuilder().security(login).copies(Copies.LEASE).build()) {
-      assertThat(
-              Waiting.until(
-                  PATIENCE,
-                  () -> succeeds(client.getAsync(withdrawn)) && client.stats().local() > 0))
-          .isTrue();
-
-      Path file = KEYRING.of(Role.CACHE).users();
-      Map<String, UsersFile.User> users = UsersFile.read(file);
-      users.computeIfPresent("clerk", (_, user) -> user.within(List.of("sales/")));
-      UsersFile.write(file, users);
-
-      assertThat(Waiting.until(PATIENCE, () -> !succeeds(client.getAsync(withdrawn)))).isTrue();
-      assertThat(succeeds(client.getAsync(Key.of("sales/k")))).isTrue();
-    }
-  }
-
-  @Test
   void bothSecretsWorkDuringARotation(@TempDir Path old) throws IOException {
     Files.copy(KEYRING.ofUser("turner").authority(), old.resolve("ca.pem"));
     Files.copy(KEYRING.ofUser("turner").loginFile(), old.resolve("login"));
@@ -327,9 +299,8 @@ class SecurityIT {
             Waiting.until(
                 PATIENCE, () -> Web.get(cache.http("/health")).body().contains("runs out at")))
         .isTrue();
-    Predicate<String> warns =
-        Pattern.compile("problem: cache-1\\b[^:]*: certificate: it runs out at").asPredicate();
-    assertThat(Waiting.until(PATIENCE, () -> warns.test(ADMIN.run("status").out()))).isTrue();
+    String warning = "problem: cache-1: certificate: it runs out at";
+    assertThat(Waiting.until(PATIENCE, () -> ADMIN.run("status").out().contains(warning))).isTrue();
     ADMIN.ok("certs", KEYRING.path());
     CLUSTER.node("cache-3").stop();
     CLUSTER.up();

@@ -1,6 +1,5 @@
 package dev.rangefence.cli.admin;
 
-import dev.rangefence.cli.common.Confirmation;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.local.FolderLock;
 import dev.rangefence.cluster.LocalCluster;
@@ -8,11 +7,14 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The controllers decide whether they need it, so it cannot harm a cluster that works. */
 @Command(name = "recover", description = "Rebuild lost or restored controllers from storage.")
@@ -20,7 +22,8 @@ public final class RecoverCommand extends TargetedCommand {
   private static final Duration DIAGNOSIS_LIMIT = Duration.ofSeconds(30);
   private static final Duration LIMIT = Duration.ofMinutes(2);
 
-  @Mixin private Confirmation confirmation;
+  @Option(names = "--yes", description = "Do not ask.")
+  private boolean yes;
 
   @Override
   protected void run() throws IOException {
@@ -29,7 +32,7 @@ public final class RecoverCommand extends TargetedCommand {
     }
     AdminClient admin = target.admin();
     boolean empty = admin.withTimeout(DIAGNOSIS_LIMIT).diagnose().join().empty();
-    confirmation.require(
+    System.out.println(
         """
         The controllers are %s. Recovery will:
           - take the cluster's id, its tablets and its highest token from storage, and change no key;
@@ -38,6 +41,9 @@ public final class RecoverCommand extends TargetedCommand {
         Make sure that no other controllers of this cluster are running.\
         """
             .formatted(empty ? "empty, but storage holds data" : "older than storage"));
+    if (!yes && !confirmed()) {
+      throw new CommandFailure(Exit.REFUSED, "nothing was changed; answer 'yes', or give --yes");
+    }
     admin.withTimeout(LIMIT).recover().join();
     awaitOwners(admin);
     System.out.println("the controllers were rebuilt from storage");
@@ -55,6 +61,11 @@ public final class RecoverCommand extends TargetedCommand {
         controllers.forEach(LocalNode::start);
       }
     }
+  }
+
+  private static boolean confirmed() {
+    String answer = IO.readln("Go on? [yes/no] ");
+    return answer != null && List.of("y", "yes").contains(answer.strip().toLowerCase(Locale.ROOT));
   }
 
   /** Scripts go on to use the cluster. But it may have no cache server yet, so this may give up. */

@@ -7,7 +7,6 @@ import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
 import dev.rangefence.control.admin.ClusterStatus;
-import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
@@ -19,7 +18,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,14 +33,12 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show the nodes, and count ranges, tablets and moves.")
 public final class StatusCommand extends TargetedCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
-  private static final int MOST_NAMED = 3;
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
   private @Nullable ClusterStatus control;
   private @Nullable StorageOverview storage;
-  private List<ExpiredServer> expired = List.of();
   private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
@@ -124,33 +120,17 @@ public final class StatusCommand extends TargetedCommand {
                 .toList())
         .ifPresent(
             zone -> problems.add("without zone " + zone + " the controllers have no majority"));
-    Map<String, List<String>> sayers = new LinkedHashMap<>();
     complaints.forEach((node, lines) ->
         lines.stream()
             .filter(line -> problems.stream().noneMatch(line::endsWith))
-            .forEach(line -> sayers.computeIfAbsent(line, _ -> new ArrayList<>()).add(node)));
-    sayers.forEach((line, names) -> problems.add(some(names) + ": " + line));
+            .toList()
+            .forEach(line -> problems.add(node + ": " + line)));
     return problems;
-  }
-
-  /** A dead database is one problem, however many nodes have it. */
-  private static String some(List<String> names) {
-    return names.size() <= MOST_NAMED
-        ? String.join(", ", names)
-        : names.getFirst() + " and " + (names.size() - 1) + " more";
   }
 
   private void askControllers() {
     try {
       control = target.admin().withTimeout(PATIENCE).status().join();
-      // Controllers of the last release do not know this request.
-      expired =
-          target
-              .admin()
-              .withTimeout(Duration.ofSeconds(1))
-              .expiredServers()
-              .exceptionally(_ -> List.of())
-              .join();
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
@@ -192,7 +172,6 @@ public final class StatusCommand extends TargetedCommand {
       storage.nodes().forEach(node -> asked.add(ask(node.name(), Role.STORAGE, node.address())));
     }
     status.servers().forEach(server -> asked.add(ask(server.name(), Role.CACHE, server.address())));
-    expired.forEach(server -> asked.add(ask(server.name(), Role.CACHE, server.address())));
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
@@ -247,11 +226,6 @@ public final class StatusCommand extends TargetedCommand {
       }
     }
     String state = own.equals(NodeState.UP.label()) ? seen : own;
-    // A local cluster knows more of a process than its controllers do.
-    if ((!target.isLocal() || own.equals(NodeState.UP.label()))
-        && expired.stream().anyMatch(server -> server.name().equals(name))) {
-      state = "expired";
-    }
     boolean leader = control != null && control.leader().equals(address);
     return new Node(
         name,

@@ -9,16 +9,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.rangefence.cli.backup.Manifest.Checksummed;
-import dev.rangefence.cli.common.Share;
 import dev.rangefence.raft.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
@@ -27,8 +24,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Numbered backups, a folder each. A backup is whole once it has its manifest, which is written
@@ -37,8 +32,6 @@ import java.util.stream.IntStream;
 final class BackupFolder {
   private static final String MANIFEST = "manifest.json";
   private static final String DRAFT = "draft.json";
-  private static final String RESTORED = "restored-into";
-  private static final String LOST = "lost";
   private static final String LOCK = "lock";
   private static final ObjectMapper JSON =
       JsonMapper.builder()
@@ -95,99 +88,12 @@ final class BackupFolder {
     return read(folderOf(number).resolve(MANIFEST));
   }
 
-  /** The number of the last whole backup that is {@code wanted}. It skips damaged manifests. */
-  Optional<Integer> lastWhole(Predicate<Manifest> wanted) throws IOException {
-    for (int number : numbers().reversed()) {
-      try {
-        if (manifest(number).filter(wanted).isPresent()) {
-          return Optional.of(number);
-        }
-      } catch (DamagedBackup _) {
-        // Whoever needs that very backup reports the damage.
-      }
-    }
-    return Optional.empty();
-  }
-
-  /** Once {@code cluster} has every share of one of these backups, it may add to them. */
-  void noteRestoreInto(String cluster, int number, Share share) throws IOException {
-    List<Path> notes =
-        IntStream.rangeClosed(1, share.of())
-            .mapToObj(each -> "%s-%s-%s".formatted(RESTORED, cluster, new Share(each, share.of())))
-            .map(folderOf(number)::resolve)
-            .toList();
-    Files.writeString(notes.get(share.number() - 1), "");
-    if (notes.stream().allMatch(Files::exists)) {
-      Folders.sync(Files.writeString(root.resolve(RESTORED), cluster));
-      Folders.sync(root);
-      for (Path note : notes) {
-        Files.deleteIfExists(note);
-      }
-    }
-  }
-
-  /**
-   * Whether a backup of {@code cluster} may become the last one here. That of a cluster which was
-   * rebuilt, and is still empty or half restored, would hide the backups that it needs.
-   */
-  boolean isOpenTo(String cluster) throws IOException {
-    Path restored = root.resolve(RESTORED);
-    return lastWhole(_ -> true).equals(lastWhole(last -> last.clusterId().equals(cluster)))
-        || (Files.exists(restored) && Files.readString(restored).equals(cluster));
-  }
-
-  /** Notes what storage had lost when the backup was taken. Empty means nothing. */
-  void noteLoss(int number, String lost) throws IOException {
-    Path note = folderOf(number).resolve(LOST);
-    if (lost.isEmpty()) {
-      Files.deleteIfExists(note);
-    } else {
-      Folders.sync(Files.writeString(note, lost));
-    }
-  }
-
-  /** Tells the operator if the backup is not all of one instant, and returns whether that is so. */
-  boolean warnOfLoss(int number) throws IOException {
-    Path note = folderOf(number).resolve(LOST);
-    boolean lost = Files.exists(note);
-    if (lost) {
-      System.err.printf(
-          "storage had lost %s, when backup %d was taken. It has those keys as this folder had them"
-              + " before, if it had any%n",
-          Files.readString(note), number);
-    }
-    return lost;
-  }
-
   Optional<Manifest> draft(int number) throws IOException {
     return read(folderOf(number).resolve(DRAFT));
   }
 
   void saveDraft(int number, Manifest draft) throws IOException {
     write(number, DRAFT, draft);
-  }
-
-  /** A note among the processes of an unfinished backup. One that a crash has torn is none. */
-  <T> Optional<T> note(int number, String name, Class<T> type) throws IOException {
-    try {
-      return Optional.of(JSON.readValue(Files.readAllBytes(noteFile(number, name)), type));
-    } catch (NoSuchFileException | JsonProcessingException _) {
-      return Optional.empty();
-    }
-  }
-
-  void saveNote(int number, String name, Object note) throws IOException {
-    Path next = Files.write(noteFile(number, name + "-new"), JSON.writeValueAsBytes(note));
-    Files.move(next, noteFile(number, name), StandardCopyOption.ATOMIC_MOVE);
-  }
-
-  /** A process claims a part by locking the byte of that index, which its death unlocks. */
-  FileChannel claims() throws IOException {
-    return FileChannel.open(root.resolve("claims"), CREATE, WRITE);
-  }
-
-  private Path noteFile(int number, String name) {
-    return folderOf(number).resolve(name + ".note");
   }
 
   /** Also deletes what failed attempts at this backup have left. */
@@ -198,7 +104,7 @@ final class BackupFolder {
             .map(file -> root.resolve(file.file()))
             .toList();
     for (Path file : Folders.list(folderOf(number))) {
-      if (file.toString().matches(".*\\.(keys|values|note)") && !needed.contains(file)) {
+      if (file.toString().matches(".*\\.(keys|values)") && !needed.contains(file)) {
         Files.delete(file);
       }
     }

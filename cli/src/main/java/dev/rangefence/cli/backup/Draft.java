@@ -1,43 +1,24 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Part;
-import dev.rangefence.cli.data.Progress;
-import dev.rangefence.store.backup.ClusterView;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * A backup that is being written, by one process or several. For any thread.
- *
- * <p>Whoever copies a part claims it first, and notes how far it has got. A note from an earlier
- * view, or of half a part, is still a good base: the next copy compares every key's version.
- */
+/** A backup that is being written. Each part is as of some earlier instant. For any thread. */
 final class Draft {
-  private static final String VIEW = "view";
-
-  /** {@code wholeIn} is the view that the part was copied from to its end, or else 0. */
-  record Note(String cluster, long wholeIn, Part part) {}
+  private static final long SAVE_NANOS = Duration.ofSeconds(2).toNanos();
 
   final BackupFolder folder;
   final int number;
   private final String cluster;
-  private final Manifest base;
-
-  /**
-   * The base where storage is lost. It may be of the cluster that this one was restored from, whose
-   * versions do not recur here (I2).
-   */
-  private final Manifest lastWhole;
-
-  private final Map<Integer, Part> whole = new ConcurrentHashMap<>();
-  private volatile long advancedNanos = System.nanoTime();
+  private final List<Part> parts;
+  private final BitSet copied = new BitSet();
+  private long advancedNanos = System.nanoTime();
+  private long savedNanos = System.nanoTime();
 
   /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
@@ -46,76 +27,45 @@ final class Draft {
     List<Integer> numbers = folder.numbers();
     int last = numbers.isEmpty() ? 0 : numbers.getLast();
     number = last == 0 || folder.isWhole(last) ? last + 1 : last;
-    base = baseOf(folder, numbers, cluster);
-    Integer previous = folder.lastWhole(_ -> true).orElse(null);
-    lastWhole = previous == null ? base : folder.manifest(previous).orElseThrow();
+    parts = new ArrayList<>(baseOf(folder, numbers, cluster).parts());
   }
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
-  void begin(ClusterView.Handle view) throws IOException {
-    folder.saveDraft(number, base);
-    folder.saveNote(number, VIEW, view);
+  synchronized void begin() throws IOException {
+    folder.saveDraft(number, manifest(""));
   }
 
-  /** The view that the backup's own process has opened last. */
-  Optional<ClusterView.Handle> view() throws IOException {
-    return folder.note(number, VIEW, ClusterView.Handle.class);
+  synchronized Part part(int index) {
+    return parts.get(index);
   }
 
-  /**
-   * Copies a part from {@code view}, unless another process has done so.
-   *
-   * @return false if another process is at it
-   */
-  boolean copy(
-      int index, long view, PartCopier.Source source, FileChannel claims, Progress progress)
-      throws IOException {
-    try (FileLock claim = claims.tryLock(index, 1, false)) {
-      if (claim == null) {
-        return false;
-      }
-      boolean lost = source.hasLost(Manifest.PARTS.get(index));
-      Note note =
-          folder
-              .note(number, "part-" + index, Note.class)
-              .filter(found -> found.cluster().equals(cluster))
-              // Where storage is lost nothing is compared, so only a whole backup is a good base.
-              .filter(found -> found.wholeIn() == view || !lost)
-              .orElse(new Note(cluster, 0, (lost ? lastWhole : base).parts().get(index)));
-      Part part = note.part();
-      if (note.wholeIn() != view) {
-        part =
-            new PartCopier(source, folder, number, index, progress)
-                .copyOver(part, PartCopier.LAYER_BYTES, half -> noteHalf(index, half));
-        folder.saveNote(number, "part-" + index, new Note(cluster, view, part));
-      }
-      if (whole.put(index, part) == null) {
-        advancedNanos = System.nanoTime();
-      }
-      progress.setPercent(100 * whole.size() / Manifest.PARTS.size());
-      return true;
+  synchronized void replace(int index, Part part) throws IOException {
+    parts.set(index, part);
+    long now = System.nanoTime();
+    if (!copied.get(index)) {
+      copied.set(index);
+      advancedNanos = now;
+    }
+    if (now - savedNanos > SAVE_NANOS) {
+      savedNanos = now;
+      folder.saveDraft(number, manifest(""));
     }
   }
 
-  /** The time since any part last grew towards its first whole copy. */
-  Duration stall() {
+  /** The time since a part was last copied for the first time. */
+  synchronized Duration stall() {
     return Duration.ofNanos(System.nanoTime() - advancedNanos);
   }
 
-  /** Call it once {@link #copy} has succeeded for every part, with the view of {@code instant}. */
-  Manifest finish(String instant, String lost) throws IOException {
-    folder.noteLoss(number, lost);
-    List<Part> parts = List.copyOf(new TreeMap<>(whole).values());
-    Manifest manifest = new Manifest(Manifest.FORMAT, cluster, instant, parts);
+  /** Call it once every part has been copied from the view of {@code instant}. */
+  synchronized Manifest finish(String instant) throws IOException {
+    Manifest manifest = manifest(instant);
     folder.finish(number, manifest);
     return manifest;
   }
 
-  private void noteHalf(int index, Part half) throws IOException {
-    folder.saveNote(number, "part-" + index, new Note(cluster, 0, half));
-    if (!whole.containsKey(index)) {
-      advancedNanos = System.nanoTime();
-    }
+  private Manifest manifest(String instant) {
+    return new Manifest(Manifest.FORMAT, cluster, instant, List.copyOf(parts));
   }
 
   /** Versions mean nothing from one cluster to the next, so another cluster's is no base. */

@@ -67,10 +67,6 @@ final class LayerWriter implements Closeable {
     values.data.write(value);
   }
 
-  long bytes() {
-    return (long) keys.data.size() + values.data.size();
-  }
-
   Layer finish() throws IOException {
     return new Layer(keys.finish(), values.finish());
   }

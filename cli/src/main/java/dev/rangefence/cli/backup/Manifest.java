@@ -6,7 +6,6 @@ import dev.rangefence.core.Interval;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 
 /**
  * What one backup consists of. Positions are cut into a fixed number of parts, and each part is a
@@ -18,7 +17,6 @@ import java.util.stream.IntStream;
 record Manifest(int format, String clusterId, String instant, List<Part> parts) {
   static final int FORMAT = 1;
   static final List<Interval> PARTS = Interval.ALL.divide(256);
-  static final List<Integer> INDEXES = IntStream.range(0, PARTS.size()).boxed().toList();
 
   /**
    * One interval of positions.

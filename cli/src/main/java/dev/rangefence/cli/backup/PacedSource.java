@@ -1,7 +1,6 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
@@ -50,11 +49,6 @@ final class PacedSource implements PartCopier.Source {
             values.stream()
                 .mapToLong(it -> KEY_COST_BYTES + Objects.requireNonNull(it.value()).length())
                 .sum());
-  }
-
-  @Override
-  public boolean hasLost(Interval positions) {
-    return view.hasLost(positions);
   }
 
   private <T> T inTurn(

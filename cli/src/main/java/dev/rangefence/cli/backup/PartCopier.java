@@ -3,17 +3,14 @@ package dev.rangefence.cli.backup;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.data.Progress;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
-import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,16 +18,7 @@ import org.jspecify.annotations.Nullable;
  * side, and fetches only the values whose versions differ. What differs becomes a new layer.
  */
 final class PartCopier {
-  /** A backup that is killed fetches at most this much of each part again. */
-  static final long LAYER_BYTES = 1L << 30;
-
   private static final int MAX_LAYERS = 64;
-
-  /** Keeps a part that is not whole yet, as a base for a later copy. */
-  @FunctionalInterface
-  interface Checkpoint {
-    void save(Part soFar) throws IOException;
-  }
 
   /** Storage as of one instant. */
   interface Source {
@@ -39,11 +27,6 @@ final class PartCopier {
 
     /** The values of the first few of some keys from one page. */
     List<Stored> values(List<Key> keys);
-
-    /** Whether storage has lost any of {@code positions}. The backup keeps what it had there. */
-    default boolean hasLost(Interval positions) {
-      return false;
-    }
   }
 
   private final Source source;
@@ -52,7 +35,6 @@ final class PartCopier {
   private final int part;
   private final Progress progress;
   private final List<Key> changed = new ArrayList<>();
-  private final List<Layer> layers = new ArrayList<>();
   private @Nullable LayerWriter writer;
   private long keys;
   private long bytes;
@@ -65,21 +47,13 @@ final class PartCopier {
     this.progress = progress;
   }
 
-  /**
-   * @param layerBytes the size at which a layer is ended, and the next begun
-   * @param checkpoint hears what there is so far at each such end, and if the source fails
-   */
-  Part copyOver(Part earlier, long layerBytes, Checkpoint checkpoint) throws IOException {
-    Part kept = isWorthKeeping(earlier) ? earlier : Part.EMPTY;
-    layers.addAll(kept.layers());
-    try (PartReader old = new PartReader(folder, kept.layers())) {
-      compare(old, layerBytes, () -> checkpoint.save(soFar(kept)));
-      endLayer();
-    } catch (CompletionException sourceFailed) {
+  Part copyOver(Part earlier) throws IOException {
+    List<Layer> layers = new ArrayList<>(isWorthKeeping(earlier) ? earlier.layers() : List.of());
+    try (PartReader old = new PartReader(folder, List.copyOf(layers))) {
+      compare(old);
       if (writer != null) {
-        checkpoint.save(soFar(kept));
+        layers.add(writer.finish());
       }
-      throw sourceFailed;
     } finally {
       if (writer != null) {
         writer.close();
@@ -88,28 +62,11 @@ final class PartCopier {
     return new Part(keys, bytes, layers);
   }
 
-  /** Its totals are upper bounds, which keeps the next copy from dropping it as mostly garbage. */
-  private Part soFar(Part kept) throws IOException {
-    endLayer();
-    return new Part(kept.keys() + keys, kept.bytes() + bytes, List.copyOf(layers));
-  }
-
-  private void endLayer() throws IOException {
-    if (writer != null) {
-      layers.add(writer.finish());
-      writer.close();
-      writer = null;
-    }
-  }
-
   /** Starting afresh now and then keeps a restore's work within about twice the data. */
   private boolean isWorthKeeping(Part earlier) throws IOException {
-    if (source.hasLost(Manifest.PARTS.get(part))) {
-      return true; // They may be the only copy.
-    }
     long stored = earlier.layers().stream().mapToLong(Layer::bytes).sum();
     long live = earlier.bytes() + earlier.keys() * LayerWriter.OVERHEAD_BYTES;
-    if (earlier.layers().size() - live / LAYER_BYTES >= MAX_LAYERS || stored > 2 * live) {
+    if (earlier.layers().size() >= MAX_LAYERS || stored > 2 * live) {
       return false;
     }
     try {
@@ -124,7 +81,7 @@ final class PartCopier {
     }
   }
 
-  private void compare(PartReader old, long layerBytes, Flushable fullLayer) throws IOException {
+  private void compare(PartReader old) throws IOException {
     PartReader.Entry had = old.next();
     Cursor cursor = Cursor.over(Manifest.PARTS.get(part));
     while (cursor != null) {
@@ -132,7 +89,7 @@ final class PartCopier {
       List<Key> deleted = new ArrayList<>();
       for (Page.Entry now : page.entries()) {
         while (had != null && had.key().compareTo(now.key()) < 0) {
-          noteMissing(had, deleted);
+          noteDeleted(had.key(), deleted);
           had = old.next();
         }
         if (had != null && had.key().equals(now.key()) && had.version().equals(now.version())) {
@@ -146,24 +103,15 @@ final class PartCopier {
       }
       writeInOrder(deleted);
       cursor = page.next();
-      if (writer != null && writer.bytes() >= layerBytes) {
-        fullLayer.flush();
-      }
     }
-    List<Key> deleted = new ArrayList<>();
     while (had != null) {
-      noteMissing(had, deleted);
+      write(had.key(), Stored.ABSENT);
       had = old.next();
     }
-    writeInOrder(deleted);
   }
 
-  private void noteMissing(PartReader.Entry had, List<Key> deleted) throws IOException {
-    if (source.hasLost(Interval.at(had.key().position()))) {
-      count(had.bytes(), 0);
-      return;
-    }
-    deleted.add(had.key());
+  private void noteDeleted(Key key, List<Key> deleted) throws IOException {
+    deleted.add(key);
     if (deleted.size() == Page.MAX_ENTRIES) {
       writeInOrder(deleted);
     }

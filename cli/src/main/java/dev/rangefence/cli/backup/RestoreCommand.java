@@ -1,9 +1,8 @@
 package dev.rangefence.cli.backup;
 
-import dev.rangefence.cli.common.Share;
-import dev.rangefence.cli.common.SideBySide;
+import dev.rangefence.cli.backup.Manifest.Layer;
+import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.common.TargetedCommand;
-import dev.rangefence.cli.data.LateWrites;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cli.data.Scan;
 import dev.rangefence.client.BulkWriter;
@@ -11,30 +10,28 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Checks every file, and the cluster, before it writes anything. It writes through the cache. */
 @Command(name = "restore", description = "Fill a new, empty, running cluster from a backup.")
 public final class RestoreCommand extends TargetedCommand {
-  /** Each part lies in one or two groups, so it takes many parts to keep all groups busy. */
-  private static final int WRITERS = 64;
-
-  private static final int SCANNERS = 8;
+  private static final int THREADS = 8;
 
   @Parameters(paramLabel = "DIR", description = "The folder that 'backup' wrote to.")
   private Path path;
 
-  @Mixin private BackupChoice choice;
+  @Option(names = "--number", paramLabel = "N", description = "Which backup (default: the last).")
+  private @Nullable Integer chosen;
 
   @Option(names = "--check", description = "Only check the backup's files. Needs no cluster.")
   private boolean checkOnly;
@@ -43,13 +40,6 @@ public final class RestoreCommand extends TargetedCommand {
       names = "--resume",
       description = "Go on with a restore that stopped. The cluster must hold nothing else.")
   private boolean resume;
-
-  @Option(
-      names = "--share",
-      paramLabel = "I/N",
-      converter = Share.Converter.class,
-      description = "Do only the I-th of N shares. Other processes do the rest.")
-  private Share share = Share.ALL;
 
   @Option(
       names = "--timeout",
@@ -62,67 +52,99 @@ public final class RestoreCommand extends TargetedCommand {
   protected void run() throws IOException {
     BackupFolder folder = new BackupFolder(path);
     try {
-      int number = choice.in(folder);
+      int number = choose(folder);
       Manifest manifest = folder.manifest(number).orElseThrow();
       if (checkOnly) {
-        BackupCheck.run(folder, manifest, share::has);
+        check(folder, manifest);
       } else {
         restore(folder, manifest);
-        admitBackups(folder, number);
       }
-      System.out.println(
-          (checkOnly ? "checked " : "restored ")
-              + (share.of() == 1 ? "" : "share " + share + " of ")
-              + manifest.describe(number));
+      System.out.println((checkOnly ? "checked " : "restored ") + manifest.describe(number));
     } catch (DamagedBackup damage) {
       throw new CommandFailure(
           checkOnly ? Exit.NO : Exit.REFUSED, String.valueOf(damage.getMessage()), damage);
     }
   }
 
-  /** The restore is whole either way, and the folder may well be read-only. */
-  private void admitBackups(BackupFolder folder, int number) {
-    try {
-      folder.noteRestoreInto(target.access().clusterId().orElseThrow(), number, share);
-    } catch (IOException e) {
-      System.err.println(
-          "back this cluster up to a new folder, since " + folder + " cannot be written: " + e);
+  /** It never falls back to an older backup unasked, which could bring a revoked grant back. */
+  private int choose(BackupFolder folder) throws IOException {
+    List<Integer> numbers = folder.numbers();
+    if (numbers.isEmpty()) {
+      throw new IllegalArgumentException(folder + " holds no backup");
     }
+    int number = chosen == null ? numbers.getLast() : chosen;
+    if (!folder.isWhole(number)) {
+      List<Integer> whole = numbers.stream().filter(folder::isWhole).toList();
+      throw new DamagedBackup(
+          "backup " + number + " in " + folder,
+          "has no manifest"
+              + (whole.isEmpty() ? "" : ". The last whole one is --number " + whole.getLast()));
+    }
+    return number;
+  }
+
+  private static void check(BackupFolder folder, Manifest manifest) throws IOException {
+    for (Layer layer : manifest.layers()) {
+      folder.checkSize(layer.keys());
+      folder.checkSize(layer.values());
+    }
+    Progress progress = new Progress("checked", manifest.keys());
+    Parts.forEach(
+        THREADS,
+        index -> {
+          Part part = manifest.parts().get(index);
+          for (Layer layer : part.layers()) {
+            folder.checkContent(layer.keys());
+            folder.checkContent(layer.values());
+          }
+          long keys = 0;
+          long bytes = 0;
+          try (PartReader reader = new PartReader(folder, part.layers())) {
+            for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+              keys++;
+              bytes += entry.bytes();
+              progress.add(entry.length());
+            }
+          }
+          if (keys != part.keys() || bytes != part.bytes()) {
+            throw new DamagedBackup(folder, "has a manifest whose totals do not fit its files");
+          }
+        });
+    progress.report();
   }
 
   private void restore(BackupFolder folder, Manifest manifest) throws IOException {
-    long startNanos = System.nanoTime();
     RangefenceClient client = target.client(timeout);
-    List<Integer> parts = Manifest.INDEXES.stream().filter(share::has).toList();
-    if (!resume) {
-      SideBySide.run(parts, SCANNERS, part -> requireEmpty(scanOf(client, part)));
+    if (!resume && new Scan(client).next() != null) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "the cluster has keys, and a restore needs a new, empty one. To go on with a restore that"
+              + " stopped, add --resume");
     }
-    BackupCheck.run(folder, manifest, share::has);
-    List<BitSet> present = Manifest.INDEXES.stream().map(_ -> new BitSet()).toList();
+    check(folder, manifest);
     if (resume) {
-      SideBySide.run(
-          parts,
-          SCANNERS,
-          part -> {
-            try (PartReader reader = new PartReader(folder, manifest.parts().get(part).layers())) {
-              markPresent(scanOf(client, part), reader, present.get(part));
-            }
-          });
+      requireOnlyTheBackup(new Scan(client), folder, manifest);
     }
-    Progress progress =
-        new Progress(
-            "restored",
-            parts.stream()
-                .mapToLong(
-                    part -> manifest.parts().get(part).keys() - present.get(part).cardinality())
-                .sum());
+    Progress progress = new Progress("restored", manifest.keys());
+    Condition condition = resume ? Condition.ifAbsent() : Condition.always();
     try {
-      SideBySide.run(
-          parts,
-          WRITERS,
-          part -> {
-            try (PartReader reader = new PartReader(folder, manifest.parts().get(part).layers())) {
-              write(client, reader, present.get(part), progress);
+      Parts.forEach(
+          THREADS,
+          index -> {
+            try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers());
+                BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
+              for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
+                Bytes value = reader.valueOf(entry);
+                writer.put(
+                    entry.key(),
+                    value,
+                    condition,
+                    outcome -> {
+                      if (outcome instanceof WriteOutcome.Committed) {
+                        progress.add(value.length());
+                      }
+                    });
+              }
             }
           });
     } catch (BulkWriter.Stopped | IOException e) {
@@ -132,63 +154,27 @@ public final class RestoreCommand extends TargetedCommand {
           e);
     }
     progress.report();
-    if (resume) {
-      LateWrites.outlast(timeout, startNanos);
-    }
   }
 
-  private void write(RangefenceClient client, PartReader reader, BitSet present, Progress progress)
+  private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest)
       throws IOException {
-    Condition condition = resume ? Condition.ifAbsent() : Condition.always();
-    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
-      int index = 0;
-      for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
-        if (!present.get(index)) {
-          int length = entry.length();
-          writer.put(
-              entry.key(),
-              reader.valueOf(entry),
-              condition,
-              outcome -> {
-                if (outcome instanceof WriteOutcome.Committed) {
-                  progress.add(length);
-                }
-              });
+    Page.Item found = scan.next();
+    for (int index = 0; found != null && index < Manifest.PARTS.size(); index++) {
+      try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers())) {
+        PartReader.Entry saved = reader.next();
+        while (found != null && Manifest.PARTS.get(index).contains(found.key().position())) {
+          while (saved != null && saved.key().compareTo(found.key()) < 0) {
+            saved = reader.next();
+          }
+          if (saved == null
+              || !saved.key().equals(found.key())
+              || !reader.valueOf(saved).equals(found.value())) {
+            throw new CommandFailure(
+                Exit.REFUSED, "the cluster's value of " + found.key() + " is not this backup's");
+          }
+          found = scan.next();
         }
-        index++;
       }
-    }
-  }
-
-  private static Scan scanOf(RangefenceClient client, int part) {
-    return new Scan(client, List.of(Manifest.PARTS.get(part)));
-  }
-
-  private static void requireEmpty(Scan scan) {
-    if (scan.next() != null) {
-      throw new CommandFailure(
-          Exit.REFUSED,
-          "the cluster has keys, and a restore needs a new, empty one. To go on with a restore that"
-              + " stopped, add --resume");
-    }
-  }
-
-  /** Marks the part's keys that the cluster has, by their order. It must have no others there. */
-  private static void markPresent(Scan scan, PartReader reader, BitSet present) throws IOException {
-    PartReader.Entry saved = reader.next();
-    int index = 0;
-    for (Page.Item found = scan.next(); found != null; found = scan.next()) {
-      while (saved != null && saved.key().compareTo(found.key()) < 0) {
-        saved = reader.next();
-        index++;
-      }
-      if (saved == null
-          || !saved.key().equals(found.key())
-          || !reader.valueOf(saved).equals(found.value())) {
-        throw new CommandFailure(
-            Exit.REFUSED, "the cluster's value of " + found.key() + " is not this backup's");
-      }
-      present.set(index);
     }
   }
 }

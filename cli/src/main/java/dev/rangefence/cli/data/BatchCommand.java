@@ -145,9 +145,7 @@ public final class BatchCommand extends TargetedCommand {
     long bytes = 0;
     while (bytes <= Limits.MAX_BATCH_BYTES && written.size() <= Limits.MAX_BATCH_KEYS) {
       LineReader.Entry entry = reader.next();
-      if (entry == null && reader.lacksAnEnd()) {
-        throw new IllegalArgumentException("--put-lines got an export that was cut short");
-      } else if (entry == null) {
+      if (entry == null) {
         return;
       }
       batch.put(once(entry.key()), entry.value());

@@ -6,9 +6,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.core.Interval;
-import dev.rangefence.core.internal.IntervalMap;
-import dev.rangefence.store.directory.LostStorage;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -18,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,9 +36,6 @@ public final class ExportCommand extends TargetedCommand {
       defaultValue = "30s",
       description = "How long to try each page of keys (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
-
-  @Option(names = "--surviving", description = "Leave out the tablets that storage has lost.")
-  private boolean surviving;
 
   @Override
   protected void run() throws IOException {
@@ -71,20 +64,12 @@ public final class ExportCommand extends TargetedCommand {
     Files.move(draft, file, ATOMIC_MOVE);
   }
 
-  private List<Interval> survivingPositions() {
-    LostStorage lost = target.storage().lost(List.of()).join();
-    System.err.println("leaving out " + lost.describe());
-    IntervalMap<Boolean> holes = new IntervalMap<>();
-    lost.positions().forEach(hole -> holes.put(hole, true));
-    return holes.gaps(Interval.ALL);
-  }
-
   private void export(OutputStream sink) throws IOException {
     RangefenceClient client = target.client(timeout);
     ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
-    Scan scan = new Scan(client, surviving ? survivingPositions() : List.of(Interval.ALL));
+    Scan scan = new Scan(client);
     String mark = Line.BEGIN;
     Page.Item item = scan.next();
     while (item != null) {

@@ -88,8 +88,7 @@ record Line(
     if (text != null && base64 == null) {
       return Utf8.encode(text);
     } else if (text == null && base64 != null) {
-      // PostgreSQL and base64(1) wrap lines. The MIME decoder would skip any other stray byte too.
-      return Base64.getDecoder().decode(base64.replace("\n", "").replace("\r", ""));
+      return Base64.getDecoder().decode(base64);
     }
     throw new IllegalArgumentException(
         "expected exactly one of \"" + field + "\" and \"" + field + "_base64\"");

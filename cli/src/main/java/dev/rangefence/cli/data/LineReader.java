@@ -16,16 +16,9 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Reads JSON Lines, plain or gzip, one key at a time. Its messages name the line, and never quote a
- * value.
- */
+/** Reads JSON Lines one key at a time. Its messages name the line, and never quote a value. */
 final class LineReader {
   private static final ObjectReader LINES =
       JsonMapper.builder(
@@ -33,8 +26,7 @@ final class LineReader {
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .streamReadConstraints(
                       StreamReadConstraints.builder()
-                          .maxStringLength(
-                              Limits.MAX_VALUE_BYTES / 2 * 3) // Base64 and its line breaks.
+                          .maxStringLength(Limits.MAX_VALUE_BYTES / 3 * 4 + 4)
                           .build())
                   .build())
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
@@ -46,16 +38,12 @@ final class LineReader {
 
   private final String source;
   private final MappingIterator<Line> lines;
-  private final List<String> marks = new ArrayList<>();
+  private int openExports;
 
   LineReader(String source, InputStream in) throws IOException {
     this.source = source;
-    try {
-      // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
-      this.lines = LINES.readValues(LINES.createParser(Gzip.unpackIfNeeded(in)));
-    } catch (ZipException e) {
-      throw damaged(e);
-    }
+    // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
+    this.lines = LINES.readValues(LINES.createParser(in));
   }
 
   /** Returns the next entry, or null at the end. */
@@ -70,12 +58,12 @@ final class LineReader {
       if (fields == null) {
         throw new IllegalArgumentException("expected an object, not null");
       }
-      if (fields.export() != null) {
-        marks.add(fields.export());
+      if (Line.BEGIN.equals(fields.export())) {
+        openExports++;
+      } else if (Line.END.equals(fields.export())) {
+        openExports = Math.max(0, openExports - 1);
       }
       return new Entry(fields.toKey(), fields.toValue(), line);
-    } catch (ZipException e) {
-      throw damaged(e);
     } catch (JsonProcessingException e) {
       throw wrong(line > 0 ? line : lines.getCurrentLocation().getLineNr(), problem(e), e);
     } catch (IllegalArgumentException e) {
@@ -83,29 +71,9 @@ final class LineReader {
     }
   }
 
-  void forEach(Consumer<Entry> taker) throws IOException {
-    for (Entry entry = next(); entry != null; entry = next()) {
-      taker.accept(entry);
-    }
-  }
-
   /** Whether the lines so far have the start of an export, but not its end. */
   boolean lacksAnEnd() {
-    return lackAnEnd(marks);
-  }
-
-  /** The field "export" of the lines so far that have it. */
-  List<String> marks() {
-    return marks;
-  }
-
-  static boolean lackAnEnd(List<String> marks) {
-    int open = 0;
-    for (String mark : marks) {
-      open =
-          Line.BEGIN.equals(mark) ? open + 1 : Math.max(0, open - (Line.END.equals(mark) ? 1 : 0));
-    }
-    return open > 0;
+    return openExports > 0;
   }
 
   private static String problem(JsonProcessingException failure) {
@@ -118,10 +86,6 @@ final class LineReader {
       case JsonParseException _ -> "not valid JSON in UTF-8, or a field appears twice";
       default -> "expected a line of {\"key\": \"...\", \"value\": \"...\"} in UTF-8";
     };
-  }
-
-  private IllegalArgumentException damaged(ZipException cause) {
-    return new IllegalArgumentException(source + " is gzip, but cut short or damaged", cause);
   }
 
   private IllegalArgumentException wrong(int line, String problem, Exception cause) {

@@ -4,7 +4,6 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteException;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,10 +14,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws WriteException {
     System.out.println("Starting 3 controllers, 3 storage nodes, 3 cache servers and a gateway...");
-    // The scenes say who owns a range, so only they may move it.
-    ClusterSpec spec =
-        ClusterSpec.defaults().withFaults().withSetting(Role.CONTROLLER, "sharder", false);
-    try (LocalCluster cluster = LocalCluster.temporary(spec);
+    try (LocalCluster cluster = LocalCluster.temporary(ClusterSpec.defaults().withFaults());
         RangefenceClient admin = cluster.newClient();
         RangefenceClient application = cluster.newClient()) {
       new Tour(cluster, admin, application).run();

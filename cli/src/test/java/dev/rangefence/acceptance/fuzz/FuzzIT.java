@@ -17,7 +17,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -174,14 +173,6 @@ class FuzzIT {
       assertThat(redis.get(name.getBytes(UTF_8))).hasSize(valueBytes).containsOnly('a');
       redis.set(name, "b".repeat(valueBytes));
       assertThat(client.get(Key.of(name)).value()).isEqualTo(Bytes.utf8("b".repeat(valueBytes)));
-
-      byte[] noise = new byte[valueBytes];
-      new Random(1).nextBytes(noise);
-      client.put(Key.of(name), Bytes.copyOf(noise));
-      assertThat(redis.get(name.getBytes(UTF_8))).isEqualTo(noise);
-      new Random(2).nextBytes(noise);
-      redis.set(name.getBytes(UTF_8), noise);
-      assertThat(client.get(Key.of(name)).value()).isEqualTo(Bytes.copyOf(noise));
     }
   }
 

@@ -6,15 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
-import dev.rangefence.cluster.LocalNode;
-import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
-import dev.rangefence.node.PortClaim;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -23,7 +18,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
-import redis.clients.jedis.Pipeline;
 import redis.clients.jedis.exceptions.JedisDataException;
 
 /** MULTI, WATCH and listings, as Jedis sends them to a real cluster. */
@@ -129,45 +123,6 @@ class GatewayTransactionsIT {
       }
     }
     assertThat(redis.mget("{bank}a", "{bank}b")).containsExactly("840", "160");
-  }
-
-  @Test
-  void pipelinedWritesUnderOneTagShareACommitAndKeepTheirOwnReplies() {
-    redis.set("{p}old", "v");
-    Pipeline pipeline = redis.pipelined();
-    pipeline.set("{p}a", "1");
-    pipeline.del("{p}old");
-    pipeline.del("{p}none");
-    pipeline.msetnx("{p}b", "1");
-    pipeline.set("{p}a", "2");
-    assertThat(pipeline.syncAndReturnAll()).containsExactly("OK", 1L, 0L, 1L, "OK");
-    assertThat(call(redis, "RF.GET {p}a").replace("[2,", "[1,"))
-        .isEqualTo(call(redis, "RF.GET {p}b"));
-
-    pipeline.msetnx("{p}c", "1");
-    pipeline.msetnx("{p}b", "2");
-    pipeline.del("{p}a");
-    assertThat(pipeline.syncAndReturnAll()).containsExactly(1L, 0L, 1L);
-    assertThat(redis.mget("{p}a", "{p}b", "{p}c")).containsExactly(null, "1", "1");
-  }
-
-  @Test
-  void aGatewayThatIsStoppedLetsAWatchAndAMultiEnd() {
-    LocalNode gateway = CLUSTER.node("gateway-1");
-    call(redis, "WATCH {r}acl");
-    call(other, "MULTI");
-    call(other, "SET {r}acl revoked");
-    CompletableFuture<Void> stopped = CompletableFuture.runAsync(gateway::stop);
-    try {
-      assertThat(Waiting.until(Duration.ofSeconds(15), () -> PortClaim.isFree(GATEWAY))).isTrue();
-      assertThat(call(other, "SET {r}log revoked")).isEqualTo("QUEUED");
-      assertThat(call(other, "EXEC")).isEqualTo("[OK, OK]");
-      assertThat(exec(redis, "SET {r}acl granted")).isEqualTo("null");
-    } finally {
-      stopped.join();
-      gateway.start();
-      gateway.awaitReady();
-    }
   }
 
   private static Jedis connect() {

@@ -21,7 +21,6 @@ import dev.rangefence.verify.check.NothingStale;
 import dev.rangefence.verify.check.NothingTorn;
 import dev.rangefence.verify.history.RecordedRead;
 import dev.rangefence.verify.history.Recorder;
-import dev.rangefence.verify.history.Values;
 import dev.rangefence.verify.load.Load;
 import dev.rangefence.verify.load.Traffic;
 import java.io.BufferedReader;
@@ -63,7 +62,7 @@ final class BackupIT {
 
       Cli.on(cluster).ok("backup", path);
       assertThat(Cli.on(cluster).ok("status").out()).containsPattern("last backup: 2\\d{3}-");
-      client.put(Key.of("late"), Values.make(Key.of("noise"), 2, 16 << 20));
+      client.put(Key.of("late"), Bytes.wrap(new byte[16 << 20]));
       client.delete(RING.getFirst());
       Cli.on(cluster).ok("backup", path);
       assertThat(values(saved(6))).isEqualTo(contentOf(client));
@@ -86,7 +85,7 @@ final class BackupIT {
       for (Key key : RING) {
         client.delete(key);
       }
-      cli.ok("restore", path, "--number", 3, "--resume", "--timeout", "10s");
+      cli.ok("restore", path, "--number", 3, "--resume");
       assertThat(contentOf(client)).isEqualTo(values(saved(3)));
     }
   }
@@ -199,7 +198,7 @@ final class BackupIT {
     return values;
   }
 
-  static Map<Key, Bytes> contentOf(RangefenceClient client) {
+  private static Map<Key, Bytes> contentOf(RangefenceClient client) {
     Map<Key, Bytes> values = new HashMap<>();
     Scan scan = new Scan(client);
     for (Page.Item item = scan.next(); item != null; item = scan.next()) {

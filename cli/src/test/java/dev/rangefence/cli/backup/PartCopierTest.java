@@ -1,30 +1,23 @@
 package dev.rangefence.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
-import dev.rangefence.store.backup.ClusterView;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,10 +37,7 @@ class PartCopierTest {
   private BackupFolder folder;
   private Part part = Part.EMPTY;
   private long version;
-  private final List<Part> checkpoints = new ArrayList<>();
   private int fetched;
-  private int failAfter = Integer.MAX_VALUE;
-  private Interval lost = Manifest.PARTS.getLast();
 
   /** Gives pages and values in pieces of any size. */
   private final PartCopier.Source source =
@@ -65,17 +55,9 @@ class PartCopierTest {
 
         @Override
         public List<Stored> values(List<Key> keys) {
-          if (fetched > failAfter) {
-            throw new CompletionException(new IOException("the view is gone"));
-          }
           List<Key> some = keys.subList(0, 1 + random.nextInt(keys.size()));
           fetched += some.size();
           return some.stream().map(storage::get).toList();
-        }
-
-        @Override
-        public boolean hasLost(Interval positions) {
-          return lost.overlaps(positions);
         }
       };
 
@@ -128,57 +110,6 @@ class PartCopierTest {
     assertThat(copy()).isEqualTo(KEYS.size());
   }
 
-  @Test
-  void whatStorageHasLostStaysInTheBackup() throws IOException {
-    Part whole = part;
-    lost = new Interval(KEYS.get(100).position(), KEYS.getLast().position());
-    storage.keySet().removeIf(key -> lost.contains(key.position()));
-
-    assertThat(copyOver(PartCopier.LAYER_BYTES)).isEqualTo(whole);
-  }
-
-  @Test
-  void aRestoredClustersFirstBackupKeepsWhatItHasLost() throws IOException {
-    List<Part> parts = new ArrayList<>(Manifest.empty("cluster").parts());
-    parts.set(0, part);
-    folder.finish(1, new Manifest(Manifest.FORMAT, "cluster", "", parts));
-    NavigableMap<Key, Stored> expected = new TreeMap<>(storage);
-    lost = new Interval(KEYS.get(100).position(), KEYS.getLast().position());
-    storage.keySet().removeIf(key -> lost.contains(key.position()));
-    KEYS.subList(0, 100).forEach(this::put);
-    expected.putAll(storage);
-
-    Draft draft = new Draft(folder, "restored");
-    draft.begin(new ClusterView.Handle(1, Map.of(), List.of()));
-    try (FileChannel claims = folder.claims()) {
-      draft.copy(0, 1, source, claims, new Progress("copied", 0));
-    }
-
-    part = folder.note(draft.number, "part-0", Draft.Note.class).orElseThrow().part();
-    assertThat(part.keys()).isEqualTo(KEYS.size());
-    assertThat(saved()).isEqualTo(expected);
-  }
-
-  @Test
-  void aCopyThatFailsOrIsKilledGoesOnFromItsLastLayer() throws IOException {
-    part = Part.EMPTY;
-    fetched = 0;
-    failAfter = 2000;
-    assertThatThrownBy(() -> copyOver(10_000)).isInstanceOf(CompletionException.class);
-    int beforeFailure = fetched;
-    failAfter = Integer.MAX_VALUE;
-
-    part = checkpoints.getLast();
-    assertThat(copy()).isEqualTo(KEYS.size() - beforeFailure);
-    part = checkpoints.getFirst();
-    assertThat(copy()).isStrictlyBetween(KEYS.size() - beforeFailure, KEYS.size());
-  }
-
-  private Part copyOver(long layerBytes) throws IOException {
-    return new PartCopier(source, folder, 1, 0, new Progress("copied", 0))
-        .copyOver(part, layerBytes, checkpoints::add);
-  }
-
   private void put(Key key) {
     version++;
     byte[] value = new byte[random.nextInt(20)];
@@ -189,19 +120,15 @@ class PartCopierTest {
   /** Checks the copy against storage, and returns how many values it took. */
   private int copy() throws IOException {
     fetched = 0;
-    part = copyOver(PartCopier.LAYER_BYTES);
-    assertThat(saved()).isEqualTo(storage);
-    assertThat(part.keys()).isEqualTo(storage.size());
-    return fetched;
-  }
-
-  private NavigableMap<Key, Stored> saved() throws IOException {
+    part = new PartCopier(source, folder, 1, 0, new Progress("copied", 0)).copyOver(part);
     NavigableMap<Key, Stored> saved = new TreeMap<>();
     try (PartReader reader = new PartReader(folder, part.layers())) {
       for (PartReader.Entry entry = reader.next(); entry != null; entry = reader.next()) {
         saved.put(entry.key(), new Stored(entry.version(), reader.valueOf(entry)));
       }
     }
-    return saved;
+    assertThat(saved).isEqualTo(storage);
+    assertThat(part.keys()).isEqualTo(storage.size());
+    return fetched;
   }
 }

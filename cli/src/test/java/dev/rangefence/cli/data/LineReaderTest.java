@@ -11,17 +11,9 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -77,54 +69,6 @@ class LineReaderTest {
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("file, line 2")
         .hasMessageNotContaining("hunter2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"\n", "\r\n"})
-  void base64MayBeWrappedUpToTheLargestValue(String lineBreak) throws IOException {
-    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
-    new Random(1).nextBytes(value);
-    String wrapped = Base64.getMimeEncoder(64, lineBreak.getBytes(UTF_8)).encodeToString(value);
-    Map<String, String> line = Map.of("key_base64", "aw==" + lineBreak, "value_base64", wrapped);
-
-    assertThat(read(new ObjectMapper().writeValueAsBytes(line)))
-        .containsExactly(new Entry(Key.of("k"), Bytes.wrap(value), 1));
-  }
-
-  @Test
-  void gzipIsReadOnlyIfEveryMemberIsWholeAndNothingFollows() throws IOException {
-    byte[] member = gzip(GOOD + "\n");
-    byte[] both = concat(member, member);
-    assertThat(read(both)).hasSize(2);
-
-    List<byte[]> broken = new ArrayList<>(List.of(concat(both, GOOD.getBytes(UTF_8))));
-    for (int at = member.length + 1; at < both.length; at++) {
-      broken.add(Arrays.copyOf(both, at));
-    }
-    // The magic number, the method, the data, the checksum and the length of the second member.
-    for (int at : List.of(0, 1, 2, 12, member.length - 8, member.length - 1)) {
-      byte[] flipped = both.clone();
-      flipped[member.length + at] ^= 1;
-      broken.add(flipped);
-    }
-    assertThat(broken)
-        .allSatisfy(file ->
-            assertThatThrownBy(() -> read(file))
-                .isInstanceOf(IllegalArgumentException.class)
-                .hasMessageStartingWith("file"));
-    assertThatThrownBy(() -> read(broken.getFirst())).hasMessageContaining("gzip, but cut short");
-  }
-
-  private static byte[] gzip(String text) throws IOException {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(packed)) {
-      out.write(text.getBytes(UTF_8));
-    }
-    return packed.toByteArray();
-  }
-
-  private static byte[] concat(byte[] first, byte[] second) {
-    return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 
   @Test

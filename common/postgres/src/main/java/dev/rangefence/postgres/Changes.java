@@ -52,7 +52,7 @@ final class Changes {
       call.setObject(3, order.stream().mapToLong(i -> writes.get(i).position()).toArray());
       call.setObject(4, order.stream().mapToLong(i -> writes.get(i).version().value()).toArray());
       call.setObject(5, order.stream().mapToInt(i -> changes.get(i).size()).toArray());
-      call.setObject(6, Queries.arrays(all.stream().map(Change::key).toList()));
+      call.setObject(6, Lookups.arrays(all.stream().map(Change::key).toList()));
       call.setObject(7, values(all));
       Committed<Outcome> commit = commit(session, call);
       WriteResult[] results = new WriteResult[writes.size()];

@@ -2,90 +2,48 @@ package dev.rangefence.postgres;
 
 import com.zaxxer.hikari.HikariConfig;
 import com.zaxxer.hikari.HikariDataSource;
-import dev.rangefence.postgres.internal.TimedSockets;
-import java.net.SocketException;
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** How connections to the database are made. */
 final class Connections {
-  static final String VERIFIED = "verify-full";
-
   private static final int CONNECT_SECONDS = 5;
   private static final int SILENCE_SECONDS = 10;
   private static final int INSPECTOR_SECONDS = 3;
   private static final Pattern LOGIN_BEFORE_HOST = Pattern.compile("jdbc:postgresql://[^/]*@");
 
-  /** Its connections lead to a primary, and have their {@link SessionSettings}. */
-  private static final class ForCalls extends PGSimpleDataSource {
-    @Override
-    public Connection getConnection(@Nullable String user, @Nullable String password)
-        throws SQLException {
-      Connection connection = super.getConnection(user, password);
-      try {
-        SessionSettings.apply(connection);
-        return connection;
-      } catch (SQLException e) {
-        connection.close();
-        throw e;
-      }
-    }
-  }
+  /**
+   * A statement's timeout runs on through a procedure's commit, and would cancel its wait for the
+   * standby. Nothing here is needed for safety, which {@code rangefence.unlock()} sees to.
+   *
+   * <p>A connection to a standby would stay in the pool, and fail calls long after a fail-over. The
+   * driver could keep them out, but takes a primary that is set to read-only for a standby too.
+   */
+  static final String SESSION_SETTINGS =
+      """
+      set default_transaction_isolation = 'read committed'; set jit = off;
+      set statement_timeout = 0; set lock_timeout = '1s';
+      set plan_cache_mode = force_generic_plan; set enable_seqscan = off;
+      do $$ begin if pg_is_in_recovery() then
+        raise exception 'this server is a standby' using errcode = 'RF001';
+      end if; end $$
+      """;
 
   private Connections() {}
 
   /** For single calls. Of several hosts it prefers the primary, but it also reaches a standby. */
   static PGSimpleDataSource to(String url, @Nullable String password) {
-    return configure(new PGSimpleDataSource(), url, password);
-  }
-
-  static PGSimpleDataSource forPool(String url, @Nullable String password) {
-    PGSimpleDataSource source = configure(new ForCalls(), url, password);
-    source.setHostRecheckSeconds(1);
-    return source;
-  }
-
-  /** Gives up sooner, since a fail-over is noticed only once the silent primary is left. */
-  static PGSimpleDataSource forInspector(String url, @Nullable String password) {
-    PGSimpleDataSource source = forPool(url, password);
-    source.setConnectTimeout(INSPECTOR_SECONDS);
-    source.setSocketTimeout(INSPECTOR_SECONDS);
-    return source;
-  }
-
-  /** By itself the driver checks no certificate, and goes on in the clear if the server says so. */
-  static void verifyServerByDefault(PGSimpleDataSource source) {
-    if (source.getSslMode() == null) {
-      source.setSslMode(VERIFIED);
-    }
-  }
-
-  /** Whether the server is down, starting, full or cut off, as opposed to refusing this node. */
-  static boolean foundNoServer(SQLException error) {
-    String state = String.valueOf(error.getSQLState());
-    return state.equals("08001")
-        || state.equals("53300")
-        || state.startsWith("57P")
-        || error.getCause() instanceof SocketException
-        || error.getCause() instanceof SocketTimeoutException;
-  }
-
-  /** The driver reports a server without TLS, and each fault of a certificate, in these words. */
-  static boolean mayBeTls(SQLException error) {
-    return NotApplied.sentByServer(error) == null
-        && String.valueOf(error.getMessage()).matches("(?s).*(SSL|hostname).*");
-  }
-
-  private static PGSimpleDataSource configure(
-      PGSimpleDataSource source, String url, @Nullable String password) {
     if (!isWellFormed(url)) {
       throw new UnfitDatabaseException("expected jdbc:postgresql://HOST:PORT/DATABASE?user=NAME");
     }
+    PGSimpleDataSource source = new PGSimpleDataSource();
     source.setUrl(url);
     if (password != null) {
       source.setPassword(password);
@@ -95,9 +53,6 @@ final class Connections {
     source.setApplicationName("rangefence");
     source.setConnectTimeout(CONNECT_SECONDS);
     source.setSocketTimeout(SILENCE_SECONDS);
-    if (source.getSocketFactory() == null) {
-      source.setSocketFactory(TimedSockets.class.getName());
-    }
     source.setTcpKeepAlive(true);
     source.setTargetServerType("preferPrimary");
     source.setPrepareThreshold(0);
@@ -113,6 +68,32 @@ final class Connections {
         && Driver.parseURL(url, null) != null;
   }
 
+  /** A pooler greets with a process number of its own, as it has no one session to name. */
+  static boolean isThroughPooler(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery("select pg_backend_pid()")) {
+      return row.next() && row.getInt(1) != connection.unwrap(PGConnection.class).getBackendPID();
+    }
+  }
+
+  static PGSimpleDataSource forPool(String url, @Nullable String password, boolean throughPooler) {
+    PGSimpleDataSource source = to(url, password);
+    source.setHostRecheckSeconds(1);
+    // Only named statements get their values in binary. But a pooler may run one in another
+    // session, where the same name stands for another statement.
+    source.setPrepareThreshold(throughPooler ? 0 : 1);
+    return source;
+  }
+
+  /** Gives up sooner, since a fail-over is noticed only once the silent primary is left. */
+  static PGSimpleDataSource forInspector(
+      String url, @Nullable String password, boolean throughPooler) {
+    PGSimpleDataSource source = forPool(url, password, throughPooler);
+    source.setConnectTimeout(INSPECTOR_SECONDS);
+    source.setSocketTimeout(INSPECTOR_SECONDS);
+    return source;
+  }
+
   static HikariDataSource pool(PGSimpleDataSource source, int size) {
     HikariConfig config = new HikariConfig();
     config.setDataSource(source);
@@ -122,6 +103,7 @@ final class Connections {
     config.setConnectionTimeout(1000);
     config.setValidationTimeout(500);
     config.setInitializationFailTimeout(-1);
+    config.setConnectionInitSql(SESSION_SETTINGS);
     return new HikariDataSource(config);
   }
 }

@@ -13,17 +13,12 @@ import java.util.Set;
 
 /** Calls the routines of {@code history.sql}. */
 final class History {
-  /** The order leads past the row's dead versions. */
-  private static final String FROM_META =
-      " from rangefence.meta order by highest_token desc limit 1";
-
   /** One statement, so that tables which are being restored cannot pass for whole ones. */
   private static final String LOOK =
       "select ("
           + Schema.DEFECT
           + "), format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
-          + " rangefence.counts()"
-          + FROM_META;
+          + " rangefence.counts() from rangefence.meta";
 
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
@@ -44,8 +39,8 @@ final class History {
   }
 
   private static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
-    try (PreparedStatement query = SessionSettings.query(connection, LOOK);
-        ResultSet row = SessionSettings.rows(query)) {
+    try (PreparedStatement query = connection.prepareStatement(LOOK);
+        ResultSet row = query.executeQuery()) {
       if (!row.next()) {
         return new Sighting.Unfit(Schema.UNFIT + Schema.INCOMPLETE);
       } else if (row.getString(1) != null) {
@@ -55,9 +50,8 @@ final class History {
       } else if (!row.getString(3).equals(id.toString())) {
         return new Sighting.Unfit(
             Schema.UNFIT
-                + "its tables are another cluster's, or were made anew. Check that the store's"
-                + " address names the cluster's database. If it does, restore the cluster's tables,"
-                + " or see postgres.md");
+                + "its tables were made anew or are another cluster's. Restore this cluster's"
+                + " tables, or wipe the controllers' folders to go on with these");
       }
       CommitMark mark = new CommitMark(row.getLong(6), SqlSession.numbers(row.getArray(7)));
       return new Instance(row.getLong(4), row.getLong(5), mark);
@@ -95,9 +89,9 @@ final class History {
 
   private static String fromPrimary(Connection connection, String column) throws SQLException {
     try (PreparedStatement query =
-            SessionSettings.query(
-                connection, "select " + column + ", rangefence.instance()" + FROM_META);
-        ResultSet row = SessionSettings.rows(query)) {
+            connection.prepareStatement(
+                "select " + column + ", rangefence.instance() from rangefence.meta");
+        ResultSet row = query.executeQuery()) {
       if (!row.next()) {
         throw new UnfitDatabaseException(Schema.UNFIT + Schema.INCOMPLETE);
       }

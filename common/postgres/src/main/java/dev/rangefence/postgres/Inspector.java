@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.rangefence.store.WriteResult.Reason;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -77,6 +78,9 @@ final class Inspector implements AutoCloseable {
     if (connection == null) {
       try {
         connection = database.getConnection();
+        try (Statement statement = connection.createStatement()) {
+          statement.execute(Connections.SESSION_SETTINGS);
+        }
         connectFailure = null;
       } catch (SQLException e) {
         connectFailure = NotApplied.by(e);

@@ -3,8 +3,8 @@ package dev.rangefence.postgres;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.Changes.Committed;
 import dev.rangefence.postgres.Changes.Install;
-import dev.rangefence.postgres.Queries.Listing;
-import dev.rangefence.postgres.Queries.Unconfirmed;
+import dev.rangefence.postgres.Lookups.Listing;
+import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.Page;
@@ -30,31 +30,31 @@ final class Lanes implements AutoCloseable {
   static final int CONNECTIONS = READERS + WRITERS + OTHER_LANES;
 
   final Gate gate;
-  final RequestQueue<Key, Unconfirmed<Stored>> reads;
-  final RequestQueue<List<Key>, Unconfirmed<List<Stamp>>> stamps;
-  final RequestQueue<Listing, Unconfirmed<StampedPage>> listings;
-  final RequestQueue<Cursor, Unconfirmed<Page>> scans;
-  final RequestQueue<Cursor, Unconfirmed<Page>> keyScans;
-  final RequestQueue<Queries.Holding, Unconfirmed<Boolean>> guards;
-  final RequestQueue<Write, WriteResult> writes;
-  final RequestQueue<Install, InstallResult> installs;
-  final RequestQueue<Install, Install> sweeps;
+  final Lane<Key, Unconfirmed<Stored>> reads;
+  final Lane<List<Key>, Unconfirmed<List<Stamp>>> stamps;
+  final Lane<Listing, Unconfirmed<StampedPage>> listings;
+  final Lane<Cursor, Unconfirmed<Page>> scans;
+  final Lane<Cursor, Unconfirmed<Page>> keyScans;
+  final Lane<Lookups.Holding, Unconfirmed<Boolean>> guards;
+  final Lane<Write, WriteResult> writes;
+  final Lane<Install, InstallResult> installs;
+  final Lane<Install, Install> sweeps;
 
   /** Says whether the standby has all that the instance showed before the request (H5). */
-  final RequestQueue<Long, Boolean> confirmations;
+  final Lane<Long, Boolean> confirmations;
 
   private final SqlSessions sessions;
-  private final List<RequestQueue<?, ?>> all = new ArrayList<>();
+  private final List<Lane<?, ?>> all = new ArrayList<>();
 
   Lanes(Gate gate, SqlSessions sessions) {
     this.gate = gate;
     this.sessions = sessions;
-    reads = lane("read", READERS, Queries::read, Key::length);
-    stamps = oneByOne("stamps", Queries::stamps, keys -> KEY_BYTES * keys.size());
-    listings = oneByOne("list", Queries::list, listing -> KEY_BYTES * listing.limit());
-    scans = oneByOne("scan", (db, at) -> Queries.scan(db, at, true), _ -> Page.TARGET_BYTES);
-    keyScans = oneByOne("keys", (db, at) -> Queries.scan(db, at, false), _ -> Page.TARGET_BYTES);
-    guards = oneByOne("guards", Queries::guards, _ -> 0);
+    reads = lane("read", READERS, Lookups::read, Key::length);
+    stamps = oneByOne("stamps", Lookups::stamps, keys -> KEY_BYTES * keys.size());
+    listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
+    scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);
+    keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
+    guards = oneByOne("guards", Lookups::guards, _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
@@ -79,9 +79,8 @@ final class Lanes implements AutoCloseable {
     A run(SqlSession session, Q request) throws SQLException;
   }
 
-  private <Q, A> RequestQueue<Q, A> oneByOne(
-      String name, Single<Q, A> query, ToIntFunction<Q> bytesOf) {
-    RequestQueue.Query<Q, A> each =
+  private <Q, A> Lane<Q, A> oneByOne(String name, Single<Q, A> query, ToIntFunction<Q> bytesOf) {
+    Lane.Query<Q, A> each =
         (session, batch) -> {
           List<A> answers = new ArrayList<>();
           for (Q request : batch) {
@@ -92,16 +91,16 @@ final class Lanes implements AutoCloseable {
     return lane(name, 1, each, bytesOf);
   }
 
-  private <Q, A> RequestQueue<Q, A> lane(
-      String name, int threads, RequestQueue.Query<Q, A> query, ToIntFunction<Q> bytesOf) {
-    RequestQueue<Q, A> lane = new RequestQueue<>(name, threads, sessions, query, bytesOf);
+  private <Q, A> Lane<Q, A> lane(
+      String name, int threads, Lane.Query<Q, A> query, ToIntFunction<Q> bytesOf) {
+    Lane<Q, A> lane = new Lane<>(name, threads, sessions, query, bytesOf);
     all.add(lane);
     return lane;
   }
 
   @Override
   public void close() {
-    all.forEach(RequestQueue::close);
+    all.forEach(Lane::close);
     sessions.close();
   }
 }

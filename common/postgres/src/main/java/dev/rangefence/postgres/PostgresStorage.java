@@ -9,13 +9,9 @@ import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
-import java.lang.System.Logger;
-import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -25,14 +21,7 @@ import org.postgresql.ds.PGSimpleDataSource;
  * tools. Cache servers and controllers set the gate by the leading controller's rulings.
  */
 public final class PostgresStorage implements ExternalStorage {
-  private static final Logger LOG = System.getLogger(PostgresStorage.class.getName());
   private static final String NO_SUCH_DATABASE = "3D000";
-  private static final String TLS_ADVICE =
-      " A node with TLS verifies its database. Add sslrootcert=FILE to the address, with the"
-          + " authority of the server's certificate, or sslmode=disable to send values in the"
-          + " clear";
-  private static final Ruling UNEXAMINED =
-      new Ruling.Closed(false, "the controllers have yet to examine the database");
 
   /** What this process keeps for one cluster's tables, and forgets for another's. */
   private record Tie(ClusterId id, Lanes lanes) {}
@@ -40,99 +29,42 @@ public final class PostgresStorage implements ExternalStorage {
   final Inspector inspector;
 
   private final String cluster;
-  private final PGSimpleDataSource single;
   private final PGSimpleDataSource pooled;
-  private final PGSimpleDataSource inspected;
   private volatile Tie tie;
 
-  /** That of the database whose settings were last checked, and routines brought up to date. */
-  private volatile long preparedLineage;
-
-  private PostgresStorage(String url, @Nullable String password, String cluster) {
+  private PostgresStorage(
+      String cluster, ClusterId id, Ruling first, PGSimpleDataSource pooled, Inspector inspector) {
     this.cluster = cluster;
-    single = Connections.to(url, password);
-    pooled = Connections.forPool(url, password);
-    inspected = Connections.forInspector(url, password);
-    inspector = new Inspector(inspected);
-    tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
+    this.pooled = pooled;
+    this.inspector = inspector;
+    this.tie = tie(id, first);
   }
 
   /**
-   * Names the database of a linked server, which makes the first connection when it joins.
+   * Checks the database, and creates or migrates schema {@code rangefence} in it if need be.
    *
-   * @param password if null, the one in {@code url}, or else {@code PGPASSWORD}
-   * @throws UnfitDatabaseException if {@code url} is malformed
-   */
-  public static PostgresStorage at(String url, @Nullable String password, String cluster) {
-    return new PostgresStorage(url, password, cluster);
-  }
-
-  /**
-   * Like {@link #at}, but calls {@link #startOrCreate} at once. This first login checks the
-   * server's certificate only if {@code url} asks for that.
+   * @throws UnfitDatabaseException if it is out of reach, a standby, another cluster's, or set up
+   *     so that it could lose an acknowledged write
    */
   public static PostgresStorage connect(String url, @Nullable String password, String cluster) {
-    PostgresStorage storage = at(url, password, cluster);
-    storage.startOrCreate(false);
-    return storage;
-  }
-
-  /**
-   * Checks the database, and migrates schema {@code rangefence} if need be. If there is none, its
-   * stores wait for the controllers to create it, so a mistyped address leaves no tables behind.
-   *
-   * @throws UnfitDatabaseException if it refuses the login, cannot be verified, is a standby or
-   *     another cluster's, or could lose an acknowledged write. This storage is then closed.
-   */
-  @Override
-  public Optional<String> start(boolean tls) {
-    return contact(tls, false);
-  }
-
-  /** Like {@link #start}, but creates the schema if there is none. It is for controllers. */
-  public Optional<String> startOrCreate(boolean tls) {
-    return contact(tls, true);
-  }
-
-  private synchronized Optional<String> contact(boolean tls, boolean mayCreate) {
-    if (tls) {
-      List.of(single, pooled, inspected).forEach(Connections::verifyServerByDefault);
-      if (!Connections.VERIFIED.equals(single.getSslMode())) {
-        LOG.log(
-            Level.WARNING,
-            "the store's address has sslmode=%s, so another server could pose as PostgreSQL"
-                .formatted(single.getSslMode()));
+    try (Connection connection = Connections.to(url, password).getConnection()) {
+      Schema.prepare(
+          connection, cluster, ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
+      ClusterId id = History.clusterId(connection);
+      Sighting seen = History.look(connection, cluster, id);
+      if (!(seen instanceof Sighting.Instance instance)) {
+        throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitMark.NONE)));
       }
-    }
-    try (Connection connection = single.getConnection()) {
-      if (Schema.prepare(connection, cluster, tie.id(), mayCreate)) {
-        meet(connection);
-      }
-      return Optional.empty();
+      boolean throughPooler = Connections.isThroughPooler(connection);
+      return new PostgresStorage(
+          cluster,
+          id,
+          new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)),
+          Connections.forPool(url, password, throughPooler),
+          new Inspector(Connections.forInspector(url, password, throughPooler)));
     } catch (SQLException e) {
-      String why = Schema.UNFIT + e.getMessage();
-      if (Connections.foundNoServer(e)) {
-        return Optional.of(why);
-      }
-      close();
-      throw new UnfitDatabaseException(tls && Connections.mayBeTls(e) ? why + TLS_ADVICE : why);
-    } catch (UnfitDatabaseException e) {
-      close();
-      throw e;
+      throw new UnfitDatabaseException(Schema.UNFIT + e.getMessage());
     }
-  }
-
-  private void meet(Connection connection) throws SQLException {
-    ClusterId id = History.clusterId(connection);
-    Sighting seen = History.look(connection, cluster, id);
-    if (!(seen instanceof Sighting.Instance instance)) {
-      throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitMark.NONE)));
-    }
-    preparedLineage = instance.lineage();
-    belongTo(id);
-    lanes()
-        .gate
-        .follow(new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)));
   }
 
   @Override
@@ -149,7 +81,7 @@ public final class PostgresStorage implements ExternalStorage {
   public synchronized void belongTo(ClusterId id) {
     Tie former = tie;
     if (!former.id().equals(id)) {
-      tie = tie(id);
+      tie = tie(id, new Ruling.Closed(false, "the controllers have yet to examine the database"));
       Thread.ofVirtual().name("postgres-old-lanes").start(former.lanes()::close);
     }
   }
@@ -172,7 +104,7 @@ public final class PostgresStorage implements ExternalStorage {
     Tie current = tie;
     Lanes lanes = current.lanes();
     return inspector
-        .submit(connection -> examine(connection, current.id()))
+        .submit(connection -> History.look(connection, cluster, current.id()))
         .exceptionally(PostgresStorage::unseen)
         .thenApply(sighting -> {
           if (sighting instanceof Sighting.Instance found
@@ -181,20 +113,6 @@ public final class PostgresStorage implements ExternalStorage {
           }
           return sighting;
         });
-  }
-
-  /**
-   * Prepares each lineage as a start does. A restored dump brings the routines of the release that
-   * made it, and the database may have been away when this process started.
-   */
-  private Sighting examine(Connection connection, ClusterId id) throws SQLException {
-    Sighting seen = History.look(connection, cluster, id);
-    if (seen instanceof Sighting.Instance found && found.lineage() != preparedLineage) {
-      Schema.prepare(connection, cluster, id, false);
-      preparedLineage = found.lineage();
-      return History.look(connection, cluster, id);
-    }
-    return seen;
   }
 
   static Sighting unseen(Throwable failure) {
@@ -206,8 +124,8 @@ public final class PostgresStorage implements ExternalStorage {
     };
   }
 
-  private Tie tie(ClusterId id) {
-    Gate gate = new Gate(UNEXAMINED);
+  private Tie tie(ClusterId id, Ruling first) {
+    Gate gate = new Gate(first);
     SqlSessions sessions =
         new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);

@@ -10,8 +10,8 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
-import dev.rangefence.postgres.Queries.Listing;
-import dev.rangefence.postgres.Queries.Unconfirmed;
+import dev.rangefence.postgres.Lookups.Listing;
+import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
@@ -114,7 +114,7 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public CompletableFuture<Boolean> isGuardedFor(HolderId holder, List<Interval> intervals) {
-    return lookUp(lanes -> lanes.guards, new Queries.Holding(holder, intervals));
+    return lookUp(lanes -> lanes.guards, new Lookups.Holding(holder, intervals));
   }
 
   @Override
@@ -149,7 +149,7 @@ final class PostgresStore implements RestorableStore {
 
   /** Holds an answer back until the synchronous standby has what it rests on (H5). */
   private <Q, A> CompletableFuture<A> lookUp(
-      Function<Lanes, RequestQueue<Q, Unconfirmed<A>>> lane, Q request) {
+      Function<Lanes, Lane<Q, Unconfirmed<A>>> lane, Q request) {
     Lanes lanes = storage.lanes();
     CompletableFuture<A> confirmed =
         call(lane.apply(lanes), request).thenCompose(seen -> confirm(lanes, seen));
@@ -169,9 +169,9 @@ final class PostgresStore implements RestorableStore {
   }
 
   /** The future fails with {@link NotApplied} if that is certain, and otherwise if in doubt. */
-  private <Q, A> CompletableFuture<A> call(RequestQueue<Q, A> lane, Q request) {
+  private <Q, A> CompletableFuture<A> call(Lane<Q, A> lane, Q request) {
     CompletableFuture<A> result = new CompletableFuture<>();
-    RequestQueue.Job<Q, A> job = lane.offer(request);
+    Lane.Job<Q, A> job = lane.offer(request);
     if (job == null) {
       loop.execute(() -> result.completeExceptionally(new NotApplied(Reason.OVERLOADED, "")));
       return result;

@@ -20,8 +20,7 @@ final class Schema {
   static final int FORMAT = 2;
   static final String UNFIT = "cannot use this PostgreSQL database: ";
   static final String INCOMPLETE =
-      "schema rangefence is missing or incomplete. Check that the store's address names the"
-          + " cluster's database. If it does, restore the schema, or let its restore finish";
+      "schema rangefence is missing or incomplete. Restore it, or let its restore finish";
 
   /** Says what is wrong with the tables of any format, or is null. A restore adds triggers last. */
   static final String DEFECT =
@@ -40,10 +39,10 @@ final class Schema {
       """;
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 6;
+  private static final int ROUTINES = 4;
 
   private static final List<String> ROUTINE_SCRIPTS =
-      List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql");
+      List.of("guards.sql", "history.sql", "listing.sql");
 
   private static final int OLDEST_SERVER = 14;
 
@@ -58,25 +57,18 @@ final class Schema {
 
   /**
    * @param id for tables that are made or migrated now
-   * @param mayCreate false once the node runs, when missing tables may be about to be restored
-   * @return false if there are no tables, and it may not create them
    */
-  static boolean prepare(Connection connection, String cluster, ClusterId id, boolean mayCreate)
-      throws SQLException {
+  static void prepare(Connection connection, String cluster, ClusterId id) throws SQLException {
     checkServer(connection);
     // Most starts take no lock, so a node that stalls while it starts holds up no other.
-    int routines = routinesIn(connection);
-    if (routines == 0 && !mayCreate) {
-      return false;
-    } else if (routines < ROUTINES) {
-      bringUpToDate(connection, cluster, id, mayCreate);
+    if (routinesIn(connection) < ROUTINES) {
+      bringUpToDate(connection, cluster, id, true);
     }
     int format = checkTables(connection, cluster);
     require(format == FORMAT, unknownFormat(format));
-    return true;
   }
 
-  /** Like {@link #prepare} in a running node, but does not trust the schema's comment. */
+  /** Like {@link #prepare}, but makes no tables: a restore may be about to. */
   static void upgrade(Connection connection, String cluster, ClusterId id) throws SQLException {
     checkServer(connection);
     bringUpToDate(connection, cluster, id, false);
@@ -106,8 +98,6 @@ final class Schema {
     int routines = routinesIn(connection);
     if (routines == 0) {
       require(mayCreate, INCOMPLETE);
-      execute(connection, "create schema rangefence");
-      execute(connection, script("bypass.sql"));
       execute(connection, script("tables.sql"));
       update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
     }
@@ -147,15 +137,11 @@ final class Schema {
   private static void checkServer(Connection connection) throws SQLException {
     int major = connection.getMetaData().getDatabaseMajorVersion();
     require(major >= OLDEST_SERVER, "it is older than version " + OLDEST_SERVER);
-    if (!first(connection, "show synchronous_standby_names").isEmpty()) {
-      require(
-          alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion()),
-          "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
-              .formatted(major, OLDEST_WITH_STANDBY.get(major)));
-      require(
-          !first(connection, "show max_wal_senders").equals("0"),
-          "max_wal_senders is 0, so no commit would wait for the synchronous standby");
-    }
+    require(
+        alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion())
+            || first(connection, "show synchronous_standby_names").isEmpty(),
+        "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
+            .formatted(major, OLDEST_WITH_STANDBY.get(major)));
     require(
         first(connection, "select pg_is_in_recovery()").equals("f"),
         "it is a standby, whose reads may be stale; name the primary");

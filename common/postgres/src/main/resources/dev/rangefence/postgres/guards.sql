@@ -3,21 +3,14 @@
 -- One advisory lock orders writes against installs: writes share it, an install has it alone.
 -- PostgreSQL grants it in order of arrival, so a stream of writes cannot starve an install.
 -- Each procedure commits by itself, so that a client that stalls mid-call never holds the lock.
---
--- A pooler may run each call in a session that other programs share, so no routine relies on a
--- setting of the session, or leaves one behind. That is why each procedure starts with a commit:
--- only a new transaction can choose its isolation level.
 
--- Opens the tables to this transaction. Settings can be reloaded, so they are checked each time.
+-- Opens the tables to this transaction. Settings can be reloaded, and a pooler may run each call in
+-- another session, so they are checked and set each time.
 create or replace function rangefence.unlock() returns void language plpgsql as $$
 begin
   if current_setting('fsync') = 'off' or current_setting('full_page_writes') = 'off'
       or current_setting('synchronous_commit') = 'off' then
     raise exception 'fsync, full_page_writes and synchronous_commit must be on';
-  end if;
-  if current_setting('synchronous_standby_names') <> '' and current_setting('max_wal_senders') = '0' then
-    raise exception 'max_wal_senders is 0, so no commit would wait for the synchronous standby'
-      using errcode = 'object_not_in_prerequisite_state';
   end if;
   if current_setting('transaction_isolation') <> 'read committed' then
     raise exception 'a snapshot older than the lock would hide an install';
@@ -28,9 +21,6 @@ begin
   end if;
   -- Only a warning tells of a commit whose wait for the standby was cancelled.
   perform set_config('client_min_messages', 'warning', true);
-  -- Plans are kept, so none may scan a table that was small when it was made.
-  perform set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
-    set_config('plan_cache_mode', 'force_generic_plan', true);
   -- A session that waits for a lock outlives a caller that has given up, and they would pile up.
   -- A lock on a table is another program's, so the caller is told of it sooner, and by name.
   perform set_config('lock_timeout', '1s', true);
@@ -55,32 +45,12 @@ begin
   raise info 'committing' using errcode = 'RF000';
 end $$;
 
--- Each install leaves a dead version of meta's one row, which a long transaction such as pg_dump
--- keeps. The live row has the highest token, so a backward scan of this index finds it first.
-create index if not exists meta_by_token on rangefence.meta (highest_token);
-
--- Such a transaction also keeps every version of a key, and an index that is unique by the key alone
--- has each write and read visit them all. So the versions that replace a key's first one rank by
--- number, and a scan meets the live one first. First versions all rank 0, so two cannot both go in.
-do $$ begin
-  if (select indnatts from pg_index where indexrelid = 'rangefence.objects_by_key'::regclass) = 3 then
-    create unique index if not exists objects_ranked on rangefence.objects
-      (pos, substr(key, 1, 256), sha256(key), (case when commit_id < 0 then version else 0 end) desc);
-    if not (select indisvalid from pg_index where indexrelid = 'rangefence.objects_ranked'::regclass) then
-      raise exception 'index rangefence.objects_ranked is not valid: let it finish, or drop it';
-    end if;
-    drop index rangefence.objects_by_key;
-    alter index rangefence.objects_ranked rename to objects_by_key;
-  end if;
-end $$;
-
 -- A key's record or tombstone. The planner inlines it; the limit keeps it to one probe a key. The
 -- body is a string, so that a restore can drop the table without it.
 create or replace function rangefence.row_of(p bigint, k bytea)
 returns table (version bigint, value bytea, commit_id bigint) language sql stable as $$
-  select o.version, value, abs(o.commit_id) from rangefence.objects o
-  where pos = p and substr(key, 1, 256) = substr(k, 1, 256) and sha256(key) = sha256(k)
-  order by case when o.commit_id < 0 then o.version else 0 end desc limit 1
+  select version, value, commit_id from rangefence.objects
+  where pos = p and substr(key, 1, 256) = substr(k, 1, 256) and sha256(key) = sha256(k) limit 1
 $$;
 
 -- The guard at a position. A gap reads as a lost guard.
@@ -96,7 +66,7 @@ begin
   return (
     coalesce(g.high + 1, -9223372036854775808),
     coalesce((select min(low) - 1 from rangefence.guards where low > p), 9223372036854775807),
-    (select max(highest_token) from rangefence.meta),
+    (select highest_token from rangefence.meta),
     true,
     0::bigint);
 end $$;
@@ -134,9 +104,7 @@ begin
     insert into rangefence.guards values (hi + 1, above.high, above.token, above.lost, above.holder);
   end if;
   insert into rangefence.guards values (lo, hi, t, false, h);
-  update rangefence.meta set highest_token = t
-    where highest_token = (select max(highest_token) from rangefence.meta)
-      and t > (select max(highest_token) from rangefence.meta);
+  update rangefence.meta set highest_token = t where highest_token < t;
 end $$;
 
 -- An outcome is four numbers: its kind, an interval's ends, and a token.
@@ -176,37 +144,16 @@ declare
   g rangefence.guards := rangefence.guard_at(p);
   t bigint := v >> 24;
   changed int := 0;
-  place tid;
-  old bigint;
-  added tid;
   fits boolean := t > 0 and g.token = t and not g.lost;
 begin
   if fits and cardinality(keys) > 1 then
     fits := not exists (select from unnest(keys) k, rangefence.row_of(p, k) o where o.version >= v);
   end if;
   if fits then
-    for i in 1 .. cardinality(keys) loop
-      added := null;
-      loop
-        select ctid, version into place, old from rangefence.objects
-          where pos = p and substr(key, 1, 256) = substr(keys[i], 1, 256) and sha256(key) = sha256(keys[i])
-          order by case when commit_id < 0 then version else 0 end desc limit 1 for update;
-        exit when found;
-        insert into rangefence.objects values (p, keys[i], v, vals[i], id)
-          on conflict do nothing returning ctid into added;
-      end loop;
-      -- Another first version may have gone in and been replaced since the look, and so not conflict.
-      -- Its successor has committed by now, and ranks higher.
-      if added <> place then
-        delete from rangefence.objects where ctid = added;
-      end if;
-      if added = place then
-        changed := changed + 1;
-      elsif old < v then
-        update rangefence.objects set version = v, value = vals[i], commit_id = -id where ctid = place;
-        changed := changed + 1;
-      end if;
-    end loop;
+    insert into rangefence.objects as o select p, k, v, val, id from unnest(keys, vals) u(k, val)
+      on conflict (pos, substr(key, 1, 256), sha256(key))
+      do update set version = v, value = excluded.value, commit_id = id where o.version < v;
+    get diagnostics changed = row_count;
   end if;
   if changed = cardinality(keys) then
     return array[0, 0, 0, 0];
@@ -233,7 +180,6 @@ create or replace procedure rangefence.install(
   inout id bigint default null, inout outcomes bigint[] default '{}')
 language plpgsql as $$
 begin
-  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, known);
@@ -255,7 +201,6 @@ language plpgsql as $$
 declare
   done int := 0;
 begin
-  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock_shared(rangefence.lock_id());
   perform rangefence.require(instance, known);
@@ -277,7 +222,6 @@ language plpgsql as $$
 begin
   for i in 1 .. cardinality(lows) loop
     loop
-      commit; set transaction isolation level read committed;
       perform rangefence.unlock();
       perform rangefence.require(instance, known);
       delete from rangefence.objects where ctid = any (array(
@@ -285,6 +229,7 @@ begin
         where value is null and pos between lows[i] and highs[i] and version >> 24 < tokens[i]
         limit 1000 for update skip locked));
       exit when not found;
+      commit;
     end loop;
   end loop;
   commit;
@@ -293,7 +238,6 @@ end $$;
 -- For tests of guard loss.
 create or replace procedure rangefence.drop_guards() language plpgsql as $$
 begin
-  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   delete from rangefence.guards;

@@ -5,7 +5,7 @@
 create or replace function rangefence.fingerprint(text) returns bigint language sql stable
   return ('x' || left(encode(sha256(convert_to($1, 'UTF8')), 'hex'), 16))::bit(64)::bigint;
 
--- Changes when the objects move to a new file, or the database is swapped for a copy.
+-- Changes when the objects are loaded anew, or the database is swapped for a copy.
 create or replace function rangefence.tables_id() returns text language plpgsql stable as $$
 begin
   return (select oid from pg_database where datname = current_database())
@@ -14,8 +14,7 @@ end $$;
 
 -- Every call checks this, so it asks nothing that is slow. No timeline changes without it: a
 -- promoted standby has a start time of its own.
-create or replace function rangefence.instance() returns bigint
-language plpgsql stable set enable_seqscan = off as $$
+create or replace function rangefence.instance() returns bigint language plpgsql stable as $$
 begin
   if pg_is_in_recovery() then
     raise exception 'this server is a standby' using errcode = 'RF001';
@@ -23,23 +22,14 @@ begin
   return (
     select rangefence.fingerprint(concat_ws(' ',
       extract(epoch from pg_postmaster_start_time()), rangefence.tables_id(), cluster_id, life))
-    from rangefence.meta order by highest_token desc limit 1);
+    from rangefence.meta);
 end $$;
 
--- Changes whenever a new instance may have other rows than its commits wrote. VACUUM FULL and CLUSTER
--- give the same rows a new file, so the file does not count. Every other way to a new file does: a
--- new table, or one that ALTER TABLE has rewritten, has a new TOAST table, and TRUNCATE needs the
--- trigger switched off, which rewrites the trigger's row.
---
 -- The name of a WAL file starts with the timeline. The control file has it only after a checkpoint.
 create or replace function rangefence.lineage() returns bigint language plpgsql as $$
 begin
   return rangefence.fingerprint(concat_ws(' ', (pg_control_system()).system_identifier,
-    left(pg_walfile_name(pg_current_wal_lsn()), 8),
-    (select oid from pg_database where datname = current_database()),
-    (select concat_ws(' ', c.oid, reltoastrelid, t.xmin)
-      from pg_class c left join pg_trigger t on tgrelid = c.oid and tgname = 'refuse_bypass'
-      where c.oid = to_regclass('rangefence.objects'))));
+    left(pg_walfile_name(pg_current_wal_lsn()), 8), rangefence.tables_id()));
 end $$;
 
 -- The counts of the first n slots.
@@ -107,8 +97,6 @@ create or replace procedure rangefence.confirm(
   instance bigint, known bigint[], inout counts bigint[] default null)
 language plpgsql as $$
 begin
-  commit; set transaction isolation level read committed;
-  set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
   if current_setting('synchronous_standby_names') <> '' and not rangefence.covers(known, counts) then
     perform rangefence.unlock();
@@ -123,7 +111,6 @@ create or replace procedure rangefence.begin_life(
   inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
 begin
-  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, '{}');

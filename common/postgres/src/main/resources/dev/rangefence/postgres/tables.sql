@@ -1,4 +1,6 @@
--- Format 2 of Rangefence's tables in PostgreSQL, and the triggers that keep other writers out.
+-- Format 2 of Rangefence's tables in PostgreSQL, and the trigger that keeps other writers out.
+
+create schema rangefence;
 
 create table rangefence.meta (
   format int not null,
@@ -30,11 +32,9 @@ create table rangefence.objects (
   key bytea not null,
   version bigint not null, -- The writer's token, then 24 bits of sequence.
   value bytea,             -- Null is a tombstone.
-  -- The commit that wrote it: its count * 32 + its slot. Negative if it replaced an earlier version.
-  commit_id bigint not null default 0
+  commit_id bigint not null default 0 -- The commit that wrote it: its count * 32 + its slot.
 );
 -- A key of 4 KiB does not fit a B-tree, so the index has its start, for order, and its hash.
--- guards.sql extends it, here as in older databases.
 create unique index objects_by_key on rangefence.objects (pos, substr(key, 1, 256), sha256(key));
 create index tombstones on rangefence.objects (pos) where value is null;
 alter table rangefence.objects alter value set storage external;
@@ -49,6 +49,15 @@ create index keys_by_tail on rangefence.objects (pos, sha256(substr(key, 1, 2048
 -- The latest fenced writes, for operators.
 create table rangefence.refused (slot int primary key, pos bigint not null, version bigint not null);
 create sequence rangefence.refused_slot maxvalue 4096 cycle;
+
+create function rangefence.refuse_bypass() returns trigger language plpgsql as $$
+begin
+  if current_setting('rangefence.guarded', true) is distinct from 'yes' then
+    raise exception 'rangefence.% may be changed only through the cache', tg_table_name
+      using errcode = 'insufficient_privilege';
+  end if;
+  return null;
+end $$;
 
 create trigger refuse_bypass before insert or update or delete or truncate on rangefence.objects
   for each statement execute function rangefence.refuse_bypass();

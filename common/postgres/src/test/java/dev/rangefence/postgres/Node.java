@@ -34,11 +34,7 @@ final class Node implements AutoCloseable {
   }
 
   Node(String url, String cluster) {
-    this(PostgresStorage.connect(url, null, cluster));
-  }
-
-  Node(PostgresStorage started) {
-    storage = started;
+    storage = PostgresStorage.connect(url, null, cluster);
     store = (RestorableStore) storage.open(loop);
   }
 

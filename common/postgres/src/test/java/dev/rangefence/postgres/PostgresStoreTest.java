@@ -28,7 +28,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +100,6 @@ class PostgresStoreTest extends StoreContract {
             "insert into rangefence.objects values (1, 'k', 83886082, 'v')",
             "delete from rangefence.objects",
             "truncate rangefence.objects",
-            "set rangefence.guarded = yes; truncate rangefence.objects",
             "set session_replication_role = replica; delete from rangefence.objects",
             "update rangefence.slots set commits = commits + 1",
             "update rangefence.guards set token = 1")) {
@@ -221,81 +219,6 @@ class PostgresStoreTest extends StoreContract {
   }
 
   @Test
-  void aLongTransactionMakesNoCallReadTheVersionsThatInstallsLeftBehind() throws SQLException {
-    try (SqlSession dump = Servers.session(server);
-        Statement statement = dump.connection().createStatement()) {
-      statement.execute("begin isolation level repeatable read; table rangefence.meta");
-      sql(
-          "do $$ begin for t in 1 .. 3000 loop perform rangefence.unlock();"
-              + " perform rangefence.set_guard(t, t, t, 0); commit and chain; end loop; end $$");
-      String pagesRead =
-          "select pg_stat_get_xact_blocks_fetched('rangefence.meta'::regclass)"
-              + " from (select row(%s)::text offset 0) call(done) where done <> ''";
-
-      assertThat(sql("select pg_relation_size('rangefence.meta') / 8192"))
-          .asInt()
-          .isGreaterThan(30);
-      assertThat(sql(pagesRead.formatted("rangefence.instance()"))).asInt().isBetween(1, 4);
-      assertThat(
-              sql(pagesRead.formatted("rangefence.unlock(), rangefence.set_guard(0, 0, 4000, 0)")))
-          .asInt()
-          .isBetween(1, 15);
-    }
-  }
-
-  @Test
-  void aLongTransactionMakesNoCallVisitAHotKeysOldVersions() throws SQLException {
-    sql("select rangefence.unlock(), rangefence.set_guard(7, 7, 1, 0)");
-    try (SqlSession dump = Servers.session(server);
-        Statement statement = dump.connection().createStatement()) {
-      statement.execute("begin isolation level repeatable read; table rangefence.meta");
-      sql(
-          "do $$ begin for n in 1 .. 3000 loop perform rangefence.unlock(), %s;"
-                  .formatted(writeAt7("n"))
-              + " commit and chain; end loop; end $$");
-      String pagesRead =
-          "select pg_stat_get_xact_blocks_fetched('rangefence.objects'::regclass)"
-              + " from (select row(%s)::text offset 0) call(done) where done <> ''";
-
-      assertThat(sql("select pg_relation_size('rangefence.objects') / 8192"))
-          .asInt()
-          .isGreaterThan(20);
-      assertThat(sql(pagesRead.formatted("(select version from rangefence.row_of(7, 'hot'))")))
-          .asInt()
-          .isBetween(1, 4);
-      assertThat(sql(pagesRead.formatted("rangefence.unlock(), " + writeAt7("4000"))))
-          .asInt()
-          .isBetween(1, 15);
-    }
-  }
-
-  @Test
-  void aNewKeyThatAnotherWriterAddsAndReplacesMeanwhileGetsOneRow() throws SQLException {
-    sql("select rangefence.unlock(), rangefence.set_guard(7, 7, 1, 0)");
-    try (SqlSession other = Servers.session(server);
-        Statement statement = other.connection().createStatement()) {
-      statement.execute(
-          "begin; select rangefence.unlock(), " + writeAt7("1") + ", " + writeAt7("2"));
-      CompletableFuture<String> late =
-          CompletableFuture.supplyAsync(() -> sql("select rangefence.unlock(), " + writeAt7("3")));
-      Servers.await(() ->
-          late.isDone() || sql("select count(*) from pg_locks where not granted").equals("1"));
-      statement.execute("commit");
-      late.join();
-    }
-
-    assertThat(
-            sql(
-                "select string_agg((version & 255)::text, ' ') from rangefence.objects where pos ="
-                    + " 7"))
-        .isEqualTo("3");
-  }
-
-  private static String writeAt7(String sequence) {
-    return "rangefence.write_one(7, (1 << 24) + %s, '{hot}', '{value}', 32)".formatted(sequence);
-  }
-
-  @Test
   void batchesThatRaceOverNewKeysAreNeverMixed() {
     grant();
     for (int round = 0; round < 100; round++) {
@@ -321,7 +244,7 @@ class PostgresStoreTest extends StoreContract {
     assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
     List<Key> keys = List.of(big, Key.of("none"), big, KEY);
     try (SqlSession session = Servers.session(server)) {
-      assertThat(Queries.read(session, keys))
+      assertThat(Lookups.read(session, keys))
           .extracting(seen -> seen.answer().value())
           .containsExactly(large, null, large, YES);
     } catch (SQLException e) {
@@ -338,7 +261,7 @@ class PostgresStoreTest extends StoreContract {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
       try (Connection standby = Connections.to(server.url(), null).getConnection()) {
         SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitMark.NONE));
-        assertThatThrownBy(() -> Queries.read(session, List.of(KEY)))
+        assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
             .hasMessageContaining("standby");
       }
       for (int i = 0; i < 5; i++) { // Past the pool's dead connections.

@@ -83,13 +83,6 @@ class RefusalsTest {
         .isInstanceOf(Instance.class);
   }
 
-  @Test
-  void aNewKeyIsRefusedWithoutTheRightToInsert() {
-    server.sql("revoke insert on rangefence.objects from app");
-
-    assertRefused(node.write("new", 2, "secret"), Reason.REJECTED, "permission denied");
-  }
-
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -97,7 +90,7 @@ class RefusalsTest {
       textBlock =
           """
           REJECTED    | replica identity  | create publication p for all tables; alter table rangefence.objects replica identity nothing
-          REJECTED    | permission denied | revoke update on rangefence.objects from app
+          REJECTED    | permission denied | revoke insert on rangefence.objects from app
           REJECTED    | permission denied | revoke execute on procedure rangefence.write from app, public
           REJECTED    | constraint "short" | alter table rangefence.objects add constraint short check (version % 2 = 1)
           REJECTED    | no +OK            | create constraint trigger t after update on rangefence.objects initially deferred for each row execute function fail('P0001')
@@ -156,7 +149,7 @@ class RefusalsTest {
   @Test
   void anErrorAfterTheCommitIsNoRefusal() {
     String source = server.sql("select pg_get_functiondef('rangefence.write'::regproc)");
-    server.sql(source.replace("  commit;\nend", "  commit; raise exception 'late';\nend"));
+    server.sql(source.replace("  commit;", "  commit; raise exception 'late';"));
 
     assertThat(node.write("key", 2, "new")).isEqualTo(new WriteResult.Doubtful());
     assertThat(node.read("key")).isEqualTo("new");

@@ -24,8 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -59,39 +57,6 @@ class RestoresTest {
     assertNoCallPasses();
     node.admit();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "vacuum full",
-        "cluster rangefence.objects using objects_by_key",
-        "reindex schema rangefence"
-      })
-  void maintenanceThatMovesTheSameRowsKeepsTheLineage(String command) {
-    server.sql(command);
-
-    assertThat(node.look().objection(node.store.gate().mark())).isNull();
-    assertThat(node.instance().lineage()).isEqualTo(before.lineage());
-    node.admit();
-    assertThat(node.read("door")).isEqualTo("granted");
-  }
-
-  /** These leave the counts alone, so only a new life can rid the cache of the former values. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "alter table rangefence.objects alter value type bytea using 'other'::bytea",
-        """
-        alter table rangefence.objects disable trigger all; truncate rangefence.objects;
-        alter table rangefence.objects enable always trigger refuse_bypass
-        """
-      })
-  void aRewriteThatMayChangeRowsStartsANewLineage(String command) {
-    server.sql(command);
-
-    assertThat(node.instance().lineage()).isNotEqualTo(before.lineage());
-    assertNoCallPasses();
   }
 
   @Test
@@ -128,18 +93,6 @@ class RestoresTest {
 
     assertThat(node.instance().lineage()).isNotEqualTo(before.lineage());
     assertRefusedUntilANewLife();
-  }
-
-  @Test
-  void aDumpWithAnEarlierReleasesRoutinesGetsTheCurrentOnes() {
-    String revision = "select obj_description('rangefence'::regnamespace)";
-    String current = server.sql(revision);
-    server.sql("comment on schema rangefence is 'routines 4'; drop index rangefence.meta_by_token");
-    server.runClient("pg_dump", "-Fc", "-f", "dump", "postgres");
-    server.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
-
-    assertThat(node.look()).isInstanceOf(Instance.class);
-    assertThat(server.sql(revision)).isEqualTo(current);
   }
 
   @Test

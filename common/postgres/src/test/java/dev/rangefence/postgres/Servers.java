@@ -1,13 +1,11 @@
 package dev.rangefence.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
-import dev.rangefence.testkit.Installed;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -21,25 +19,15 @@ final class Servers {
   private Servers() {}
 
   static LocalPostgres start(Path folder, String... settings) throws IOException {
-    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    assumeInstalled("PostgreSQL", LocalPostgres.available());
     return LocalPostgres.start(folder, freePort(), List.of(), settings);
   }
 
-  /** A server with TLS, whose certificate for {@code localhost} is {@code server.crt}. */
-  static LocalPostgres startWithTls(Path folder) throws IOException {
-    start(folder).close();
-    certify(folder.resolve("data"));
-    return start(folder, "ssl=on", "log_connections=on");
-  }
-
-  /** Makes a self-signed {@code server.crt} and its key, for the owner of {@code folder}. */
-  static void certify(Path folder) throws IOException {
-    String command =
-        "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=localhost"
-            + " -keyout server.key -out server.crt";
-    Process openssl = new ProcessBuilder(command.split(" ")).directory(folder.toFile()).start();
-    assertThat(openssl.onExit().join().exitValue()).isZero();
-    Files.setOwner(folder.resolve("server.key"), Files.getOwner(folder));
+  static void assumeInstalled(String program, boolean installed) {
+    if (!installed) {
+      System.out.println("SKIPPED: a test of the PostgreSQL store, for want of " + program);
+    }
+    assumeTrue(installed);
   }
 
   /** Waits for as long as the test's timeout lets it. */

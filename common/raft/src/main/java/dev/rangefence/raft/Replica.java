@@ -68,12 +68,6 @@ public interface Replica<C, R> {
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();
 
-  /**
-   * Whether every member, learners too, runs a release that reads compressed values, as far as this
-   * node's links have found out. Only then may a command hold one.
-   */
-  boolean membersReadCompressed();
-
   /** Says where peers may be found now. It counts for those that do not answer. Any thread. */
   void locate(List<Member> peers);
 

@@ -1,7 +1,6 @@
 package dev.rangefence.node;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
@@ -47,7 +46,6 @@ public final class NodeHost implements Host, AutoCloseable {
     Gauge.builder("rangefence.node.ready", () -> about().state() == About.State.UP ? 1 : 0)
         .description("1 while the node passes its health checks")
         .register(meters);
-    Compression.load(); // Before the node is ready, so that no request waits for it.
   }
 
   @Override
@@ -112,11 +110,8 @@ public final class NodeHost implements Host, AutoCloseable {
   /** Thread by thread, since a node may be linked into a process that is not ours. */
   private void failOnUncaught() {
     Thread.currentThread()
-        .setUncaughtExceptionHandler((thread, cause) ->
-            fail(
-                cause instanceof StartupException
-                    ? cause
-                    : new IllegalStateException(thread.getName() + ": " + cause, cause)));
+        .setUncaughtExceptionHandler(
+            (thread, bug) -> fail(new IllegalStateException(thread.getName() + ": " + bug, bug)));
   }
 
   @Override

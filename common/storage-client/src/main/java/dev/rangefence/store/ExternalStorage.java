@@ -1,7 +1,6 @@
 package dev.rangefence.store;
 
 import dev.rangefence.core.link.ClusterId;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -10,15 +9,6 @@ import java.util.concurrent.CompletableFuture;
  * there. Any thread may call these methods.
  */
 public interface ExternalStorage extends Store.Opener {
-  /**
-   * Makes the first contact, and throws if storage turns out to be unfit. A node calls it before it
-   * opens a store. It blocks for a few seconds at most, unless it has tables to migrate.
-   *
-   * @param tls whether the node uses TLS, and so wants storage verified and its links encrypted
-   * @return why storage is out of reach, if it is. Stores work once it is back.
-   */
-  Optional<String> start(boolean tls);
-
   /**
    * Reads the id that storage has now, whatever {@link #belongTo} was told. The future completes on
    * any thread within a few seconds, and fails only with {@link StoreUnavailable}.

@@ -3,7 +3,6 @@ package dev.rangefence.store;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.Compressible;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ public record Page(List<Entry> entries, @Nullable Cursor next) {
   public static final int MAX_ENTRIES = 1024;
 
   /** A key that has a value. */
-  public record Entry(Key key, Version version, @Compressible Bytes value) {}
+  public record Entry(Key key, Version version, Bytes value) {}
 
   /** The size of its keys and values. */
   public long bytes() {

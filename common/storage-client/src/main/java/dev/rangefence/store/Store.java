@@ -29,19 +29,6 @@ public interface Store extends AutoCloseable {
     default void close() {}
   }
 
-  /** Positions that share a storage group's fate: its leader, its disks and its queues. */
-  record Place(int group, Interval tablet) {
-    /** For a store that has no groups, and for a position whose group is not known yet. */
-    public static final Place ANYWHERE = new Place(-1, Interval.ALL);
-  }
-
-  /**
-   * Where {@code position} was last known to be. It is for flow control, and may be out of date.
-   */
-  default Place placeOf(long position) {
-    return Place.ANYWHERE;
-  }
-
   /** Reads a state that was current at some moment after this call (G8). */
   CompletableFuture<Stored> read(Key key);
 
@@ -116,24 +103,6 @@ public interface Store extends AutoCloseable {
    * tablet that has lost its floor counts for nothing until it has a new one.
    */
   CompletableFuture<Token> highestToken();
-
-  /** Like {@link #highestToken}, for the tablets of the one group that has {@code position}. */
-  default CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
-    return highestToken().thenApply(token -> new HighestToken(token, List.of(Interval.ALL)));
-  }
-
-  /** Like {@link #highestToken}, for the one tablet that has {@code position}. */
-  default CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
-    return highestTokenOfGroup(position);
-  }
-
-  /**
-   * Cuts {@code intervals} into the shares that answer or stay silent together, as far as this
-   * store knows. A question about one share does not wait for the others. A database is one group.
-   */
-  default List<List<Interval>> byGroup(List<Interval> intervals) {
-    return intervals.isEmpty() ? List.of() : List.of(intervals);
-  }
 
   /** Reads the next few records, in the order of their keys. A whole scan is not a snapshot. */
   CompletableFuture<Page> scan(Cursor cursor);

@@ -2,11 +2,10 @@ package dev.rangefence.store;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.Compressible;
 import org.jspecify.annotations.Nullable;
 
 /** What a read found. A key that was deleted looks like one that was never written. */
-public record Stored(Version version, @Compressible @Nullable Bytes value) {
+public record Stored(Version version, @Nullable Bytes value) {
   public static final Stored ABSENT = new Stored(Version.ABSENT, null);
 
   public Stored {

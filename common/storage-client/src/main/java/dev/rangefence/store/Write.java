@@ -32,10 +32,6 @@ public record Write(Version version, @AtMost(Limits.MAX_BATCH_KEYS) List<Change>
     return new Write(version, List.of(new Change(key, value)));
   }
 
-  public Write expanded() {
-    return new Write(version, changes.stream().map(Change::expanded).toList());
-  }
-
   public boolean onlyDeletes() {
     for (Change change : changes) {
       if (change.value() != null) {

@@ -16,11 +16,6 @@ public class ForwardingStore implements Store {
   }
 
   @Override
-  public Place placeOf(long position) {
-    return real.placeOf(position);
-  }
-
-  @Override
   public CompletableFuture<Stored> read(Key key) {
     return real.read(key);
   }
@@ -68,21 +63,6 @@ public class ForwardingStore implements Store {
   @Override
   public CompletableFuture<Token> highestToken() {
     return real.highestToken();
-  }
-
-  @Override
-  public CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
-    return real.highestTokenOfGroup(position);
-  }
-
-  @Override
-  public CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
-    return real.highestTokenOfTablet(position);
-  }
-
-  @Override
-  public List<List<Interval>> byGroup(List<Interval> intervals) {
-    return real.byGroup(intervals);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.rangefence.core;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Utf8;
 import java.nio.ByteBuffer;
@@ -14,22 +13,10 @@ import org.jspecify.annotations.Nullable;
 public final class Bytes implements Payload {
   public static final Bytes EMPTY = new Bytes(new byte[0]);
 
-  /** Shorter than {@link #length} if it is compressed. Read it through {@link #plain}. */
   private final byte[] array;
 
-  private final int length;
-
   private Bytes(byte[] array) {
-    this(array, array.length);
-  }
-
-  private Bytes(byte[] array, int length) {
     this.array = array;
-    this.length = length;
-  }
-
-  private byte[] plain() {
-    return array.length == length ? array : Compression.expand(ByteBuffer.wrap(array));
   }
 
   /** Copies {@code array}. */
@@ -53,44 +40,42 @@ public final class Bytes implements Payload {
 
   @Override
   public int length() {
-    return length;
+    return array.length;
   }
 
   /** Returns a copy that the caller may change. */
   public byte[] toByteArray() {
-    return plain().clone();
+    return array.clone();
   }
 
   /** Returns a read-only view. */
   public ByteBuffer asBuffer() {
-    return ByteBuffer.wrap(plain()).asReadOnlyBuffer();
+    return ByteBuffer.wrap(array).asReadOnlyBuffer();
   }
 
   /** Feeds the bytes to {@code checksum}. */
   public void update(Checksum checksum) {
-    checksum.update(plain(), 0, length);
+    checksum.update(array, 0, array.length);
   }
 
   /** Decodes the bytes as UTF-8. */
   public String toUtf8() {
-    return new String(plain(), UTF_8);
+    return new String(array, UTF_8);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Bytes that
-        && length == that.length
-        && Arrays.equals(plain(), that.plain());
+    return other instanceof Bytes that && Arrays.equals(array, that.array);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(plain());
+    return Arrays.hashCode(array);
   }
 
   /** Gives only the length, which keeps values out of logs. */
   @Override
   public String toString() {
-    return "Bytes[" + length + "]";
+    return "Bytes[" + array.length + "]";
   }
 }

@@ -32,14 +32,6 @@ public final class Key implements Payload, Comparable<Key> {
     this.hash = KeyHashes.hash(whole);
   }
 
-  /** See {@link dev.rangefence.core.internal.Raw#alias}. */
-  @SuppressWarnings({"UnusedMethod", "PMD.ArrayIsStoredDirectly"})
-  private Key(byte[] array, long position, int hash) {
-    this.array = array;
-    this.position = position;
-    this.hash = hash;
-  }
-
   /**
    * Encodes {@code text} as UTF-8.
    *

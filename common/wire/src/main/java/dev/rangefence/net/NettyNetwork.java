@@ -1,7 +1,6 @@
 package dev.rangefence.net;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
@@ -25,11 +24,6 @@ public final class NettyNetwork implements Network {
   /** Looking up a name blocks, so it is kept off the loops. */
   private static final Executor LOOKUPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("rangefence-lookup", true));
-
-  static {
-    // Loading takes 90 ms, which would otherwise fall on the loop that meets the first value.
-    new DefaultThreadFactory("rangefence-lz4", true).newThread(Compression::load).start();
-  }
 
   private final AtomicReference<Identity> identity;
   private final Affiliation affiliation = new Affiliation();

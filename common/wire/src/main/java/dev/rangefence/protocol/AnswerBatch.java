@@ -4,8 +4,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
-import dev.rangefence.core.codec.ValueCodec;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
@@ -24,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>On the wire it is a count, and for each answer 16 bits (kind, lease and index) and then either
  * a refusal with its cause (and for {@link Refusal#LARGE} the length), or the age in microseconds.
- * A value follows as version, {@link Compression#header} and bytes. Those three have fixed widths
- * and don't depend on who asks, so that a server can store them ready to send.
+ * A value follows as version, length and bytes. Those three have fixed widths and don't depend on
+ * who asks, so that a server can store them ready to send.
  */
 public final class AnswerBatch {
   public static final Codec<AnswerBatch> CODEC =
@@ -55,7 +53,7 @@ public final class AnswerBatch {
   private static final int LEASED = 1 << 13;
   private static final int INDEX = LEASED - 1;
 
-  // A row: the head above the age or the refusal; the version; the value's offset above its header,
+  // A row: the head above the age or the refusal; the version; the value's offset above its length,
   // or its handle among the ready values.
   private static final int HEAD = 0;
   private static final int VERSION = 1;
@@ -214,20 +212,12 @@ public final class AnswerBatch {
     return rows[row * ROW + VERSION];
   }
 
-  /**
-   * Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}, unless it
-   * came compressed: then each call expands it.
-   */
+  /** Empty unless the kind is {@link Kind#FOUND}. A received value is {@link LentBytes}. */
   public Payload value(int row) {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    if (frame == null) {
-      return attached[row];
-    }
-    int header = low(row, PLACE);
-    LentBytes stored = new LentBytes(frame, high(row, PLACE), Compression.storedLength(header));
-    return Compression.isMarked(header) ? Bytes.wrap(Compression.expand(stored.view())) : stored;
+    return frame == null ? attached[row] : new LentBytes(frame, high(row, PLACE), low(row, PLACE));
   }
 
   private void writeTo(ByteBuf out) {
@@ -247,18 +237,9 @@ public final class AnswerBatch {
       if (kind == Kind.FOUND && ready != null) {
         ready.writeTo(rows[row * ROW + PLACE], out);
       } else if (kind == Kind.FOUND) {
-        writeValue(version(row), value(row), out);
+        Payload value = value(row);
+        Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
       }
-    }
-  }
-
-  /** Appends what {@link ReadyValues} would. */
-  public static void writeValue(long version, Payload value, ByteBuf out) {
-    out.writeLong(version);
-    if (value instanceof Bytes bytes && ValueCodec.staysCompressed(bytes, out)) {
-      out.writeInt(Compression.header(bytes)).writeBytes(Compression.stored(bytes));
-    } else {
-      Raw.write(value, out.writeInt(value.length()));
     }
   }
 
@@ -289,12 +270,11 @@ public final class AnswerBatch {
   private void readFound(int head, ByteBuf in) {
     int ageMicros = in.readInt();
     long version = in.readLong();
-    int header = in.readInt();
-    int length = Compression.storedLength(header);
+    int length = in.readInt();
     if (version <= 0 || length < 0 || length > Limits.MAX_VALUE_BYTES) {
       throw new MalformedException("a value of " + length + " bytes with the version " + version);
     }
-    add(head, ageMicros, version, pair(in.readerIndex(), header));
+    add(head, ageMicros, version, pair(in.readerIndex(), length));
     in.skipBytes(length);
   }
 }

@@ -66,9 +66,7 @@ public record CacheStats(
     /** Writes that were refused, other than by sending them to another server. */
     REFUSED_WRITES,
     /** Writes that storage had not answered after a second. Their clients may give up on them. */
-    STALLED_WRITES,
-    /** Writes passed on to an owner that their client cannot reach (C11). */
-    RELAYED_WRITES
+    STALLED_WRITES
   }
 
   /** Of a sample of the last few seconds, from arrival to reply. Zero if there were none. */

@@ -15,12 +15,7 @@ public enum Refusal {
   STORAGE_ERROR("storage refuses it"),
   UNSUPPORTED("the server is too old to know this request"),
   /** Only for a key of a read that takes small values only. Ask for it again by itself. */
-  LARGE("the value is large"),
-  /** Only for a request with a {@link Deadline}. If there is time left, retry with a new one. */
-  EXPIRED("the request came after its deadline"),
-
-  /** Only for a write with a compressed value, so no earlier release gets it. */
-  DAMAGED("a compressed value arrived damaged");
+  LARGE("the value is large");
 
   private final String description;
 

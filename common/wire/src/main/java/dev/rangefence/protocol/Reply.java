@@ -1,19 +1,15 @@
 package dev.rangefence.protocol;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.codec.Compressible;
 import dev.rangefence.core.codec.Tag;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.map.MapUpdate;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * From a cache server to a client.
@@ -31,10 +27,8 @@ public sealed interface Reply extends CacheMessage
         Reply.Committed,
         Reply.Conflict,
         Reply.Refused,
-        Reply.Behind,
         Reply.Unknown,
         Reply.Pong,
-        Reply.Time,
         Reply.Recall,
         Reply.Page,
         Reply.Listed,
@@ -78,15 +72,9 @@ public sealed interface Reply extends CacheMessage
       long leaseNanos,
       long ageNanos,
       Version version,
-      @Compressible Bytes value,
+      @AtMost(Limits.MAX_VALUE_BYTES) Bytes value,
       @AtMost(Limits.MAX_KEYS_PER_READ) List<Asker> askers)
       implements Reply {
-    /** For a client, which would otherwise expand the value for each asker. */
-    public SharedValue expanded() {
-      return new SharedValue(
-          mapEpoch, leaseNanos, ageNanos, version, Compression.expand(value), askers);
-    }
-
     /** What {@code asker} would have been sent alone. */
     public Answers to(Asker asker) {
       AnswerBatch one =
@@ -136,32 +124,6 @@ public sealed interface Reply extends CacheMessage
     }
   }
 
-  /**
-   * A write's storage group is behind, so the client should keep that group's writes apart from its
-   * others. Only for a write with a {@link Deadline}: an earlier release could not read it.
-   *
-   * @param tablet positions of that group, with the write's among them
-   */
-  @Tag(81)
-  record Behind(int group, Interval tablet, Fate fate) implements Reply {
-    /** What has become of the write. */
-    public enum Fate {
-      /** It is only taking long, and its reply will follow. */
-      SLOW,
-
-      /** Its reply will follow too, but it stands in a queue, and the client should send less. */
-      SURPLUS,
-
-      /** It is refused, as by {@link Refusal#OVERLOADED}. */
-      REFUSED
-    }
-
-    /** Whether the write's own reply will follow. */
-    public boolean isInterim() {
-      return fate != Fate.REFUSED;
-    }
-  }
-
   /** The write may have been applied. */
   @Tag(69)
   record Unknown(String reason) implements Reply {}
@@ -169,15 +131,10 @@ public sealed interface Reply extends CacheMessage
   @Tag(70)
   record Pong(long mapEpoch, long leaseNanos) implements Reply {}
 
-  /** The server's clocks, from which the client works out each {@link Deadline} on this link. */
-  @Tag(80)
-  record Time(long nanos, long wallMillis) implements Reply {}
-
   /**
    * Belongs to no call. The client stops using its copies of all keys with these values of {@link
    * Key#hashCode} without asking, and then sends {@link Request.Recalled}, even if it held none of
-   * them. A prefix has the hash of the same bytes as a key. It must act on this before any later
-   * message of the link (R3).
+   * them. It must act on this before any later message of the link (R3).
    *
    * <p>A client never gives a lease back unasked, because that message could cross a new grant. It
    * just forgets the key, and the server recalls the oldest leases when it has too many.
@@ -198,7 +155,7 @@ public sealed interface Reply extends CacheMessage
   @Tag(72)
   record Page(List<Row> rows, boolean more) implements Reply {}
 
-  record Row(Key key, Version version, @Compressible Bytes value) {}
+  record Row(Key key, Version version, Bytes value) {}
 
   /**
    * A page of a listing, as it was at some moment after the request arrived.
@@ -207,47 +164,8 @@ public sealed interface Reply extends CacheMessage
    * @param more whether further keys had the prefix; if so, {@code keys} is not empty
    */
   @Tag(90)
-  record Listed(
-      long mapEpoch,
-      long ageNanos,
-      List<ListedKey> keys,
-      boolean more,
-      PageCopy.@Nullable Answer copy)
-      implements Reply {
-    private static final Codec<List<ListedKey>> KEYS =
-        Codec.listOf(ListedKey.class, Limits.MAX_KEYS_PER_PAGE);
-
-    /** By hand, for the optional field. */
-    static final Codec<Listed> CODEC =
-        Codec.of(
-            (page, out) -> {
-              KEYS.write(page.keys, out.writeLong(page.mapEpoch).writeLong(page.ageNanos));
-              PageCopy.Answer.writeOptional(page.copy, out.writeBoolean(page.more));
-            },
-            in ->
-                new Listed(
-                    in.readLong(),
-                    in.readLong(),
-                    KEYS.read(in),
-                    in.readBoolean(),
-                    PageCopy.Answer.readOptional(in)));
-
-    public Listed(long mapEpoch, long ageNanos, List<ListedKey> keys, boolean more) {
-      this(mapEpoch, ageNanos, keys, more, null);
-    }
-
-    /**
-     * Stands for a page's contents as a version does for a value, but can come back. It is below
-     * -1, so it is no version. Two different pages match with a chance of 1 in 2^61.
-     */
-    public static long digest(List<ListedKey> keys, boolean more) {
-      Fingerprint all = Fingerprint.EMPTY;
-      for (ListedKey row : keys) {
-        all = all.plus(row.key(), row.version());
-      }
-      return Long.MIN_VALUE | (all.hash() << 2) | (more ? 2 : 0);
-    }
-  }
+  record Listed(long mapEpoch, long ageNanos, List<ListedKey> keys, boolean more)
+      implements Reply {}
 
   record ListedKey(Key key, Version version) {}
 

@@ -1,22 +1,15 @@
 package dev.rangefence.protocol;
 
-import dev.rangefence.core.Address;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a client to a cache server. Any of these that has a reply may get {@link Reply.Refused}. */
 public sealed interface Request extends CacheMessage {
-  default @Nullable Deadline deadline() {
-    return null;
-  }
-
   /**
    * Gets one or more {@link Reply.Answers}, which together answer each key once. The first comes at
    * once, and is empty if every key must wait.
@@ -27,44 +20,29 @@ public sealed interface Request extends CacheMessage {
    * @param smallOnly whether a value of {@link #LARGE_BYTES} or more is declined as {@link
    *     Refusal#LARGE}, so that the client can choose when it takes up the link
    * @param takesLeases whether the client would use a lease that it has not asked for (R5)
-   * @param deadline when nobody waits for an answer any longer, if the client can tell
    */
   @Tag(1)
-  record Read(
-      long mapEpoch,
-      boolean backup,
-      boolean smallOnly,
-      boolean takesLeases,
-      AskBatch asks,
-      @Nullable Deadline deadline)
+  record Read(long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks)
       implements Request {
     public static final int LARGE_BYTES = 1 << 20;
 
-    /** By hand, as the derived codec boxes each component, and has no optional fields. */
+    /** By hand, as the derived codec boxes each component. The format is the same. */
     static final Codec<Read> CODEC =
         Codec.of(
-            (read, out) -> {
-              AskBatch.CODEC.write(
-                  read.asks,
-                  out.writeLong(read.mapEpoch)
-                      .writeBoolean(read.backup)
-                      .writeBoolean(read.smallOnly)
-                      .writeBoolean(read.takesLeases));
-              Deadline.writeOptional(read.deadline, out);
-            },
+            (read, out) ->
+                AskBatch.CODEC.write(
+                    read.asks,
+                    out.writeLong(read.mapEpoch)
+                        .writeBoolean(read.backup)
+                        .writeBoolean(read.smallOnly)
+                        .writeBoolean(read.takesLeases)),
             in ->
                 new Read(
                     in.readLong(),
                     in.readBoolean(),
                     in.readBoolean(),
                     in.readBoolean(),
-                    AskBatch.CODEC.read(in),
-                    Deadline.readOptional(in)));
-
-    public Read(
-        long mapEpoch, boolean backup, boolean smallOnly, boolean takesLeases, AskBatch asks) {
-      this(mapEpoch, backup, smallOnly, takesLeases, asks, null);
-    }
+                    AskBatch.CODEC.read(in)));
 
     /** A read that takes values of any size, and no lease unasked. */
     public Read(long mapEpoch, boolean backup, AskBatch asks) {
@@ -73,27 +51,18 @@ public sealed interface Request extends CacheMessage {
   }
 
   /**
-   * Gets {@link Reply.Committed}, {@link Reply.Conflict}, {@link Reply.Refused}, {@link
-   * Reply.Behind} or {@link Reply.Unknown}. Resend it only after a refusal (C8).
+   * Gets {@link Reply.Committed}, {@link Reply.Conflict}, {@link Reply.Refused} or {@link
+   * Reply.Unknown}. Resend it only after a refusal (C8).
    *
    * @param mapEpoch the epoch of the map that the client routed by
-   * @param deadline from then on the server does not send it to storage (C10)
    */
   @Tag(2)
-  record Write(long mapEpoch, Transaction transaction, @Nullable Deadline deadline)
-      implements Request {
-    /** By hand, for speed and for the optional field. */
+  record Write(long mapEpoch, Transaction transaction) implements Request {
+    /** By hand, for speed. The format is the derived one. */
     static final Codec<Write> CODEC =
         Codec.of(
-            (write, out) -> {
-              write.transaction.writeTo(out.writeLong(write.mapEpoch));
-              Deadline.writeOptional(write.deadline, out);
-            },
-            in -> new Write(in.readLong(), Transaction.readFrom(in), Deadline.readOptional(in)));
-
-    public Write(long mapEpoch, Transaction transaction) {
-      this(mapEpoch, transaction, null);
-    }
+            (write, out) -> write.transaction.writeTo(out.writeLong(write.mapEpoch)),
+            in -> new Write(in.readLong(), Transaction.readFrom(in)));
   }
 
   /**
@@ -102,48 +71,10 @@ public sealed interface Request extends CacheMessage {
    * @param mapEpoch as in a {@link Read}
    * @param backup as in a {@link Read}
    * @param wantsAge whether the page is one part of a snapshot. If not, its age may be given as 0.
-   * @param deadline as in a {@link Read}
    */
   @Tag(20)
-  record ListKeys(
-      long mapEpoch,
-      boolean backup,
-      boolean wantsAge,
-      PageRequest page,
-      @Nullable Deadline deadline,
-      PageCopy.@Nullable Ask copy)
-      implements Request {
-    private static final Codec<PageRequest> PAGE = Codec.of(PageRequest.class);
-
-    /** By hand, for the optional fields. */
-    static final Codec<ListKeys> CODEC =
-        Codec.of(
-            (list, out) -> {
-              out.writeLong(list.mapEpoch).writeBoolean(list.backup).writeBoolean(list.wantsAge);
-              PAGE.write(list.page, out);
-              Deadline.writeOptional(list.deadline, out);
-              PageCopy.Ask.writeOptional(list.copy, out);
-            },
-            in ->
-                new ListKeys(
-                    in.readLong(),
-                    in.readBoolean(),
-                    in.readBoolean(),
-                    PAGE.read(in),
-                    Deadline.readOptional(in),
-                    PageCopy.Ask.readOptional(in)));
-
-    public ListKeys(long mapEpoch, boolean backup, boolean wantsAge, PageRequest page) {
-      this(mapEpoch, backup, wantsAge, page, null, null);
-    }
-  }
-
-  /**
-   * Gets {@link Reply.Time}. From then on the server also sends one unasked, now and then on a busy
-   * link, and when a request comes after its deadline.
-   */
-  @Tag(23)
-  record AskTime() implements Request {}
+  record ListKeys(long mapEpoch, boolean backup, boolean wantsAge, PageRequest page)
+      implements Request {}
 
   /** Gets {@link Reply.Pong} at once. It probes a silent server, and keeps read leases alive. */
   @Tag(3)
@@ -197,13 +128,6 @@ public sealed interface Request extends CacheMessage {
   record RelayPause(Pause pause) implements Request {}
 
   /**
-   * What a server makes of the {@link RelayPause} of a user with prefixes. It holds only the writes
-   * of keys that start with one of them. No reply.
-   */
-  @Tag(31)
-  record PauseWithin(List<Bytes> prefixes, Pause pause) implements Request {}
-
-  /**
    * The owner of {@code position} has not answered this client for a second or more, and {@code
    * keys} of its keys have gone to backups since the last complaint (L8). No reply.
    */
@@ -212,21 +136,13 @@ public sealed interface Request extends CacheMessage {
 
   /**
    * Asks for room for a large {@link Write} before it is sent, which would take long only to be
-   * refused. Gets what a {@link Ping} does once it is this link's turn, or {@link
-   * Refusal#OVERLOADED} within a second. The room is kept for a few seconds.
+   * refused. Gets what a {@link Ping} does, or {@link Refusal#OVERLOADED}. The room is kept for a
+   * few seconds.
    *
    * @param bytes those of its keys and values, and 1 KiB for each of its parts
    */
   @Tag(22)
   record Reserve(int bytes) implements Request {}
-
-  /**
-   * Makes this link one to {@code owner}, which the client cannot reach (C11). It gets the owner's
-   * {@link Reply.Time}. From then on the server passes on the link's writes, and the owner's
-   * replies, and closes either link when the other closes.
-   */
-  @Tag(24)
-  record Relay(Address owner) implements Request {}
 
   /** Ends every {@link Pause} of {@code reader}. No reply. */
   @Tag(10)

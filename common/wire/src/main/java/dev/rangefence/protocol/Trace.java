@@ -5,12 +5,15 @@ package dev.rangefence.protocol;
  * nothing to speak of. No answer's truth rests on it.
  *
  * <p>From the top: 32 bits of the server's clock when it took the request up, 28 bits of how long
- * the answers then waited, 2 unused bits, and 2 bits for what the answers waited for. Times are in
- * units of 1,024 ns.
+ * the answers then waited, 2 bits for the spacing of reads that it asks for, and 2 bits for what
+ * the answers waited for. Times are in units of 1,024 ns.
  */
 public final class Trace {
   /** Says nothing. */
   public static final long NONE = 0;
+
+  public static final long MIN_SPACING_NANOS = 1 << 18;
+  public static final long MAX_SPACING_NANOS = 1 << 20;
 
   /** What kept an answer from being a hit. The order is part of the wire format. */
   public enum Wait {
@@ -45,6 +48,18 @@ public final class Trace {
 
   public static Wait waitedFor(long trace) {
     return WAITS[(int) trace & TWO_BITS];
+  }
+
+  /** Takes 0, or a power of two from {@link #MIN_SPACING_NANOS} to {@link #MAX_SPACING_NANOS}. */
+  public static long withSpacing(long trace, long spacingNanos) {
+    int level = Long.SIZE - Long.numberOfLeadingZeros(spacingNanos / MIN_SPACING_NANOS);
+    return trace | ((long) level << WAIT_BITS);
+  }
+
+  /** In a frame of hits: how far apart the server would like this link's reads to leave. */
+  public static long spacingNanos(long trace) {
+    int level = (int) (trace >> WAIT_BITS) & TWO_BITS;
+    return level == 0 ? 0 : MIN_SPACING_NANOS << (level - 1);
   }
 
   public static long heldNanos(long trace) {

@@ -6,7 +6,6 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Limits;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -102,16 +101,6 @@ public record Transaction(
   /** One of the keys that it names, all of which have the same owner. */
   public Key anyKey() {
     return changes.isEmpty() ? keys(keyChecks, prefixChecks, changes).get(0) : changes.get(0).key();
-  }
-
-  /** False if a value cannot be expanded. This reads them all. */
-  public boolean isIntact() {
-    for (Change change : changes) {
-      if (change.value() != null && !Compression.isIntact(change.value())) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** The number of its checks and changes. */

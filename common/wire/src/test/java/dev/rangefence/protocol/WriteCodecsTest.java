@@ -36,17 +36,6 @@ final class WriteCodecsTest {
   }
 
   @Test
-  void aDeadlineIsAnOptionalFieldThatAnEarlierReleaseSkips() {
-    Transaction transaction = Transaction.of(KEY, null);
-    Request.Write write = new Request.Write(7, transaction, new Deadline(-1, 2));
-    byte[] plain = CacheMessage.CODEC.encode(new Request.Write(7, transaction));
-    byte[] bytes = CacheMessage.CODEC.encode(write);
-
-    assertThat(bytes).startsWith(plain).hasSize(plain.length + 18).containsSequence(1, 16, -1);
-    assertThat(CacheMessage.CODEC.decode(bytes)).isEqualTo(write);
-  }
-
-  @Test
   void soHasItsReply() {
     Version version = new Version(9);
 

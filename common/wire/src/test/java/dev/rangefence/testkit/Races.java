@@ -51,7 +51,7 @@ public final class Races {
           new Thread(() -> {
             try {
               part.run();
-            } catch (RuntimeException | AssertionError failure) {
+            } catch (RuntimeException failure) {
               failures.add(failure);
             }
           });

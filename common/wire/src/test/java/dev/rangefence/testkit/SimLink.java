@@ -3,8 +3,6 @@ package dev.rangefence.testkit;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.codec.ValueCodec;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.ClusterId;
@@ -128,18 +126,11 @@ final class SimLink<M> implements Link<M> {
   }
 
   @Override
-  public boolean peerReadsCompressed() {
-    return open && process.readsCompressed() && requireNonNull(remote).process.readsCompressed();
-  }
-
-  @Override
   public void send(long call, M message) {
     if (world.running() != null && !loop.inLoop()) {
       throw new AssertionError("a link was used off its loop, to send " + message);
     }
-    Codec<M> codec = protocol.codec();
-    byte[] bytes =
-        (peerReadsCompressed() ? ValueCodec.keepingCompressed(codec) : codec).encode(message);
+    byte[] bytes = protocol.codec().encode(message);
     if (bytes.length > protocol.maxFrameBytes()) {
       throw new IllegalArgumentException("a message of " + bytes.length + " bytes is too large");
     }
@@ -147,8 +138,7 @@ final class SimLink<M> implements Link<M> {
       return;
     }
     backlogBytes += bytes.length;
-    Runnable transmit =
-        () -> out.carry(message, bytes.length, () -> requireNonNull(remote).take(call, bytes));
+    Runnable transmit = () -> out.carry(message, () -> requireNonNull(remote).take(call, bytes));
     if (open) {
       transmit.run();
     } else {

@@ -33,7 +33,6 @@ public final class SimProcess implements Network, Server {
   private final Affiliation affiliation = new Affiliation();
   private Peer identity;
   private int accepted;
-  private boolean readsCompressed = true;
   private boolean crashed;
   private boolean paused;
   private long suspendedAtNanos = -1;
@@ -61,15 +60,6 @@ public final class SimProcess implements Network, Server {
   /** Changes what later links learn about this process, such as its cluster or its rights. */
   public void appearAs(Peer peer) {
     identity = peer;
-  }
-
-  /** Has later links treat this process as one of a release that reads no compressed value. */
-  public void withoutCompression() {
-    readsCompressed = false;
-  }
-
-  boolean readsCompressed() {
-    return readsCompressed;
   }
 
   public Address address() {

@@ -7,7 +7,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -25,7 +24,7 @@ public final class SimWires {
     }
   }
 
-  private record Delay(Direction direction, long minNanos, long maxNanos) {}
+  private record Delay(Direction direction, long maxNanos) {}
 
   private record Trap(Direction direction, Predicate<Object> trigger) {}
 
@@ -48,23 +47,7 @@ public final class SimWires {
     }
   }
 
-  /** Where all that one process sends takes its turn, for as long as its bytes need. */
-  private static final class Uplink {
-    final double nanosPerByte;
-    long freeAtNanos;
-
-    Uplink(double nanosPerByte) {
-      this.nanosPerByte = nanosPerByte;
-    }
-
-    long waitNanos(long nowNanos, int bytes) {
-      freeAtNanos = Math.max(freeAtNanos, nowNanos) + (long) (bytes * nanosPerByte);
-      return freeAtNanos - nowNanos;
-    }
-  }
-
   private final SimWorld world;
-  private final Map<String, Uplink> uplinks = new HashMap<>();
   private final Map<String, Port> ports = new HashMap<>();
   private final List<Cue> cues = new ArrayList<>();
   private final List<Direction> holds = new ArrayList<>();
@@ -108,22 +91,12 @@ public final class SimWires {
 
   /** Delays each message that goes this way by a random time of up to {@code max}. */
   public void delay(String from, String to, Duration max) {
-    delay(from, to, Duration.ZERO, max);
-  }
-
-  /** The same, by {@code min} at least. */
-  public void delay(String from, String to, Duration min, Duration max) {
-    delays.add(new Delay(new Direction(from, to), min.toNanos(), max.toNanos()));
+    delays.add(new Delay(new Direction(from, to), max.toNanos()));
   }
 
   /** Lets the one process of this name handle so many messages a second, in and out together. */
   public void limit(String name, int messagesPerSecond) {
     ports.put(name, new Port(Duration.ofSeconds(1).toNanos() / messagesPerSecond));
-  }
-
-  /** Lets the one process of this name send so many bytes a second, on all its links together. */
-  public void limitBytes(String name, long bytesPerSecond) {
-    uplinks.put(name, new Uplink(1e9 / bytesPerSecond));
   }
 
   /** How many messages the processes with a {@link #limit} have had in all. */
@@ -133,19 +106,10 @@ public final class SimWires {
 
   /** Breaks the connections between the two. What was under way, held or not, is lost. */
   public void reset(String one, String other) {
-    forEachLink(one, other, SimLink::reset);
-  }
-
-  /** Ends them for {@code one} alone, as a proxy may. What it has sent still arrives. */
-  public void hangUp(String one, String other) {
-    forEachLink(one, other, SimLink::close);
-  }
-
-  private void forEachLink(String one, String other, Consumer<SimLink<?>> action) {
     for (SimProcess process : world.processes()) {
       for (SimLink<?> link : process.links()) {
         if (matches(one, process.name()) && matches(other, link.remoteName())) {
-          action.accept(link);
+          link.reset();
         }
       }
     }
@@ -180,16 +144,10 @@ public final class SimWires {
     long nanos = world.random().nextInt(MIN_LATENCY_NANOS, MAX_LATENCY_NANOS);
     for (Delay delay : delays) {
       if (delay.direction().covers(from, to)) {
-        nanos +=
-            delay.minNanos() + world.random().nextLong(delay.maxNanos() - delay.minNanos() + 1);
+        nanos += world.random().nextLong(delay.maxNanos() + 1);
       }
     }
     return nanos + waitAtPort(from) + waitAtPort(to);
-  }
-
-  long transferNanos(String from, int bytes) {
-    Uplink uplink = uplinks.get(from);
-    return uplink == null ? 0 : uplink.waitNanos(world.nowNanos(), bytes);
   }
 
   private long waitAtPort(String name) {

@@ -114,7 +114,7 @@ public final class Batch {
     return new Transaction(
         List.copyOf(keyChecks),
         List.copyOf(prefixChecks),
-        changes.values().stream().map(Change::compressed).toList(),
+        List.copyOf(changes.values()),
         reportsRemovals);
   }
 

@@ -38,41 +38,28 @@ public final class BulkWriter implements AutoCloseable {
 
   private final RangefenceClient client;
   private final boolean repeatsUnknown;
-  private final int mostWrites;
   private final Map<Key, Write> open = new LinkedHashMap<>();
   private int maxWrites = FIRST_WRITES;
   private long openBytes;
   private long fastestNanos = Long.MAX_VALUE;
 
-  private BulkWriter(RangefenceClient client, boolean repeatsUnknown, int mostWrites) {
+  private BulkWriter(RangefenceClient client, boolean repeatsUnknown) {
     client.requireMayBlock();
     this.client = client;
     this.repeatsUnknown = repeatsUnknown;
-    this.mostWrites = mostWrites;
   }
 
-  /** Stops at an unknown outcome, since a repeat could undo somebody else's write. */
+  /** Stops at an unknown outcome, since that write could land after a later value of its key. */
   public static BulkWriter of(RangefenceClient client) {
-    return of(client, MAX_WRITES);
+    return new BulkWriter(client, false);
   }
 
   /**
-   * The same, with up to {@code mostWrites} open in place of 256. One writer of small values needs
-   * thousands to keep a whole cluster busy.
-   */
-  public static BulkWriter of(RangefenceClient client, int mostWrites) {
-    if (mostWrites < FIRST_WRITES) {
-      throw new IllegalArgumentException("mostWrites must be at least " + FIRST_WRITES);
-    }
-    return new BulkWriter(client, false, mostWrites);
-  }
-
-  /**
-   * Also repeats a write of unknown outcome, so a value may be applied twice. Use it only if nobody
-   * else writes these keys meanwhile. Once the repeat is answered, the first attempt cannot land.
+   * Also repeats a write of unknown outcome, whose first attempt may yet be applied. Use it only if
+   * no key comes twice and nobody else writes these keys.
    */
   public static BulkWriter ofDistinctKeys(RangefenceClient client) {
-    return new BulkWriter(client, true, MAX_WRITES);
+    return new BulkWriter(client, true);
   }
 
   /**
@@ -113,14 +100,14 @@ public final class BulkWriter implements AutoCloseable {
     open.remove(write.key);
     openBytes -= write.value.length();
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(client.writeTimeout());
-    WriteOutcome outcome = Blocking.outcome(write.first, client.writeTimeout());
+    WriteOutcome outcome = Blocking.outcome(write.first);
     fastestNanos = Math.min(fastestNanos, write.tookNanos);
     boolean quick = write.tookNanos - fastestNanos < Math.min(QUEUE_NANOS, timeoutNanos / 8);
-    maxWrites = quick ? Math.min(mostWrites, maxWrites + 1) : Math.max(1, maxWrites - 1);
+    maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
     Blocking.Stopwatch repeating = new Blocking.Stopwatch();
     while (mayRepeat(outcome) && repeating.nanos() < timeoutNanos) {
       LockSupport.parkNanos(PAUSE_NANOS);
-      outcome = Blocking.outcome(write.attempt(), client.writeTimeout());
+      outcome = Blocking.outcome(write.attempt());
     }
     try {
       write.onEnd.accept(outcome);

@@ -21,15 +21,13 @@ abstract class Call {
   long queuedNanos;
   long fastestNanos;
 
-  /** For a write whose turn has come. False if it has given up, or must wait for a reply. */
-  boolean prepare() {
-    return true;
-  }
+  /** When it was found unable to leave at once. */
+  long heldNanos;
 
-  /** What a write counts against its link's {@link WritePace}. */
-  long pacedBytes() {
-    return 0;
-  }
+  /** For {@link ReadSpacing}: how many queries share it, and when the last of them began. */
+  int queries;
+
+  long joinedNanos;
 
   /** Called once, at the moment of sending. */
   abstract Request send();
@@ -40,11 +38,14 @@ abstract class Call {
   /** No reply will come. It is certain that nothing left only if {@link #send} was not called. */
   abstract void onLost(Failure why);
 
-  /** The server has stalled before it got to this. It sends nothing inside this call. */
-  void onStall() {}
+  /** The server has become slow before it got to this. It sends nothing inside this call. */
+  void onSlow() {}
 
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
+
+  /** It was sent and then abandoned, and its reply will be ignored. */
+  void onPurged() {}
 
   /** Whether it is about a large value, which may keep the link or the server busy for long. */
   boolean isLarge() {

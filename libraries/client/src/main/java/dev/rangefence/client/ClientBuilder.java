@@ -19,7 +19,7 @@ public final class ClientBuilder {
   /** The kinds of copies that a client keeps unless told otherwise. */
   public static final Copies DEFAULT_COPIES = Copies.BOTH;
 
-  /** The heap that a client's copies may take at first, unless told otherwise. */
+  /** The heap that a client's copies may take unless told otherwise. */
   public static final long DEFAULT_COPY_MEMORY_BYTES = 64 << 20;
 
   private final List<Address> seeds;
@@ -28,11 +28,11 @@ public final class ClientBuilder {
   private Duration readTimeout = Duration.ofSeconds(5);
   private Duration writeTimeout = Duration.ofSeconds(10);
   private Copies copies = DEFAULT_COPIES;
-  private long copyMemoryBytes = HeapShare.FIRST_BYTES;
-  private SlabSource slabs = HeapShare.OF_PROCESS;
+  private long copyMemoryBytes =
+      Math.min(DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
-  private List<Loop> loops = List.of();
+  private @Nullable Loop loop;
   private @Nullable Network network;
 
   ClientBuilder(List<Address> seeds) {
@@ -92,17 +92,14 @@ public final class ClientBuilder {
   }
 
   /**
-   * The heap that copies may take, bookkeeping included. By default they start with 64 MiB, or an
-   * eighth of the heap if that is less. Under G1, ZGC or Shenandoah that room then grows while more
-   * copies would be used, to an eighth of the heap and 1 GiB at most. All clients of a process
-   * share that growth.
+   * The heap that copies may take, bookkeeping included. The default is 64 MiB, or an eighth of the
+   * heap if that is less.
    */
   public ClientBuilder copyMemoryBytes(long bytes) {
     if (bytes < 0) {
       throw new IllegalArgumentException("the memory for copies cannot be " + bytes + " bytes");
     }
     copyMemoryBytes = bytes;
-    slabs = SlabSource.NONE;
     return this;
   }
 
@@ -119,25 +116,17 @@ public final class ClientBuilder {
   }
 
   /**
-   * Runs the client on one of your {@link Loops}, which many clients may share, instead of on
-   * threads of its own. Calls made on that loop change no threads at all. Close the client first.
+   * Runs the client on one of your {@link Loops}, which many clients may share, instead of on a
+   * thread of its own. Calls made on that loop change no threads at all. Close the client first.
    */
   public ClientBuilder loop(Loop loop) {
-    return loops(List.of(loop));
-  }
-
-  /** As {@link #loop(Loop)}, but spreads reads over all these loops. Writes take the first. */
-  public ClientBuilder loops(List<Loop> loops) {
-    if (loops.isEmpty()) {
-      throw new IllegalArgumentException("name at least one loop");
-    }
-    this.loops = List.copyOf(loops);
+    this.loop = loop;
     return this;
   }
 
-  /** The first loop that was chosen, if any. */
+  /** The loop that was chosen, if any. */
   public Optional<Loop> loop() {
-    return loops.stream().findFirst();
+    return Optional.ofNullable(loop);
   }
 
   /** Opens links through {@code network}, which then decides the name, cluster and security. */
@@ -150,18 +139,11 @@ public final class ClientBuilder {
   public RangefenceClient build() {
     ClientSettings settings = settings(1);
     Network links = links();
-    if (!loops.isEmpty()) {
-      return RoutingClient.open(
-          Shared.of(settings, links, LoopOwner.APPLICATION, loops.size() == 1, List.of()), loops);
+    if (loop != null) {
+      return new RoutingClient(settings, links, loop, () -> {});
     }
-    String threadName = "rangefence-" + identity.name();
-    OwnLoops own =
-        new OwnLoops(() -> {
-          Loops one = new Loops(threadName, 1);
-          return new OwnLoops.Started(one.next(), one::close);
-        });
-    return RoutingClient.open(
-        Shared.of(settings, links, own, false, List.of()), List.of(own.start()));
+    Loops own = new Loops("rangefence-" + identity.name(), 1);
+    return new RoutingClient(settings, links, own.next(), own::close);
   }
 
   /**
@@ -169,8 +151,8 @@ public final class ClientBuilder {
    * for reads, and each also reads the others' leased copies, so a hot key is held once. Close them
    * all before the loops.
    */
-  public List<RangefenceClient> buildOnEach(List<Loop> each) {
-    return RoutingClient.sharingCopies(settings(Math.max(1, each.size())), links(), each);
+  public List<RangefenceClient> buildOnEach(List<Loop> loops) {
+    return RoutingClient.sharingCopies(settings(Math.max(1, loops.size())), links(), loops);
   }
 
   static RangefenceClient observe(RangefenceClient client, CallListener listener) {
@@ -184,7 +166,6 @@ public final class ClientBuilder {
         writeTimeout,
         copies,
         copyMemoryBytes / clients,
-        slabs,
         readMemoryBytes / clients);
   }
 

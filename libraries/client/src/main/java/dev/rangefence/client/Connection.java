@@ -3,14 +3,14 @@ package dev.rangefence.client;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
-import dev.rangefence.protocol.Deadline;
-import dev.rangefence.protocol.PageCopy;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Trace;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,20 +24,16 @@ import org.jspecify.annotations.Nullable;
  * <p>It is CONNECTING, then OPEN, then CLOSED, and may skip OPEN. Apart from that it is <em>silent
  * </em> from when the server has let a probe go unanswered until its next reply. Silence only
  * steers requests, so a wrong guess costs storage some reads but never a right answer. It is
- * <em>stalled</em> from a tick at which a read has waited a whole tick while nothing arrived, until
- * the next reply. A server that is busy but answering is neither.
+ * <em>slow</em> from a tick at which a read has had no reply for a whole tick, until none has
+ * waited so long.
  *
  * <p>A call waits here until the link is open and has room. That is how a lost write can be known
  * never to have left. Call numbers are not reused, so a late reply finds its own call or none.
  *
- * <p>Reads also wait for the {@link ReadPipeline}, and other calls pass them meanwhile.
+ * <p>Reads also wait for the {@link ReadWindow} and the {@link ReadSpacing}, and other calls pass
+ * them meanwhile.
  */
 final class Connection implements Receiver<CacheMessage> {
-  /** Starts to open a link to a server. */
-  interface Dialer {
-    Link<CacheMessage> dial(Address server, Receiver<CacheMessage> receiver);
-  }
-
   private enum State {
     CONNECTING,
     OPEN,
@@ -46,12 +42,14 @@ final class Connection implements Receiver<CacheMessage> {
 
   private static final int PROBE_TICKS = 2;
 
+  /**
+   * Behind a read with no reply, the probe leaves only this long before silence. It cannot pass
+   * that read, and hundreds of clients may wait in the same queue.
+   */
+  private static final int TICKS_FOR_PROBE = 3;
+
   private static final int SILENT_TICKS = 7;
-
-  /** A server that is crowded, or a link that is opening, gets up to this long instead. */
-  static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
-
-  private static final int TIMES_THE_USUAL_WAIT = 6;
+  private static final long MAX_SLOWNESS_NANOS = 1_000_000_000;
 
   /** A link that has been silent for five seconds may be half dead, and is replaced. */
   private static final int GIVE_UP_TICKS = 250;
@@ -68,16 +66,14 @@ final class Connection implements Receiver<CacheMessage> {
   private final Address address;
   private final Clock clock;
   private final ConnectionListener listener;
-  private final LeaseKeepAlive leases;
+  private final ReadLeases leases;
   private final Link<CacheMessage> link;
-  private final ReadPipeline pipeline = new ReadPipeline();
+  private final ReadWindow window = new ReadWindow();
+  private final ReadSpacing spacing;
   private final Transits transits = new Transits();
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Queue<Call> waitingReads = new ArrayDeque<>();
-  private final Queue<Call> waitingWrites = new ArrayDeque<>();
-  private final WriteWindows writeWindows;
-  private final WritePace writePace = new WritePace();
-  private final ServerClock serverClock = new ServerClock();
+  private final WriteLine writes;
   private final Map<Long, Call> sent = new LinkedHashMap<>();
 
   private State state = State.CONNECTING;
@@ -86,23 +82,14 @@ final class Connection implements Receiver<CacheMessage> {
   private @Nullable KeysCall gatheringAsBackup;
   private long lastCall;
   private int quietTicks;
-  private boolean stalled;
-
-  /** When the last reply came, or else when it began to open. */
-  private long heardNanos;
-
+  private long slowNanos;
   private int ticks;
-  private int timesPaced;
   private boolean ticking;
   private boolean pinging;
-  private boolean takesDeadlines = true;
   private long lookedNanos;
 
-  /** The last question for the server's time, until it is answered. */
-  private @Nullable TimeCall timeCall;
-
-  /** From {@link Reads#nextNumber} as the server last refused a read as overload, or 0. */
-  long shedNumber;
+  /** After a stall of this client, the ping whose reply shows that the link has outlived it. */
+  private @Nullable Ping proof;
 
   private long awaitedEpoch = NOT_AWAITING;
   private int number = Integer.MAX_VALUE;
@@ -110,7 +97,7 @@ final class Connection implements Receiver<CacheMessage> {
   /** Takes what ended the connection before this one, which stands until this one opens. */
   Connection(
       Address address,
-      Dialer dialer,
+      Network network,
       Loop loop,
       ConnectionListener listener,
       @Nullable Failure problem) {
@@ -118,10 +105,10 @@ final class Connection implements Receiver<CacheMessage> {
     this.clock = loop.clock();
     this.listener = listener;
     this.problem = problem;
-    this.leases = new LeaseKeepAlive(loop, this::keepLeases);
-    this.heardNanos = clock.nanos();
-    this.writeWindows = new WriteWindows(loop);
-    this.link = dialer.dial(address, this);
+    this.leases = new ReadLeases(loop, this::keepLeases);
+    this.spacing = new ReadSpacing(loop, this::onWritable);
+    this.writes = new WriteLine(loop, this::onWritable);
+    this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
   }
 
   Address address() {
@@ -133,25 +120,13 @@ final class Connection implements Receiver<CacheMessage> {
     return problem;
   }
 
-  boolean isStalled() {
-    return stalled;
+  boolean isSlow() {
+    return slowNanos > 0;
   }
 
-  /** Whether reads have a backlog here. */
-  boolean isBehind() {
-    return ReadPipeline.isBacklog(waitingReads.size());
-  }
-
-  /** Whether it is open and not silent. */
-  boolean works() {
-    return state == State.OPEN && problem == null;
-  }
-
-  /** For whoever waits until it {@link #works}, and has no call on it that would be timed. */
-  void watch() {
-    if (state == State.CONNECTING) {
-      beBusy();
-    }
+  /** While it is slow, how long its oldest read had waited when that was last looked at. */
+  long slowNanos() {
+    return slowNanos;
   }
 
   boolean closed() {
@@ -160,7 +135,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   /** Whether the server has ever answered on this link. */
   boolean worked() {
-    return pipeline.fastestReplyNanos() >= 0;
+    return window.fastestReplyNanos() >= 0;
   }
 
   boolean idle() {
@@ -176,8 +151,8 @@ final class Connection implements Receiver<CacheMessage> {
     return leases.term();
   }
 
-  ReadPipeline pipeline() {
-    return pipeline;
+  ReadWindow window() {
+    return window;
   }
 
   /** The read that keys for this server may still join, as their owner or as their backup. */
@@ -199,32 +174,28 @@ final class Connection implements Receiver<CacheMessage> {
 
   void startRead(Call read) {
     enqueue(read, waitingReads);
-  }
-
-  void startWrite(Call write) {
-    enqueue(write, waitingWrites);
-  }
-
-  /**
-   * Whether the server should soon read a write that has this much time left. If not, a ping finds
-   * out how far it has read, which the replies to writes show only once storage has answered.
-   */
-  boolean keepsPaceWith(long leftNanos) {
-    if (writePace.hasRoom(clock.nanos(), leftNanos, pipeline.fastestReplyNanos())) {
-      return true;
+    if (waitingReads.isEmpty()) {
+      window.backlogIs(0, 0);
+    } else {
+      read.heldNanos = clock.nanos();
     }
-    timesPaced++;
-    ping();
-    return false;
   }
 
-  /** How often it has not {@linkplain #keepsPaceWith kept pace}. */
-  int timesPaced() {
-    return timesPaced;
+  void startWrite(WriteLine.Attempt write) {
+    enqueue(write, writes.waiting());
+    if (state == State.OPEN && write.equals(writes.waiting().peekLast())) {
+      write.onHeld(clock.nanos());
+    }
   }
 
-  WriteWindows writeWindows() {
-    return writeWindows;
+  /** Takes a write that has had a turn. Behind newer ones, it could lose every turn to them. */
+  void restartWrite(WriteLine.Attempt write) {
+    writes.waiting().addFirst(write);
+    beBusy();
+  }
+
+  WriteLine writes() {
+    return writes;
   }
 
   private <C extends Call> void enqueue(C call, Queue<C> queue) {
@@ -246,29 +217,9 @@ final class Connection implements Receiver<CacheMessage> {
     beBusy();
   }
 
-  /**
-   * A time of this client's clock as the server's clocks have it, or a little earlier. Null if the
-   * server has not told its time lately, or is too old to.
-   */
-  @Nullable Deadline deadline(long untilNanos) {
-    return serverClock.deadline(untilNanos, clock.nanos());
-  }
-
-  /** False once the server has turned out to be of a release that has none. */
-  boolean takesDeadlines() {
-    return takesDeadlines;
-  }
-
-  /** Writes wait for the reply. The link must be open. */
-  void askTime() {
-    timeCall = new TimeCall();
-    send(timeCall);
-    beBusy();
-  }
-
   /** The reply to a read that is on its way will do as well. */
   private void keepLeases() {
-    if (pipeline.isAnswered() && listener.mayPingForLeases()) {
+    if (window.isAnswered() && listener.mayPingForLeases()) {
       ping();
     }
   }
@@ -307,11 +258,9 @@ final class Connection implements Receiver<CacheMessage> {
   @Override
   public void onOpen() {
     state = State.OPEN;
-    number = listener.onOpened(clock.nanos() - heardNanos);
-    stalled = false;
+    number = listener.numberOpening();
     problem = null;
     quietTicks = 0;
-    askTime();
     onWritable();
     listener.onAvailabilityChanged(this);
   }
@@ -328,36 +277,33 @@ final class Connection implements Receiver<CacheMessage> {
       Call read = waitingReads.remove();
       if (!read.abandoned()) {
         send(read);
-        pipeline.sent(lastCall, read.sentNanos);
+        window.sent(lastCall, read.sentNanos);
+        spacing.sent(read);
       }
     }
-    while (!waitingWrites.isEmpty() && mayWrite()) {
-      Call write = waitingWrites.element();
-      if (!write.abandoned() && write.prepare()) {
-        send(waitingWrites.remove());
-        writePace.sent(lastCall, write.pacedBytes());
-      } else if (write.abandoned()) {
-        waitingWrites.remove();
-      } else {
+    while (!writes.waiting().isEmpty() && mayWrite()) {
+      Call write = writes.take();
+      if (write == null) {
         break;
       }
+      send(write);
     }
   }
 
   private boolean mayWrite() {
     noteStall();
-    return state == State.OPEN && link.writable() && timeCall == null;
+    return state == State.OPEN && link.writable() && proof == null;
   }
 
   /**
    * While this client stood still with calls open, the server may have closed the link. The outcome
-   * of a write that left on it would be unknown, so writes wait for the reply to a new question. It
-   * asks for the time, since a reading that has lain unread would make their deadlines early.
+   * of a write that left on it would be unknown, so writes wait for the reply to a new ping.
    */
   private void noteStall() {
     long nowNanos = clock.nanos();
     if (ticking && nowNanos - lookedNanos > STALL_NANOS && !sent.isEmpty()) {
-      askTime();
+      proof = new Ping();
+      send(proof);
     }
     lookedNanos = nowNanos;
   }
@@ -368,7 +314,9 @@ final class Connection implements Receiver<CacheMessage> {
     if (next == null) {
       return false;
     }
-    return pipeline.admits(next.full() || waitingReads.size() > 1, clock.nanos());
+    boolean full = next.full() || waitingReads.size() > 1;
+    long nowNanos = clock.nanos();
+    return window.admits(full, nowNanos) && (full || !spacing.holdsBack(nowNanos));
   }
 
   @Override
@@ -382,15 +330,8 @@ final class Connection implements Receiver<CacheMessage> {
     } else if (message instanceof Reply.NewMap newMap) {
       awaitedEpoch = NOT_AWAITING;
       listener.onMapUpdate(this, newMap.update());
-    } else if (message instanceof Reply.Time time) {
-      serverClock.heard(time, clock.nanos());
-      if (sent.containsKey(callNumber)) {
-        onReply(callNumber, time);
-      }
-      onWritable();
     } else if (message instanceof Reply.SharedValue shared) {
-      Reply.SharedValue expanded = shared.expanded();
-      shared.askers().forEach(asker -> onReply(asker.call(), expanded.to(asker)));
+      shared.askers().forEach(asker -> onReply(asker.call(), shared.to(asker)));
       onWritable();
     } else if (message instanceof Reply reply) {
       onReply(callNumber, reply);
@@ -407,31 +348,30 @@ final class Connection implements Receiver<CacheMessage> {
       listener.onAvailabilityChanged(this);
     }
     long nowNanos = clock.nanos();
-    pipeline.reached(callNumber, nowNanos);
-    writePace.reached(callNumber, nowNanos, pipeline.fastestReplyNanos());
-    heardNanos = nowNanos;
-    stalled = false;
+    window.reached(callNumber, nowNanos);
+    if (isSlow()) {
+      measureSlowness(nowNanos);
+    }
     Call call = sent.get(callNumber);
     if (call == null) {
       return;
     }
     call.repliedNanos = nowNanos;
     call.repliedMillis = clock.wallMillis();
-    pipeline.replyTook(nowNanos - call.sentNanos);
-    call.fastestNanos = pipeline.fastestReplyNanos();
+    window.replyTook(nowNanos - call.sentNanos);
+    call.fastestNanos = window.fastestReplyNanos();
     if (reply instanceof Reply.Answers answers) {
       call.trace = answers.trace();
       call.queuedNanos = transits.queuedNanos(call.trace, call.sentNanos);
+      if (answers.simultaneous()) {
+        spacing.asked(Trace.spacingNanos(call.trace), call.fastestNanos);
+      }
       leases.extend(call, answers.leaseNanos());
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {
       leases.extend(call, pong.leaseNanos());
       listener.onEpochSeen(this, pong.mapEpoch());
     } else if (reply instanceof Reply.Listed listed) {
-      PageCopy.Answer about = listed.copy();
-      if (about != null) {
-        leases.extend(call, about.leaseNanos());
-      }
       listener.onEpochSeen(this, listed.mapEpoch());
     } else if (reply instanceof Reply.Refused refused) {
       listener.onEpochSeen(this, refused.mapEpoch());
@@ -455,43 +395,31 @@ final class Connection implements Receiver<CacheMessage> {
     if (++ticks % PURGE_TICKS == 0) {
       waiting.removeIf(Call::abandoned);
       waitingReads.removeIf(Call::abandoned);
-      waitingWrites.removeIf(Call::abandoned);
-      sent.values().removeIf(Call::abandoned);
+      writes.waiting().removeIf(Call::abandoned);
+      sent.values().removeIf(Connection::purge);
     }
+    boolean backlog = state == State.OPEN && !waitingReads.isEmpty();
+    window.backlogIs(
+        waitingReads.size(), backlog ? clock.nanos() - waitingReads.element().heldNanos : 0);
     boolean expecting = isExpecting();
     quietTicks = expecting ? quietTicks + 1 : 0;
-    // A read with no reply is a probe itself. A ping could not pass it, and would add to the queue.
-    if (quietTicks >= PROBE_TICKS && pipeline.isAnswered()) {
+    // A distant server gets two round trips more, and a slow one four times its usual wait.
+    long slowness = Math.min(MAX_SLOWNESS_NANOS, 4 * window.usualWaitNanos());
+    long silentTicks =
+        SILENT_TICKS + Math.max(2 * window.fastestReplyNanos(), slowness) / Ticker.TICK_NANOS;
+    if (quietTicks >= (window.isAnswered() ? PROBE_TICKS : silentTicks - TICKS_FOR_PROBE)) {
       ping();
     }
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
-    } else if (quietTicks >= silentTicks() && problem == null && !mayBeTransferring()) {
+    } else if (quietTicks >= silentTicks && problem == null && !mayBeTransferring()) {
       fallSilent();
     }
     if (expecting && problem == null) {
-      watchForStall();
+      watchForSlowness();
     }
     ticking = expecting;
     return ticking;
-  }
-
-  /**
-   * A distant server gets two round trips more, and a crowded one some of its usual waits. A link
-   * that is opening gets twice what the last one took: handshakes are slow when many are made at
-   * once, and turning to the backups would only start more.
-   */
-  private long silentTicks() {
-    if (state == State.CONNECTING) {
-      return SILENT_TICKS + ticksIn(2 * listener.handshakeNanos());
-    }
-    return Math.max(
-        SILENT_TICKS + 2 * pipeline.fastestReplyNanos() / Ticker.TICK_NANOS,
-        ticksIn(TIMES_THE_USUAL_WAIT * pipeline.usualWaitNanos()));
-  }
-
-  private static long ticksIn(long nanos) {
-    return Math.min(MAX_SLOWNESS_NANOS, nanos) / Ticker.TICK_NANOS;
   }
 
   /** Taking this for silence would have the backups fetch the large value from storage as well. */
@@ -502,34 +430,42 @@ final class Connection implements Receiver<CacheMessage> {
   boolean isExpecting() {
     return state == State.CONNECTING
         || !sent.isEmpty()
-        || !pipeline.isAnswered()
         || !waiting.isEmpty()
-        || !waitingWrites.isEmpty()
+        || !writes.waiting().isEmpty()
         || !waitingReads.isEmpty();
   }
 
   /** Does what a tick would do, for a connection that is not {@link #isExpecting}. */
   void stopTicking() {
+    window.backlogIs(0, 0);
     quietTicks = 0;
     ticking = false;
   }
 
-  private void watchForStall() {
-    long nowNanos = clock.nanos();
-    long quietNanos = Math.min(nowNanos - heardNanos, pipeline.longestWaitNanos(nowNanos));
-    boolean stalls =
-        state == State.CONNECTING
-            ? quietTicks >= SILENT_TICKS
-            : quietNanos >= Ticker.TICK_NANOS + 2 * pipeline.fastestReplyNanos();
-    if (stalls && !stalled) {
-      stalled = true;
+  private static boolean purge(Call call) {
+    boolean abandoned = call.abandoned();
+    if (abandoned) {
+      call.onPurged();
+    }
+    return abandoned;
+  }
+
+  private void watchForSlowness() {
+    boolean wasSlow = isSlow();
+    measureSlowness(clock.nanos());
+    if (isSlow() && !wasSlow) {
       sent.forEach((number, call) -> {
-        if (pipeline.isAhead(number)) {
-          call.onStall();
+        if (window.isAhead(number)) {
+          call.onSlow();
         }
       });
-      waitingReads.forEach(Call::onStall);
+      waitingReads.forEach(Call::onSlow);
     }
+  }
+
+  private void measureSlowness(long nowNanos) {
+    long waitNanos = window.longestWaitNanos(nowNanos);
+    slowNanos = waitNanos >= Ticker.TICK_NANOS + 2 * window.fastestReplyNanos() ? waitNanos : 0;
   }
 
   private void fallSilent() {
@@ -567,35 +503,10 @@ final class Connection implements Receiver<CacheMessage> {
   }
 
   private void loseWaiting(Failure why) {
-    for (Queue<? extends Call> queue : List.of(waiting, waitingReads, waitingWrites)) {
+    for (Queue<? extends Call> queue : List.of(waiting, waitingReads, writes.waiting())) {
       while (!queue.isEmpty()) {
         queue.remove().onLost(why);
       }
-    }
-  }
-
-  private final class TimeCall extends Call {
-    @Override
-    Request send() {
-      return new Request.AskTime();
-    }
-
-    @Override
-    boolean onReply(Reply reply) {
-      if (equals(timeCall)) {
-        timeCall = null;
-        lookedNanos = repliedNanos;
-      }
-      takesDeadlines = reply instanceof Reply.Time;
-      return true;
-    }
-
-    @Override
-    void onLost(Failure why) {}
-
-    @Override
-    boolean abandoned() {
-      return false;
     }
   }
 
@@ -608,6 +519,10 @@ final class Connection implements Receiver<CacheMessage> {
     @Override
     boolean onReply(Reply reply) {
       pinging = false;
+      if (equals(proof)) {
+        proof = null;
+        lookedNanos = repliedNanos;
+      }
       return true;
     }
 

@@ -4,11 +4,8 @@ import dev.rangefence.protocol.map.MapUpdate;
 
 /** What a connection tells the rest of the client. */
 interface ConnectionListener {
-  /** Takes how long a link took to open, and returns its {@link Connection#number}. */
-  int onOpened(long tookNanos);
-
-  /** How long this client's latest link took to open. */
-  long handshakeNanos();
+  /** Returns the next {@link Connection#number}. */
+  int numberOpening();
 
   /** It has opened, has stopped being silent, or has closed. */
   void onAvailabilityChanged(Connection connection);

@@ -12,16 +12,16 @@ import org.jspecify.annotations.Nullable;
  * What {@link CopyTable} holds for one key: a version and its value, or its absence. The caller
  * brings one along and has it filled, so that finding a hit allocates nothing.
  *
- * <p>A small, {@linkplain ReusableValue reusable} or {@linkplain Slabs far} value is only lent: it
- * lies in the table's own memory, which the loop reuses.
+ * <p>A small or {@linkplain ReusableValue reusable} value is only lent: it lies in the table's own
+ * memory, which the loop reuses.
  */
 final class Copy {
-  /** 0 if the key has no value. Below 0, it is the digest of a {@linkplain PageNames page}. */
+  /** 0 if the key has no value. */
   long version;
 
   /**
-   * A time by which this was storage's latest: when it arrived. An absence or a page can end and
-   * begin again, so it counts from its latest lease.
+   * A time by which this was storage's latest: when it arrived. An absence can end and begin again,
+   * so it counts from its latest lease.
    */
   long sinceNanos;
 
@@ -33,23 +33,11 @@ final class Copy {
   private int length;
 
   private @Nullable ReusableValue reusable;
-  private Slabs.@Nullable Value far;
-
-  /** A version never comes back. An absence can, and so can a page, as a key comes and goes. */
-  static boolean canComeBack(long version) {
-    return version <= 0;
-  }
-
-  boolean isPage() {
-    return version < 0;
-  }
 
   void hold(Payload large) {
     if (large instanceof ReusableValue value) {
       borrow(value.array, 0, value.length());
       reusable = value;
-    } else if (large instanceof Slabs.Value value) {
-      far = value;
     } else {
       own = (Bytes) large;
     }
@@ -58,7 +46,6 @@ final class Copy {
   void borrow(byte[] from, int at, int bytes) {
     own = null;
     reusable = null;
-    far = null;
     lender = from;
     offset = at;
     length = bytes;
@@ -87,9 +74,7 @@ final class Copy {
 
   /** The value, for keeping. */
   Bytes keep() {
-    if (own == null && far != null) {
-      own = Bytes.wrap(far.copyOut());
-    } else if (own == null) {
+    if (own == null) {
       own =
           length == 0
               ? Bytes.EMPTY
@@ -100,11 +85,10 @@ final class Copy {
 
   /** Shows the value where it lies. */
   void showTo(ValueReader reader, int index) {
-    if (own == null && far == null) {
-      ByteBuffer value = ByteBuffer.wrap(lender).slice(offset, length).asReadOnlyBuffer();
-      reader.found(index, new Version(version), value);
+    if (own == null) {
+      reader.found(index, new Version(version), ByteBuffer.wrap(lender).slice(offset, length));
     } else {
-      reader.foundToKeep(index, new Version(version), keep());
+      reader.foundToKeep(index, new Version(version), own);
     }
   }
 }

@@ -8,7 +8,7 @@ import java.util.concurrent.locks.StampedLock;
 /**
  * The copies of some of the keys: few enough that moving them all to new arrays is no stall.
  *
- * <p>One loop at a time changes it, under the write lock. Any thread may {@link #findLeased}, which
+ * <p>The loop alone changes it, under the write lock. Any thread may {@link #findLeased}, which
  * never waits: it reads whatever is there, and believes it only if the lock was not taken
  * meanwhile. Otherwise it finds nothing, which is always safe.
  */
@@ -99,17 +99,9 @@ final class CopyShard {
    *
    * @param onLoop whether a small value may be lent
    * @param unit what the read counts for, which may be 0
-   * @param readsToMoveNear a far copy with more recent reads than this is not found
    */
   boolean findLeased(
-      Key key,
-      int guess,
-      long nowNanos,
-      long nowMillis,
-      boolean onLoop,
-      float unit,
-      float readsToMoveNear,
-      Copy into) {
+      Key key, int guess, long nowNanos, long nowMillis, boolean onLoop, float unit, Copy into) {
     for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
       long stamp = lock.tryOptimisticRead();
       CopySlots seenSlots = slots;
@@ -118,7 +110,6 @@ final class CopyShard {
         boolean guessed =
             guess < seenSlots.capacity()
                 && !seenSlots.isEmpty(guess)
-                && seenSlots.hash(guess) == key.hashCode()
                 && seenCells.isOf(seenSlots.cell(guess), key);
         int slot = guessed ? guess : find(seenSlots, seenCells, key);
         if (slot == CopySlots.NONE) {
@@ -126,11 +117,6 @@ final class CopyShard {
         }
         LeaseTerm term = terms.get(seenCells.term(seenSlots.cell(slot)));
         if (term == null || !term.covers(nowNanos, nowMillis)) {
-          return false;
-        }
-        if (seenCells.valueLength(seenSlots.cell(slot)) < 0
-            && unit > 0
-            && seenSlots.isFarAndRead(slot, readsToMoveNear, unit)) {
           return false;
         }
         read(seenSlots, seenCells, slot, into);
@@ -173,7 +159,7 @@ final class CopyShard {
     int cell = slots.cell(slot);
     long number = terms.numberOf(term);
     long stamp = lock.writeLock();
-    if (Copy.canComeBack(cells.version(cell))) {
+    if (cells.version(cell) == 0) {
       cells.setSince(cell, arrivedNanos);
     }
     cells.setTerm(cell, number);

@@ -40,7 +40,7 @@ final class CopySlots {
   /** Past these the counts tell nothing more, and hot copies are read with no store at all. */
   private static final int MAX_READS = 64;
 
-  private static final int MAX_POPULARITY = 2048;
+  private static final int MAX_POPULARITY = 256;
 
   /** Caps a key's popularity at the rate that would have brought this many reads since its last. */
   private static final float MISSED_READS = 2;
@@ -123,15 +123,6 @@ final class CopySlots {
 
   @Nullable Payload largeValue(int slot) {
     return largeValues[slot];
-  }
-
-  boolean isFar(int slot) {
-    return largeValues[slot] instanceof Slabs.Value;
-  }
-
-  /** Whether the copy is far, and has lately had more than so many reads. */
-  boolean isFarAndRead(int slot, float reads, float unit) {
-    return isFar(slot) && popularity(slot, unit) > reads * unit;
   }
 
   void fill(int slot, int hash, int cell, int sizeBytes, @Nullable Payload largeValue) {

@@ -1,9 +1,7 @@
 package dev.rangefence.client;
 
-import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.ToLongFunction;
 
 /** The running totals behind {@link ClientStats}. */
 final class Counters {
@@ -13,11 +11,7 @@ final class Counters {
   final LoopCounter sentWhole = new LoopCounter();
   final LoopCounter throughBackup = new LoopCounter();
   final LoopCounter valueBytesReceived = new LoopCounter();
-  final LongAdder localListings = new LongAdder();
-  private final LoopCounter revalidatedListings = new LoopCounter();
-  private final LoopCounter wholeListings = new LoopCounter();
   final LongAdder redirects = new LongAdder();
-  final LongAdder relayedWrites = new LongAdder();
   final LongAdder recalls = new LongAdder();
   private final LongAdder queries = new LongAdder();
   private final LoopCounter queriesOnLoop = new LoopCounter();
@@ -35,41 +29,21 @@ final class Counters {
     }
   }
 
-  /** On the loop. */
-  void countLocalKey() {
-    localOnLoop.add(1);
-  }
-
-  /** On the loop. */
-  void countListing(boolean revalidated) {
-    (revalidated ? revalidatedListings : wholeListings).add(1);
-  }
-
-  /** Adds up the lanes of a client. */
-  static ClientStats toStats(List<Counters> lanes, CopyTable copies) {
+  ClientStats toStats(CopyTable copies) {
     return new ClientStats(
-        sum(lanes, lane -> lane.local.sum() + lane.localOnLoop.sum()),
-        sum(lanes, lane -> lane.revalidated.sum()),
-        sum(lanes, lane -> lane.sentWhole.sum()),
-        sum(lanes, lane -> lane.throughBackup.sum()),
-        sum(lanes, lane -> lane.valueBytesReceived.sum()),
-        sum(lanes, lane -> lane.redirects.sum()),
-        sum(lanes, lane -> lane.recalls.sum()),
+        local.sum() + localOnLoop.sum(),
+        revalidated.sum(),
+        sentWhole.sum(),
+        throughBackup.sum(),
+        valueBytesReceived.sum(),
+        redirects.sum(),
+        recalls.sum(),
         copies.size(),
         copies.usedBytes(),
-        sum(lanes, lane -> lane.queries.sum() + lane.queriesOnLoop.sum()),
-        sum(lanes, lane -> lane.secondRounds.sum()),
-        sum(lanes, lane -> lane.reruns.sum()),
-        SlowQueries.totals(lanes.stream().map(lane -> lane.slowQueries).toList()),
-        sum(lanes, lane -> lane.relayedWrites.sum()),
-        new ClientStats.Listings(
-            sum(lanes, lane -> lane.localListings.sum()),
-            sum(lanes, lane -> lane.revalidatedListings.sum()),
-            sum(lanes, lane -> lane.wholeListings.sum())));
-  }
-
-  private static long sum(List<Counters> lanes, ToLongFunction<Counters> count) {
-    return lanes.stream().mapToLong(count).sum();
+        queries.sum() + queriesOnLoop.sum(),
+        secondRounds.sum(),
+        reruns.sum(),
+        slowQueries.totals());
   }
 
   /** Only the loop adds, so a key costs no locked instruction. Any thread reads. */

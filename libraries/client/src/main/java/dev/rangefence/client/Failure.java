@@ -12,10 +12,9 @@ record Failure(Reason reason, String detail) {
     Reason reason =
         switch (refusal) {
           case LARGE -> Reason.TOO_LARGE;
-          case EXPIRED -> Reason.TIMEOUT;
           case OVERLOADED -> Reason.OVERLOADED;
           case FORBIDDEN, UNSUPPORTED -> Reason.DENIED;
-          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR, DAMAGED -> Reason.UNAVAILABLE;
+          case WRONG_OWNER, UNAVAILABLE, STORAGE_FULL, STORAGE_ERROR -> Reason.UNAVAILABLE;
         };
     return new Failure(reason, server + ": " + refusal.description());
   }

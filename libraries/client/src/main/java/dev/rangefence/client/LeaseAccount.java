@@ -51,11 +51,6 @@ final class LeaseAccount {
     }
   }
 
-  /** Roughly, of the keys that were lately asked for. */
-  float shareSentAlone() {
-    return (keyWorth - 1f) / (MESSAGE - 1);
-  }
-
   void countRecall() {
     balance = Math.max(-LIMIT, balance - MESSAGE);
   }

@@ -5,7 +5,6 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +15,15 @@ public final class ListCursor {
   /** Of the pages before this one, or null if the caller has skipped some keys. */
   private final @Nullable Fingerprint earlier;
 
-  private final boolean withValues;
-
-  ListCursor(PageRequest request, @Nullable Fingerprint earlier, boolean withValues) {
+  ListCursor(PageRequest request, @Nullable Fingerprint earlier) {
     this.request = request;
     this.earlier = earlier;
-    this.withValues = withValues;
   }
 
   /** The first 1,000 keys under {@code prefix}. */
   public static ListCursor of(Prefix prefix) {
     return new ListCursor(
-        new PageRequest(prefix, null, Limits.MAX_KEYS_PER_PAGE), Fingerprint.EMPTY, false);
+        new PageRequest(prefix, null, Limits.MAX_KEYS_PER_PAGE), Fingerprint.EMPTY);
   }
 
   /**
@@ -36,8 +32,7 @@ public final class ListCursor {
    * @throws IllegalArgumentException unless the key is under the prefix
    */
   public ListCursor after(Key key) {
-    return new ListCursor(
-        new PageRequest(request.prefix(), key, request.limit()), null, withValues);
+    return new ListCursor(new PageRequest(request.prefix(), key, request.limit()), null);
   }
 
   /**
@@ -46,21 +41,7 @@ public final class ListCursor {
    * @throws IllegalArgumentException unless it is from 1 to 1,000
    */
   public ListCursor limit(int keys) {
-    return new ListCursor(
-        new PageRequest(request.prefix(), request.after(), keys), earlier, withValues);
-  }
-
-  /**
-   * Has this page, and those that follow it, bring their {@link Listing#values} as of the same
-   * instant. Each value counts as a key towards {@link Snapshot#MAX_KEYS}, also in a plain read.
-   */
-  public ListCursor withValues() {
-    return new ListCursor(request, earlier, true);
-  }
-
-  /** Whether the page brings its values. */
-  public boolean bringsValues() {
-    return withValues;
+    return new ListCursor(new PageRequest(request.prefix(), request.after(), keys), earlier);
   }
 
   /** The prefix that is listed. */
@@ -76,15 +57,6 @@ public final class ListCursor {
   /** The most keys that the page holds. */
   public int limit() {
     return request.limit();
-  }
-
-  static boolean anyBringsValues(List<ListCursor> cursors) {
-    for (ListCursor cursor : cursors) {
-      if (cursor.withValues) {
-        return true;
-      }
-    }
-    return false;
   }
 
   PageRequest request() {

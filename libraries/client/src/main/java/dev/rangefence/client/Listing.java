@@ -5,8 +5,6 @@ import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,6 @@ public final class Listing {
   private final ListCursor cursor;
   private final List<Item> items;
   private final boolean more;
-  private final @Nullable List<Versioned> values;
 
   /**
    * Makes a page, as a stand-in for the client may have to.
@@ -39,26 +36,12 @@ public final class Listing {
    * @param more whether keys follow the last item
    */
   public Listing(ListCursor cursor, List<Item> items, boolean more) {
-    this(cursor, items, more, null);
-  }
-
-  private Listing(
-      ListCursor cursor, List<Item> items, boolean more, @Nullable List<Versioned> values) {
     if (more && items.isEmpty()) {
       throw new IllegalArgumentException("only the last page may be empty");
     }
     this.cursor = cursor;
     this.items = List.copyOf(items);
     this.more = more;
-    this.values = values;
-  }
-
-  /** This page with one value for each of its keys. */
-  public Listing withValues(List<Versioned> ofItsKeys) {
-    if (ofItsKeys.size() != items.size()) {
-      throw new IllegalArgumentException(ofItsKeys.size() + " values for " + this);
-    }
-    return new Listing(cursor, items, more, List.copyOf(ofItsKeys));
   }
 
   /** The keys of this page, with their versions. */
@@ -68,21 +51,7 @@ public final class Listing {
 
   /** The keys of this page. One {@code getAll} can read all their values. */
   public List<Key> keys() {
-    Key[] keys = new Key[items.size()];
-    Arrays.setAll(keys, index -> items.get(index).key());
-    return List.of(keys);
-  }
-
-  /**
-   * The values of {@link #keys}, in that order.
-   *
-   * @throws IllegalStateException unless the page was listed {@link ListCursor#withValues}
-   */
-  public List<Versioned> values() {
-    if (values == null) {
-      throw new IllegalStateException("list with ListCursor.withValues() to get the values");
-    }
-    return values;
+    return items.stream().map(Item::key).toList();
   }
 
   /** The page after this one, or nothing if this is the last. */
@@ -92,26 +61,7 @@ public final class Listing {
     }
     Key last = items.get(items.size() - 1).key();
     return Optional.of(
-        new ListCursor(
-            new PageRequest(prefix(), last, cursor.limit()),
-            fingerprintSoFar(),
-            cursor.bringsValues()));
-  }
-
-  boolean needsValues() {
-    return cursor.bringsValues();
-  }
-
-  /** Takes the values of all the pages that {@link #needsValues need them}, page after page. */
-  static List<Listing> shareOut(List<Listing> pages, List<Versioned> values) {
-    List<Listing> filled = new ArrayList<>(pages.size());
-    int from = 0;
-    for (Listing page : pages) {
-      int to = from + (page.needsValues() ? page.items.size() : 0);
-      filled.add(page.needsValues() ? page.withValues(values.subList(from, to)) : page);
-      from = to;
-    }
-    return filled;
+        new ListCursor(new PageRequest(prefix(), last, cursor.limit()), fingerprintSoFar()));
   }
 
   Prefix prefix() {

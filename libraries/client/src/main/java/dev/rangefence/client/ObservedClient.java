@@ -3,7 +3,6 @@ package dev.rangefence.client;
 import dev.rangefence.client.CallListener.Kind;
 import dev.rangefence.client.CallListener.Outcome;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.lang.System.Logger;
 import java.time.Duration;
@@ -71,13 +70,13 @@ final class ObservedClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors, Duration timeout) {
-    return timeAsync(Kind.LIST, () -> client.listAllAsync(cursors, timeout));
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    return timeAsync(Kind.LIST, () -> client.listAsync(cursor, timeout));
   }
 
   @Override
-  public CompletableFuture<Page> scan(Interval within, @Nullable Key after) {
-    return timeAsync(Kind.SCAN, () -> client.scan(within, after));
+  public CompletableFuture<Page> scan(@Nullable Key after) {
+    return timeAsync(Kind.SCAN, () -> client.scan(after));
   }
 
   private <T extends @Nullable Object> T time(Kind kind, Supplier<T> call) {
@@ -97,7 +96,7 @@ final class ObservedClient implements RangefenceClient {
       Kind kind, Supplier<CompletableFuture<T>> call) {
     long startNanos = nanos.getAsLong();
     CompletableFuture<T> running = call.get();
-    CompletableFuture<T> reported = running.newIncompleteFuture();
+    CompletableFuture<T> reported = new CompletableFuture<>();
     running.whenComplete((result, thrown) -> {
       if (thrown == null) {
         reportResult(kind, result, startNanos);

@@ -3,85 +3,90 @@ package dev.rangefence.client;
 import dev.rangefence.core.time.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries operations from any thread to the loop, bounds them, and makes sure that each one ends.
+ *
+ * <p>Whichever thread takes an operation from the inbox owns it. So a write that a closing client
+ * reports as refused cannot also have been started.
  */
 final class OpenOperations {
-  /** The most that open writes may weigh. Reads may weigh as much again, if the heap allows. */
+  /** 262,144 keys being read, or this many bytes being written. */
   static final long MAX_WEIGHT_BYTES = 256L << 20;
 
   /** How long a cancelled operation may go on counting against the limits. */
   private static final long LONGEST_SWEEP_PAUSE_NANOS = 200_000_000;
 
-  /** Looking through a long queue takes one part in so many of the loop's time at most. */
-  private static final int SWEEP_SHARE = 32;
+  private static final int STARTS_PER_TASK = 256;
+  private static final Failure FULL =
+      new Failure(Reason.OVERLOADED, "too many operations of this client are open");
+  private static final Failure LATE = new Failure(Reason.TIMEOUT, "no answer came in time");
 
   private final Loop loop;
   private final Ticker ticker;
-  private final Inbox reads;
-  private final Inbox others;
-  private final BooleanSupplier dropOldestRead;
+  private final Queue<Operation<?>> inbox = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean drainQueued = new AtomicBoolean();
+  private final AtomicLong weightBytes = new AtomicLong();
   private final long maxGatheredBytes;
-
-  /** In all of the client's lanes. */
-  private final AtomicLong gatheredBytes;
-
-  private long startedWriteBytes;
+  private long gatheredBytes;
   private long nextSweepNanos;
-  private long restUntilNanos;
   private volatile boolean closed;
 
   /** A list through the operations themselves, which lets go of each as soon as it ends. */
   private @Nullable Operation<?> newest;
 
-  /** Takes a way to refuse a read that waits in a queue, which says whether there was one. */
-  OpenOperations(
-      Loop loop,
-      Ticker ticker,
-      long maxReadBytes,
-      long maxGatheredBytes,
-      AtomicLong gatheredBytes,
-      BooleanSupplier dropOldestRead) {
+  OpenOperations(Loop loop, Ticker ticker, long maxGatheredBytes) {
     this.maxGatheredBytes = maxGatheredBytes;
-    this.gatheredBytes = gatheredBytes;
-    this.reads = new Inbox(loop, maxReadBytes, this::start);
-    this.others = new Inbox(loop, MAX_WEIGHT_BYTES, this::start);
-    this.dropOldestRead = dropOldestRead;
     this.loop = loop;
     this.nextSweepNanos = loop.clock().nanos();
-    this.restUntilNanos = nextSweepNanos;
     this.ticker = ticker;
   }
 
   /** Any thread may call this. */
   void submit(Operation<?> operation) {
-    operation.future.completedBy(loop);
-    Inbox inbox = inboxOf(operation);
-    Failure refusal = closed ? Failure.CLOSED : inbox.reserve(operation);
-    if (refusal != null) {
-      operation.fail(refusal);
+    if (closed) {
+      operation.fail(Failure.CLOSED);
+    } else if (weightBytes.addAndGet(operation.weightBytes) > MAX_WEIGHT_BYTES) {
+      weightBytes.addAndGet(-operation.weightBytes);
+      operation.fail(FULL);
     } else if (loop.inLoop()) {
       start(operation);
     } else {
       inbox.add(operation);
       if (closed) {
-        inbox.refuseAll();
+        refuseInbox();
+      } else {
+        queueDrain();
       }
     }
   }
 
-  /** Reads are kept apart, so that they go on beside a flood of writes. */
-  private Inbox inboxOf(Operation<?> operation) {
-    return operation instanceof Query ? reads : others;
+  private void queueDrain() {
+    if (!drainQueued.get() && drainQueued.compareAndSet(false, true)) {
+      loop.execute(this::drain);
+    }
+  }
+
+  /** Takes a bounded share, so that busy callers cannot keep the loop from its sockets. */
+  private void drain() {
+    drainQueued.set(false);
+    for (int i = 0; i < STARTS_PER_TASK; i++) {
+      Operation<?> operation = inbox.poll();
+      if (operation == null) {
+        return;
+      }
+      start(operation);
+    }
+    queueDrain();
   }
 
   private void start(Operation<?> operation) {
-    startedWriteBytes += operation instanceof Query ? 0 : operation.weightBytes;
     operation.owner = this;
     operation.older = newest;
     if (newest != null) {
@@ -101,21 +106,17 @@ final class OpenOperations {
   /** The limits on keys and values allow a read of 16 GiB, which must not end the process. */
   void gather(Operation<?> operation, long bytes) {
     operation.gatheredBytes += bytes;
-    gatheredBytes.addAndGet(bytes);
+    gatheredBytes += bytes;
     if (operation.gatheredBytes > maxGatheredBytes) {
       String detail = "the values of one read have more than " + maxGatheredBytes + " bytes";
       operation.fail(new Failure(Reason.TOO_LARGE, detail));
-    }
-    while (gatheredBytes.get() > maxGatheredBytes && !operation.done()) {
-      if (!dropOldestRead.getAsBoolean()) {
-        operation.fail(Inbox.FULL);
-      }
+    } else if (gatheredBytes > maxGatheredBytes) {
+      operation.fail(FULL);
     }
   }
 
   void remove(Operation<?> operation) {
-    gatheredBytes.addAndGet(-operation.gatheredBytes);
-    startedWriteBytes -= operation instanceof Query ? 0 : operation.weightBytes;
+    gatheredBytes -= operation.gatheredBytes;
     if (operation.newer == null) {
       newest = operation.older;
     } else {
@@ -124,25 +125,30 @@ final class OpenOperations {
     if (operation.older != null) {
       operation.older.newer = operation.newer;
     }
-    Window.leave(operation);
+    if (operation.ticket != null) {
+      operation.ticket.end();
+    }
     ticker.hold(newest != null);
     operation.owner = null;
     operation.older = null;
     operation.newer = null;
-    inboxOf(operation).release(operation);
+    weightBytes.addAndGet(-operation.weightBytes);
   }
 
   /** Ends what is overdue or cancelled, and says whether anything is still open. */
   boolean expire() {
     long nowNanos = loop.clock().nanos();
-    if (nowNanos - nextSweepNanos < 0 || nowNanos - restUntilNanos < 0) {
+    if (nowNanos - nextSweepNanos < 0) {
       return newest != null;
     }
     nextSweepNanos = nowNanos + LONGEST_SWEEP_PAUSE_NANOS;
-    List<Operation<?>> over = matching(open -> isOver(open, nowNanos));
-    long tookNanos = loop.clock().nanos() - nowNanos;
-    restUntilNanos = nowNanos + Math.min(LONGEST_SWEEP_PAUSE_NANOS, SWEEP_SHARE * tookNanos);
-    over.forEach(late -> late.timeOut("no answer came in time"));
+    for (Operation<?> late : matching(open -> isOver(open, nowNanos))) {
+      Failure obstacle = late.obstacle;
+      late.fail(
+          obstacle == null
+              ? LATE
+              : new Failure(obstacle.reason(), LATE.detail() + ": " + obstacle.detail()));
+    }
     return newest != null;
   }
 
@@ -175,16 +181,6 @@ final class OpenOperations {
     return found;
   }
 
-  /** What the writes that have started leave of their memory. */
-  long freeBytes() {
-    return Math.max(0, MAX_WEIGHT_BYTES - startedWriteBytes);
-  }
-
-  /** Any thread may ask. */
-  long openReadBytes() {
-    return reads.openBytes();
-  }
-
   boolean closed() {
     return closed;
   }
@@ -192,7 +188,12 @@ final class OpenOperations {
   /** Refuses all that has not started, from now on. Any thread may call this. */
   void close() {
     closed = true;
-    reads.refuseAll();
-    others.refuseAll();
+    refuseInbox();
+  }
+
+  private void refuseInbox() {
+    for (Operation<?> operation = inbox.poll(); operation != null; operation = inbox.poll()) {
+      operation.fail(Failure.CLOSED);
+    }
   }
 }

@@ -1,30 +1,28 @@
 package dev.rangefence.client;
 
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a caller is waiting for. Once it is handed in, only the loop touches it. */
 abstract class Operation<T> {
-  /** What a write of a key, or an operation with none, counts against the limit on open work. */
+  /** What a key, or an operation with none, counts against the limit on open work. */
   static final int BASE_WEIGHT_BYTES = 1024;
 
-  final LoopFuture<T> future = new LoopFuture<>();
+  final CompletableFuture<T> future = new CompletableFuture<>();
   final long deadlineNanos;
   final long weightBytes;
-
-  /** When it was handed in, if much was open then, and otherwise 0. */
-  long backloggedNanos;
 
   /** The latest setback, which is the likeliest explanation if the time runs out. */
   @Nullable Failure obstacle;
 
-  /** Whether it has waited in a queue, or a server has said that it has too much. */
-  boolean metOverload;
-
   /** The bytes of the values that have arrived for it so far. */
   long gatheredBytes;
 
-  /** Null unless it has a permit of some {@link Window}, or waits for one. */
-  Window.@Nullable Permit permit;
+  /** Null unless it is a read that has been held back for overload. */
+  RetryWindow.@Nullable Ticket ticket;
+
+  /** Whether it is a read with some key that was no hit. */
+  boolean missed;
 
   /** Whether it is a read that a server has told of a large value. */
   boolean awaitsLarge;
@@ -41,28 +39,6 @@ abstract class Operation<T> {
 
   /** Makes the first attempt. */
   abstract void start();
-
-  final void meetOverload(Failure why) {
-    metOverload = true;
-    obstacle = why;
-  }
-
-  /**
-   * Ends because its time has run out. If an overload has used up that time, a moment's silence or
-   * a move at the end is not to blame.
-   */
-  final void timeOut(String detail) {
-    Failure latest = obstacle;
-    Reason reason = latest == null ? Reason.TIMEOUT : latest.reason();
-    boolean passing = reason == Reason.TIMEOUT || reason == Reason.UNAVAILABLE;
-    fail(
-        new Failure(passing && wasHeldUpByOverload() ? Reason.OVERLOADED : reason, detail)
-            .causedBy(latest == null ? "" : latest.detail()));
-  }
-
-  boolean wasHeldUpByOverload() {
-    return metOverload;
-  }
 
   /** Ends with no answer from the cluster. */
   void fail(Failure failure) {
@@ -96,6 +72,18 @@ abstract class Operation<T> {
     if (owner != null) {
       owner.gather(this, bytes);
     }
+  }
+
+  final boolean hasPlace() {
+    return ticket != null && ticket.isPlaced();
+  }
+
+  /**
+   * Whether it has waited for room for as long as it has left. From then on it may be refused and
+   * not sent: work that its caller gives up on is lost, and a write's outcome would be unknown.
+   */
+  final boolean hasWaitedTooLong(long sinceNanos, long nowNanos) {
+    return nowNanos - sinceNanos >= deadlineNanos - nowNanos;
   }
 
   private void leave() {

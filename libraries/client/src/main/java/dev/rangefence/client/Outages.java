@@ -4,11 +4,14 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.time.Clock;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Tells an owner that is out of reach from one that is only late.
+ * Tells an owner that is out of reach from one that is only late, and one late owner from a cluster
+ * in which many are.
  *
  * <p>Only an outage that lasts is complained of (L8). A server that is cold or starved also sends
  * its readers to backups, but answers in between, and taking its ranges would only make it colder.
@@ -16,6 +19,12 @@ import java.util.Set;
 final class Outages {
   private static final long LASTING_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long COMPLAINT_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long MEMORY_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Up to this many servers, or one in sixteen, may each have a trouble of its own. */
+  private static final int FEW = 3;
+
+  private static final int SERVERS_PER_LATE_ONE = 16;
 
   /** From the first key that went to a backup, until the owner's next sign of life. */
   private static final class Outage {
@@ -25,6 +34,11 @@ final class Outages {
 
   private final Clock clock;
   private final Map<Address, Outage> open = new HashMap<>();
+
+  /** When each server was last found slow, oldest first. */
+  private final Map<Address, Long> slow = new LinkedHashMap<>();
+
+  private int few = FEW;
 
   Outages(Clock clock) {
     this.clock = clock;
@@ -52,11 +66,27 @@ final class Outages {
     return keys;
   }
 
+  void onSlow(Address owner) {
+    slow.remove(owner);
+    slow.put(owner, clock.nanos());
+  }
+
   void onReached(Address server) {
     open.remove(server);
   }
 
   void onServersChanged(Set<Address> known) {
     open.keySet().retainAll(known);
+    few = Math.max(FEW, known.size() / SERVERS_PER_LATE_ONE);
+  }
+
+  /** Whether more than a few servers have been slow lately. */
+  boolean areManySlow() {
+    long nowNanos = clock.nanos();
+    Iterator<Long> times = slow.values().iterator();
+    while (times.hasNext() && nowNanos - times.next() > MEMORY_NANOS) {
+      times.remove();
+    }
+    return slow.size() > few;
   }
 }

@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -13,16 +12,13 @@ import org.jspecify.annotations.Nullable;
 final class PendingScan extends Operation<Page> {
   private final Router router;
   private final Retries retries;
-  private final Interval within;
   private final @Nullable Key after;
   private int refusals;
 
-  PendingScan(
-      Router router, Retries retries, Interval within, @Nullable Key after, long deadlineNanos) {
+  PendingScan(Router router, Retries retries, @Nullable Key after, long deadlineNanos) {
     super(deadlineNanos, BASE_WEIGHT_BYTES);
     this.router = router;
     this.retries = retries;
-    this.within = within;
     this.after = after;
   }
 
@@ -31,8 +27,7 @@ final class PendingScan extends Operation<Page> {
     if (done()) {
       return;
     }
-    Connection server =
-        router.anyFrom(refusals + (after == null ? within.first() : after.position()));
+    Connection server = router.anyFrom(refusals + (after == null ? 0 : after.position()));
     if (server == null) {
       router.awaitRoute(this, null, this::start);
     } else {
@@ -50,7 +45,7 @@ final class PendingScan extends Operation<Page> {
 
     @Override
     Request send() {
-      return new Request.Scan(within, after);
+      return new Request.Scan(Interval.ALL, after);
     }
 
     @Override
@@ -58,8 +53,7 @@ final class PendingScan extends Operation<Page> {
       if (reply instanceof Reply.Page page) {
         List<Page.Item> items =
             page.rows().stream()
-                .map(
-                    row -> new Page.Item(row.key(), Compression.expand(row.value()), row.version()))
+                .map(row -> new Page.Item(row.key(), row.value(), row.version()))
                 .toList();
         finish(new Page(items, page.more() ? items.get(items.size() - 1).key() : null));
         return true;

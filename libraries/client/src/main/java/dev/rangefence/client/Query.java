@@ -1,9 +1,8 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
-import java.util.Arrays;
+import dev.rangefence.protocol.Reply;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Query<T> extends Operation<T> {
   private static final boolean[] NO_SLOTS = {};
 
-  /** Whether a server has refused it for overload, or would have. */
-  boolean turnedAway;
-
   private final Reads reads;
   private final ReadSet set;
   private final Function<ReadSet, T> result;
@@ -37,20 +33,13 @@ final class Query<T> extends Operation<T> {
 
   private int openCount;
   private int round = 1;
-  private boolean begun;
   private @Nullable PauseRequests pauses;
 
   /** Hears of the end, for a caller that has no use for the future. */
   private @Nullable InPlaceRead listener;
 
-  private long startNumber;
   private long startNanos;
   private long firstRoundNanos;
-
-  /** What the set held before any server was asked, in small values and in large ones. */
-  private long smallBytes;
-
-  private long largeBytes;
 
   /** Once the query is slow: why, and how long it had taken at the end of its last round. */
   private @Nullable Delay delay;
@@ -68,7 +57,7 @@ final class Query<T> extends Operation<T> {
       Function<ReadSet, T> result,
       @Nullable PauseRequests pauses,
       long deadlineNanos) {
-    super(deadlineNanos, set.weightBytes());
+    super(deadlineNanos, (long) set.size() * BASE_WEIGHT_BYTES);
     this.reads = reads;
     this.set = set;
     this.result = result;
@@ -81,59 +70,26 @@ final class Query<T> extends Operation<T> {
    */
   void tryLocally(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
     startNanos = nowNanos;
-    lookUp(newKeys, lookups, nowNanos, nowMillis);
-    if (openCount == 0 && !done() && set.isSnapshot()) {
-      deliver();
-    } else {
-      smallBytes = set.heldBytes(false);
-      largeBytes = set.heldBytes(true);
-    }
-  }
-
-  /**
-   * Takes on the set's last slots too, those of a step that began while this query was open. On the
-   * loop, in a task of its own.
-   */
-  void join(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
-    int first = set.size() - newKeys.length;
-    lookUp(newKeys, lookups, nowNanos, nowMillis);
-    confirming = round == 1 ? confirming : Arrays.copyOf(confirming, set.size());
-    long bytes = 0;
-    for (int slot = first; slot < set.size(); slot++) {
-      bytes += set.value(slot).length();
-      if (round > 1) {
-        confirming[slot] = !set.isAnswered(slot);
-      }
-    }
-    if (!begun) {
-      largeBytes += bytes;
-    } else if (!done()) {
-      gather(bytes);
-      ask(first);
-    }
-  }
-
-  private void lookUp(Key[] newKeys, Lookups lookups, long nowNanos, long nowMillis) {
     int firstKey = lookups.take(newKeys);
     int first = set.size() - newKeys.length;
-    int local = 0;
-    int pages = 0;
     try {
       for (int i = 0; i < newKeys.length; i++) {
         if (lookups.find(firstKey + i, newKeys[i], nowNanos, nowMillis)) {
-          local++;
-          pages += lookups.copy().isPage() ? 1 : 0;
           set.record(first + i, lookups.copy(), nowNanos);
+        } else {
+          openCount++;
         }
       }
     } catch (RuntimeException | Error thrown) {
       failWith(thrown);
     }
-    openCount += newKeys.length - local;
-    reads.copies().leaseAccount().countLocalReads(local, openCount == 0);
-    reads.counters().countQuery(local - pages, lookups.onLoop());
-    if (pages > 0) {
-      reads.counters().localListings.add(pages);
+    reads.copies().leaseAccount().countLocalReads(newKeys.length - openCount, openCount == 0);
+    reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
+    if (set.hasPages()) {
+      openCount += (int) set.pageSlots().stream().filter(slot -> !set.isAnswered(slot)).count();
+    }
+    if (openCount == 0 && !done() && set.isSnapshot()) {
+      deliver();
     }
   }
 
@@ -160,35 +116,27 @@ final class Query<T> extends Operation<T> {
 
   @Override
   void start() {
-    startNumber = reads.nextNumber();
-    gather(smallBytes);
-    if (!done()) {
-      reads.admit(this, this::begin);
-    }
-  }
-
-  /** Large values count only from here: so far they are mostly copies, which take no more heap. */
-  private void begin() {
-    begun = true;
-    gather(largeBytes);
+    gather(set.heldBytes());
     if (done()) {
       return;
     }
     if (openCount == 0) {
       endRound(reads.clock().nanos(), reads.clock().wallMillis());
+    } else if (reads.retryWindow().isRefusing()) {
+      reads.retryWindow().screen(this, this::ask);
     } else {
-      ask(0);
+      ask();
     }
   }
 
-  private void ask(int firstSlot) {
+  private void ask() {
     if (pauses != null && pauses.isOn()) {
       // Also the keys that this round leaves alone, which are the ones that changed last.
-      pauses.request(IntStream.range(firstSlot, set.size()).mapToObj(set::key).toList());
+      pauses.request(IntStream.range(0, set.size()).mapToObj(set::key).toList());
     }
-    for (int slot = firstSlot; !done() && slot < set.size(); slot++) {
+    for (int slot = 0; slot < set.size(); slot++) {
       if (isOpen(slot)) {
-        reads.route(new Want(this, slot, round, turnedAway ? 1 : 0));
+        reads.route(this, slot, 0, false);
       }
     }
   }
@@ -203,14 +151,8 @@ final class Query<T> extends Operation<T> {
     return done() ? 0 : set.touch(slot);
   }
 
-  /** From {@link Reads#nextNumber} as it reached the loop, which was after it began. */
-  @Override
-  boolean wasHeldUpByOverload() {
-    return metOverload || (startNumber != 0 && reads.awaitsSheddingServer(this));
-  }
-
-  long startNumber() {
-    return startNumber;
+  long startNanos() {
+    return startNanos;
   }
 
   int round() {
@@ -230,15 +172,6 @@ final class Query<T> extends Operation<T> {
     int heldBytes = set.value(slot).length();
     record(slot, version, value, fromNanos, call.sentNanos, group);
     answered(slot, (long) set.value(slot).length() - heldBytes, call);
-  }
-
-  /**
-   * As {@link #answer}, for an answer of {@code call} that was found leased after {@code nowNanos}.
-   */
-  void answerByLease(
-      int slot, long version, Bytes value, long fromNanos, long nowNanos, Call call) {
-    record(slot, version, value, fromNanos, nowNanos, Spans.ALONE);
-    answered(slot, set.value(slot).length(), call);
   }
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
@@ -267,6 +200,11 @@ final class Query<T> extends Operation<T> {
     }
   }
 
+  /** Takes a page that it {@link #needs}. */
+  void answer(int slot, Reply.Listed page, long fromNanos, Call call) {
+    answered(slot, set.record(slot, page, fromNanos, call.sentNanos), call);
+  }
+
   private void answered(int slot, long grownBytes, Call call) {
     if (round > 1) {
       confirming[slot] = false;
@@ -275,9 +213,6 @@ final class Query<T> extends Operation<T> {
     if (!done() && (--openCount == 0 || set.isContradicted())) {
       if (round == 1) {
         firstRoundNanos = call.repliedNanos - startNanos;
-        if (!turnedAway) {
-          reads.servedWithoutPermit();
-        }
       }
       if (SlowQueries.isSlow(startNanos, call)) {
         blame(call);
@@ -289,8 +224,7 @@ final class Query<T> extends Operation<T> {
   private void blame(Call last) {
     slowNanos = last.repliedNanos - startNanos;
     if (round == 1) {
-      boolean repeated = obstacle != null && obstacle.reason() != Reason.OVERLOADED;
-      delay = SlowQueries.blame(startNanos, last, repeated);
+      delay = SlowQueries.blame(startNanos, last, obstacle != null);
     } else if (delay == null || slowNanos > 2 * firstRoundNanos) {
       delay = Delay.SECOND_ROUND;
     }
@@ -330,14 +264,16 @@ final class Query<T> extends Operation<T> {
       }
     }
     reads.flushLast();
-    ask(0);
+    ask();
   }
 
   /** Says whether that was enough to end the query. A key that was asked for is seldom leased. */
   private boolean confirmByLeases(long nowNanos, long nowMillis) {
     Copy copy = new Copy();
     for (int slot = 0; slot < set.size() && !done(); slot++) {
-      if (set.needsConfirming(slot)
+      boolean isKey = set.pageRequest(slot) == null;
+      if (isKey
+          && set.needsConfirming(slot)
           && !set.cameInFrameOfHits(slot)
           && reads.copies().isLeased(set.key(slot), nowNanos, nowMillis, copy)) {
         record(slot, copy, nowNanos);

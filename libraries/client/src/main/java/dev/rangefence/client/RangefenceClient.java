@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -32,9 +31,8 @@ import org.jspecify.annotations.Nullable;
  * again unless the first attempt was certainly not applied.
  *
  * <p>Futures complete on the client's event loop, or are complete at once when the client's copies
- * hold the answer. Don't block in their callbacks: waiting there for another future of the client
- * throws. Cancelling a write does not take it back. Operations that overlap are not ordered: wait
- * for one write of a key before starting the next.
+ * hold the answer. Don't block in their callbacks. Cancelling a write does not take it back.
+ * Operations that overlap are not ordered: wait for one write of a key before starting the next.
  */
 public interface RangefenceClient extends AutoCloseable {
   /** Starts from any of the cluster's cache servers, given as {@code HOST:PORT[,HOST:PORT...]}. */
@@ -69,13 +67,7 @@ public interface RangefenceClient extends AutoCloseable {
    */
   default List<Versioned> getAll(List<Key> keys) {
     requireMayBlock();
-    return Blocking.read(getAllAsync(keys), readTimeout());
-  }
-
-  /** As {@link #getAll(List)}, with a timeout of its own. */
-  default List<Versioned> getAll(List<Key> keys, Duration timeout) {
-    requireMayBlock();
-    return Blocking.read(getAllAsync(keys, timeout), timeout);
+    return Blocking.read(getAllAsync(keys));
   }
 
   /** As {@link #getAll}. The future fails only with a {@link ReadException}. */
@@ -169,14 +161,14 @@ public interface RangefenceClient extends AutoCloseable {
   /** Sets a value of up to 16 MiB, and returns its version once storage has committed it. */
   default Version put(Key key, Bytes value) throws RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.unconditional(write(key, value, Condition.always()), writeTimeout());
+    return Blocking.unconditional(write(key, value, Condition.always()));
   }
 
   /** Sets a value if {@code condition} holds, and returns its version. */
   default Version put(Key key, Bytes value, Condition condition)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.outcome(write(key, value, condition), writeTimeout()).orThrow();
+    return Blocking.outcome(write(key, value, condition)).orThrow();
   }
 
   /** As {@link #put(Key, Bytes)}. The future fails only with a {@link WriteException}. */
@@ -193,14 +185,14 @@ public interface RangefenceClient extends AutoCloseable {
   /** Removes a key's value, if it has one, and returns the version of the removal. */
   default Version delete(Key key) throws RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.unconditional(write(key, null, Condition.always()), writeTimeout());
+    return Blocking.unconditional(write(key, null, Condition.always()));
   }
 
   /** Removes a key's value if {@code condition} holds, and returns the version of the removal. */
   default Version delete(Key key, Condition condition)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.outcome(write(key, null, condition), writeTimeout()).orThrow();
+    return Blocking.outcome(write(key, null, condition)).orThrow();
   }
 
   /** As {@link #delete(Key)}. The future fails only with a {@link WriteException}. */
@@ -234,8 +226,7 @@ public interface RangefenceClient extends AutoCloseable {
   default Version commit(Batch batch)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.<BatchOutcome>outcome(write(batch), writeTimeout(), BatchOutcome.Unknown::new)
-        .orThrow();
+    return Blocking.<BatchOutcome>outcome(write(batch), BatchOutcome.Unknown::new).orThrow();
   }
 
   /** As {@link #commit}. The future fails only with a {@link WriteException}. */
@@ -262,7 +253,8 @@ public interface RangefenceClient extends AutoCloseable {
 
   /** As {@link #list(Prefix)}, for any page. */
   default Listing list(ListCursor cursor) {
-    return listAll(List.of(cursor)).get(0);
+    requireMayBlock();
+    return Blocking.read(listAsync(cursor));
   }
 
   /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */
@@ -276,28 +268,7 @@ public interface RangefenceClient extends AutoCloseable {
   }
 
   /** As {@link #listAsync(ListCursor)}, with a timeout of its own. */
-  default CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
-    return listAllAsync(List.of(cursor), timeout).thenApply(pages -> pages.get(0));
-  }
-
-  /**
-   * Lists up to 1,024 pages, of any prefixes, and answers in their order. The pages, and the values
-   * that they bring, are a snapshot.
-   *
-   * @throws ReadException if no fresh answer could be had for some page
-   */
-  default List<Listing> listAll(List<ListCursor> cursors) {
-    requireMayBlock();
-    return Blocking.read(listAllAsync(cursors), readTimeout());
-  }
-
-  /** As {@link #listAll}. The future fails only with a {@link ReadException}. */
-  default CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors) {
-    return listAllAsync(cursors, readTimeout());
-  }
-
-  /** As {@link #listAllAsync(List)}, with a timeout of its own. */
-  CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors, Duration timeout);
+  CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout);
 
   /**
    * Reads the next page of all keys that have a value, from storage, in the order of {@link
@@ -305,12 +276,7 @@ public interface RangefenceClient extends AutoCloseable {
    *
    * @param after null for the first page, and then the last page's {@link Page#resumeAfter}
    */
-  default CompletableFuture<Page> scan(@Nullable Key after) {
-    return scan(Interval.ALL, after);
-  }
-
-  /** As {@link #scan(Key)}, for the keys at some positions. Several scans can so share the work. */
-  CompletableFuture<Page> scan(Interval within, @Nullable Key after);
+  CompletableFuture<Page> scan(@Nullable Key after);
 
   /**
    * Completes once the client knows the cluster's ranges, and fails with a {@link ReadException} if

@@ -6,27 +6,27 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
+import dev.rangefence.protocol.PageRequest;
+import dev.rangefence.protocol.Reply;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The keys that must be read as of one instant, and the latest answer for each. A key is known by
- * its <em>slot</em>. A page of a listing has a slot too, under its {@linkplain PageNames name}. One
- * thread at a time uses a set: the caller's, or the loop while a {@link Query} is open on it.
+ * its <em>slot</em>. A page of a listing has a slot too, with its prefix for a key. One thread at a
+ * time uses a set: the caller's, or the loop while a {@link Query} is open on it.
  */
 final class ReadSet {
   /** The wall clock counts whole milliseconds, so it can seem this far ahead by itself. */
   private static final long WALL_SLACK_MILLIS = 2;
-
-  /** A set with its query, futures and permit, and a key with its slot and its want. */
-  private static final int READ_BYTES = 512;
-
-  private static final int KEY_BYTES = 112;
 
   private static final Payload[] NO_VALUES = {};
   private static final Timed[] NO_TIMES = {};
@@ -62,6 +62,9 @@ final class ReadSet {
 
   /** Made only when those two are not enough. */
   private @Nullable Spans spans;
+
+  /** By slot. Most sets have none. */
+  private Map<Integer, PageSlot> pages = Map.of();
 
   /** The slots whose answers a caller has seen, if any. */
   private @Nullable BitSet shown;
@@ -107,10 +110,32 @@ final class ReadSet {
     values = Arrays.copyOf(values, keys.length);
   }
 
+  /** Returns the page's slot. */
+  int add(PageRequest page) {
+    add(new Key[] {page.prefix().asKey()});
+    pages = pages.isEmpty() ? new LinkedHashMap<>() : pages;
+    pages.put(keys.length - 1, new PageSlot(page));
+    return keys.length - 1;
+  }
+
   void announce(int slot, int length) {
     if (provisional != null) {
       provisional.coming(slot, length);
     }
+  }
+
+  boolean hasPages() {
+    return !pages.isEmpty();
+  }
+
+  Set<Integer> pageSlots() {
+    return pages.keySet();
+  }
+
+  /** Null if the slot is a key's. */
+  @Nullable PageRequest pageRequest(int slot) {
+    PageSlot page = hasPages() ? pages.get(slot) : null;
+    return page == null ? null : page.request;
   }
 
   int size() {
@@ -144,23 +169,12 @@ final class ReadSet {
     return value == null ? Bytes.EMPTY : value;
   }
 
-  /** The heap that an open read of this set takes, apart from its values. */
-  long weightBytes() {
-    long bytes = READ_BYTES;
-    for (Key key : keys) {
-      bytes += KEY_BYTES + key.length();
-    }
-    return bytes;
-  }
-
-  /** The bytes of its large values, or else those of its small ones. */
-  long heldBytes(boolean large) {
+  long heldBytes() {
     long bytes = 0;
     for (int slot = 0; holdsValues() && slot < keys.length; slot++) {
-      int length = value(slot).length();
-      bytes += (length > CopyCells.MAX_SMALL_BYTES) == large ? length : 0;
+      bytes += value(slot).length();
     }
-    return bytes;
+    return hasPages() ? bytes + pages.values().stream().mapToLong(page -> page.bytes).sum() : bytes;
   }
 
   /** Takes a copy that was found leased after {@code nowNanos}. */
@@ -189,7 +203,8 @@ final class ReadSet {
     long from = fromNanos - startNanos;
     long until = untilNanos - startNanos;
     if (answered && version(slot) == version) {
-      from = Copy.canComeBack(version) ? from : Math.min(from, timed(slot).from());
+      // A version never comes back, but between two absences the key may have had a value.
+      from = version == 0 ? from : Math.min(from, timed(slot).from());
       put(slot, version, value(slot), from, until, group);
       return;
     }
@@ -222,9 +237,22 @@ final class ReadSet {
     return timed == null ? Timed.HIT : timed;
   }
 
+  /**
+   * Takes a page, and returns how many bytes more the set now holds. As with an absent key, an
+   * equal answer says nothing of the time in between: a key may have come and gone.
+   */
+  long record(int slot, Reply.Listed answer, long fromNanos, long untilNanos) {
+    PageSlot page = Objects.requireNonNull(pages.get(slot));
+    long bytesBefore = page.bytes;
+    put(slot, 0, Bytes.EMPTY, fromNanos - startNanos, untilNanos - startNanos, Spans.ALONE);
+    contradicted |= page.replace(answer) && shown != null && shown.get(slot);
+    return page.bytes - bytesBefore;
+  }
+
   /** The answer in the slot of {@code cursor}'s page. */
   Listing listing(int slot, ListCursor cursor) {
-    return PageValues.toListing(keep(slot), cursor);
+    PageSlot page = Objects.requireNonNull(pages.get(slot));
+    return new Listing(cursor, page.items, page.more);
   }
 
   /** Copies the slot's value out of its frame, if it is still there. */
@@ -255,7 +283,7 @@ final class ReadSet {
     return Arrays.asList(all);
   }
 
-  /** How many keys have a value, in a set with no pages. */
+  /** How many keys have a value. */
   int found() {
     return found;
   }
@@ -274,7 +302,7 @@ final class ReadSet {
     } else if (value instanceof Bytes own) {
       reader.foundToKeep(slot, new Version(version), own);
     } else {
-      reader.found(slot, new Version(version), view(value).asReadOnlyBuffer());
+      reader.found(slot, new Version(version), view(value));
     }
   }
 
@@ -346,6 +374,31 @@ final class ReadSet {
       if (isAnswered(slot)) {
         put(slot, version(slot), value(slot), now, Long.MIN_VALUE, timed(slot).group());
       }
+    }
+  }
+
+  /** A page that the set holds, and its latest answer. */
+  private static final class PageSlot {
+    private static final int ITEM_BYTES = 128;
+
+    final PageRequest request;
+    List<Listing.Item> items = List.of();
+    boolean more;
+    long bytes;
+
+    PageSlot(PageRequest request) {
+      this.request = request;
+    }
+
+    /** Says whether the answer differs from the one before. */
+    boolean replace(Reply.Listed answer) {
+      List<Listing.Item> latest =
+          answer.keys().stream().map(row -> new Listing.Item(row.key(), row.version())).toList();
+      boolean differs = more != answer.more() || !items.equals(latest);
+      items = latest;
+      more = answer.more();
+      bytes = latest.stream().mapToLong(item -> ITEM_BYTES + (long) item.key().length()).sum();
+      return differs;
     }
   }
 }

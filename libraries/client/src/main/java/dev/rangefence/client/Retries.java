@@ -14,9 +14,6 @@ final class Retries {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(10);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(1280);
 
-  /** About 134 ms. Every beat is a power of two, so the slower ones fall on the faster. */
-  private static final long LONGEST_BEAT_NANOS = 1 << 27;
-
   private final Loop loop;
   private List<Runnable> parked = new ArrayList<>();
 
@@ -29,28 +26,10 @@ final class Retries {
     parked.add(attempt);
   }
 
-  /**
-   * For an attempt that a server turned away: waits twice as long each time, up to 1.3 s. In an
-   * outage every open key is tried a dozen times. So the pauses end on a common beat, and the
-   * attempts share their messages, and their fetches of one key.
-   */
+  /** For an attempt that a server turned away: waits twice as long each time, up to 1.3 s. */
   void backOff(int earlierRefusals, Runnable attempt) {
-    long pauseNanos = pauseNanos(earlierRefusals, LONGEST_PAUSE.toNanos());
-    long beatNanos = Math.min(LONGEST_BEAT_NANOS, Long.highestOneBit(pauseNanos / 2));
-    long pastBeatNanos = Math.floorMod(loop.clock().nanos() + pauseNanos, beatNanos);
-    loop.schedule(pauseNanos - pastBeatNanos, attempt);
-  }
-
-  /** For an overload, in which attempts should not come together. Waits so long at most. */
-  void backOff(int earlierRefusals, long longestNanos, Runnable attempt) {
-    loop.schedule(pauseNanos(earlierRefusals, longestNanos), attempt);
-  }
-
-  private long pauseNanos(int earlierRefusals, long longestNanos) {
-    long capNanos =
-        Math.max(FIRST_PAUSE.toNanos(), Math.min(LONGEST_PAUSE.toNanos(), longestNanos));
-    Backoff backoff = new Backoff(FIRST_PAUSE, Duration.ofNanos(capNanos)).after(earlierRefusals);
-    return backoff.nextNanos(loop.random());
+    Backoff backoff = new Backoff(FIRST_PAUSE, LONGEST_PAUSE).after(earlierRefusals);
+    loop.schedule(backoff.nextNanos(loop.random()), attempt);
   }
 
   boolean anyParked() {

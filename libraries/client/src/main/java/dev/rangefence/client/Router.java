@@ -10,7 +10,6 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
@@ -23,10 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,8 +56,7 @@ final class Router implements ConnectionListener {
   private final Connections connections;
   private final Outages outages;
   private final Consumer<int[]> recall;
-  private final BooleanSupplier mayPing;
-  private final AtomicInteger opened;
+  private final LeaseAccount leaseAccount;
 
   private final Runnable onOtherCluster;
   private final Network network;
@@ -76,7 +71,7 @@ final class Router implements ConnectionListener {
   private List<Address> candidates;
   private int nextCandidate;
   private int ticks;
-  private long handshakeNanos = Connection.MAX_SLOWNESS_NANOS;
+  private int opened;
 
   /** An epoch of ours that every reply since then has fallen short of, or 0. */
   private long unreachedEpoch;
@@ -90,8 +85,7 @@ final class Router implements ConnectionListener {
       Ticker ticker,
       Retries retries,
       Consumer<int[]> recall,
-      BooleanSupplier mayPing,
-      AtomicInteger opened,
+      LeaseAccount leaseAccount,
       Runnable onOtherCluster) {
     this.onOtherCluster = onOtherCluster;
     this.network = network;
@@ -102,13 +96,8 @@ final class Router implements ConnectionListener {
     this.ticker = ticker;
     this.retries = retries;
     this.recall = recall;
-    this.mayPing = mayPing;
-    this.opened = opened;
-    this.connections =
-        new Connections(
-            (address, receiver) -> network.connect(address, CacheMessage.PROTOCOL, loop, receiver),
-            loop,
-            this);
+    this.leaseAccount = leaseAccount;
+    this.connections = new Connections(network, loop, this);
     this.outages = new Outages(clock);
   }
 
@@ -161,17 +150,6 @@ final class Router implements ConnectionListener {
     }
   }
 
-  /** Where another lane can start from, even if all seeds have since left the cluster. */
-  List<Address> seedsAndSomeServers() {
-    return Stream.concat(seeds.stream(), new Follower().servers().stream()).distinct().toList();
-  }
-
-  void connectToAll() {
-    if (tracker != null) {
-      map.servers().forEach(server -> connections.to(server).ping());
-    }
-  }
-
   /** Any thread may ask. */
   RangeMap map() {
     return map;
@@ -183,6 +161,10 @@ final class Router implements ConnectionListener {
     if (keys > 0) {
       backup.tell(new Request.Complaint(key.position(), keys));
     }
+  }
+
+  Outages outages() {
+    return outages;
   }
 
   /** Whether this client has just been paused or starved. */
@@ -363,19 +345,13 @@ final class Router implements ConnectionListener {
   }
 
   @Override
-  public int onOpened(long tookNanos) {
-    handshakeNanos = tookNanos;
-    return opened.incrementAndGet();
+  public int numberOpening() {
+    return ++opened;
   }
 
-  @Override
-  public long handshakeNanos() {
-    return handshakeNanos;
-  }
-
-  /** How many connections have ever opened, in all lanes. */
+  /** How many connections have ever opened. */
   int opened() {
-    return opened.get();
+    return opened;
   }
 
   private void awaitMap() {
@@ -426,7 +402,7 @@ final class Router implements ConnectionListener {
 
   @Override
   public boolean mayPingForLeases() {
-    return mayPing.getAsBoolean();
+    return leaseAccount.takePing();
   }
 
   @Override

@@ -1,8 +1,6 @@
 package dev.rangefence.client;
 
-import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
@@ -18,16 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The client's front door. On the caller's thread it checks limits and answers from leased copies.
  * All else becomes an {@link Operation} on the loop, which owns every other piece of state.
- *
- * <p>It is also one of the client's {@link Lanes}. Callers hold the first, which may pass a read on
- * to another.
  */
 final class RoutingClient implements RangefenceClient {
   private static final long REPORT_PAUSE_NANOS = 250_000_000;
@@ -37,21 +32,17 @@ final class RoutingClient implements RangefenceClient {
    */
   private static final int READS_AT_ONCE = 32;
 
-  /** A further lane takes no more reads while its open ones weigh this much: about 1,000. */
-  private static final long LANE_BYTES = 2 << 20;
-
-  private final Shared shared;
   private final ClientSettings settings;
-  private final Lanes lanes;
-  private final boolean isFirst;
   private final Loop loop;
   private final Clock clock;
+  private final Runnable afterClose;
+  private final AtomicBoolean closing = new AtomicBoolean();
   private final Counters counters = new Counters();
   private final CopyTable copies;
+  private final List<CopyTable> sharing;
   private final OpenOperations operations;
   private final Retries retries;
   private final Router router;
-  private final Detours detours;
   private final Reads reads;
   private final PendingWrite.Context writes;
 
@@ -60,13 +51,9 @@ final class RoutingClient implements RangefenceClient {
 
   private long nextReportNanos;
 
-  /** A client with a lane on each of the loops. */
-  static RoutingClient open(Shared shared, List<Loop> loops) {
-    Lanes lanes = shared.lanes();
-    loops.forEach(
-        loop -> lanes.add(() -> new RoutingClient(shared, loop, shared.settings().seeds())));
-    lanes.use(loops.size());
-    return lanes.all().get(0);
+  /** Takes what to do on the closing thread once the loop has been told to close the links. */
+  RoutingClient(ClientSettings settings, Network network, Loop loop, Runnable afterClose) {
+    this(settings, network, loop, afterClose, List.of());
   }
 
   /** One client for each loop, all of which read each other's leased copies. */
@@ -75,82 +62,53 @@ final class RoutingClient implements RangefenceClient {
     List<CopyTable> sharing = new CopyOnWriteArrayList<>();
     List<RangefenceClient> clients = new ArrayList<>();
     for (Loop loop : loops) {
-      Shared shared = Shared.of(each, network, LoopOwner.APPLICATION, true, sharing);
-      sharing.add(shared.copies());
-      clients.add(open(shared, List.of(loop)));
+      RoutingClient client = new RoutingClient(each, network, loop, () -> {}, sharing);
+      sharing.add(client.copies);
+      clients.add(client);
     }
     return List.copyOf(clients);
   }
 
-  /** A further lane, which connects to all servers before any read has to wait for that. */
-  @SuppressWarnings("FutureReturnValueIgnored") // Failing that, it connects as it needs to.
-  RoutingClient newLane(Loop itsLoop) {
-    RoutingClient lane = new RoutingClient(shared, itsLoop, router.seedsAndSomeServers());
-    lane.ready().thenRun(() -> itsLoop.execute(lane.router::connectToAll));
-    return lane;
-  }
-
-  private RoutingClient(Shared shared, Loop loop, List<Address> seeds) {
+  private RoutingClient(
+      ClientSettings settings,
+      Network network,
+      Loop loop,
+      Runnable afterClose,
+      List<CopyTable> sharing) {
     Ticker ticker = new Ticker(loop, this::tick);
-    Network network = shared.network();
-    this.shared = shared;
-    this.settings = shared.settings();
-    this.lanes = shared.lanes();
-    this.isFirst = lanes.all().isEmpty();
+    this.settings = settings;
     this.loop = loop;
     this.clock = loop.clock();
-    this.copies = shared.copies();
-    this.operations =
-        new OpenOperations(
-            loop,
-            ticker,
-            settings.maxOpenReadBytes(),
-            settings.maxGatheredBytes(),
-            shared.gatheredBytes(),
-            this::dropOldestRead);
+    this.afterClose = afterClose;
+    this.sharing = sharing;
+    this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
+    this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
     this.router =
         new Router(
-            seeds,
+            settings.seeds(),
             network,
             loop,
             ticker,
             retries,
             this::recall,
-            this::mayPingForLeases,
-            shared.opened(),
+            copies.leaseAccount(),
             this::forgetCluster);
-    this.reads = new Reads(loop, router, retries, copies, counters, settings.maxOpenReadBytes());
-    this.detours = new Detours(network, loop, router, retries, ticker);
-    this.writes =
-        new PendingWrite.Context(
-            loop, router, detours, retries, new AbandonedWrites(), counters, this::reportOwnerOut);
+    this.reads = new Reads(loop, router, retries, copies, counters);
+    this.writes = new PendingWrite.Context(clock, router, retries, counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
     loop.execute(() -> router.start(loop.random().nextInt()));
   }
 
-  private RoutingClient lane() {
-    return lanes.inUse() == 1 ? this : lanes.forRead(clock.nanos());
-  }
-
-  Loop loop() {
-    return loop;
-  }
-
-  /** Whether this lane could begin another read at once. Any thread may ask. */
-  boolean keepsUp() {
-    return router.knowsServers() && operations.openReadBytes() < LANE_BYTES;
-  }
-
   @Override
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
-    return lane().read(keys, null, ReadSet::allVersioned, timeout);
+    return read(keys, null, ReadSet::allVersioned, timeout);
   }
 
   @Override
   public CompletableFuture<Integer> readInPlace(
       List<Key> keys, ValueReader reader, Duration timeout) {
-    return lane().read(keys, provisional(reader), set -> set.lendTo(reader), timeout);
+    return read(keys, provisional(reader), set -> set.lendTo(reader), timeout);
   }
 
   private static @Nullable ProvisionalReader provisional(ValueReader reader) {
@@ -175,7 +133,7 @@ final class RoutingClient implements RangefenceClient {
       }
     }
     for (int first = 0; first < count; first += READS_AT_ONCE) {
-      lane().readEach(all, keys, first, Math.min(count, first + READS_AT_ONCE), timeout);
+      readEach(all, keys, first, Math.min(count, first + READS_AT_ONCE), timeout);
     }
   }
 
@@ -230,20 +188,10 @@ final class RoutingClient implements RangefenceClient {
     return query.future;
   }
 
-  /** Adds a step to a query that is open. On the loop. */
-  void join(Query<?> query, Key[] newKeys) {
-    Lookups lookups = prepare(new Key[][] {newKeys}, 0, 1);
-    long nowMillis = clock.wallMillis();
-    query.join(newKeys, lookups, clock.nanos(), nowMillis);
-    putBack(lookups);
-  }
-
   private Lookups prepare(Key[][] keys, int first, int end) {
     boolean onLoop = loop.inLoop();
     Lookups lookups =
-        onLoop && spareLookups != null
-            ? spareLookups
-            : new Lookups(copies, shared.neighbours(), onLoop);
+        onLoop && spareLookups != null ? spareLookups : new Lookups(copies, sharing, onLoop);
     if (onLoop) {
       spareLookups = null;
     }
@@ -272,17 +220,13 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
     requireMayBlock();
-    return lane().<T>stepped(readTimeout()).run(reader);
+    return new SteppedRead<T>(this, reads, after(clock.nanos(), readTimeout())).run(reader);
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    return lane().<T>stepped(timeout).runAsync(reader);
-  }
-
-  private <T extends @Nullable Object> SteppedRead<T> stepped(Duration timeout) {
-    return new SteppedRead<>(this, reads, after(clock.nanos(), timeout));
+    return new SteppedRead<T>(this, reads, after(clock.nanos(), timeout)).runAsync(reader);
   }
 
   @Override
@@ -325,26 +269,21 @@ final class RoutingClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> list, Duration timeout) {
-    List<ListCursor> cursors = List.copyOf(list);
-    if (ListCursor.anyBringsValues(cursors)) {
-      return snapshotAsync(view -> view.listAllAsync(cursors), timeout);
-    }
-    return lane()
-        .read(
-            PageNames.of(cursors),
-            null,
-            set ->
-                IntStream.range(0, cursors.size())
-                    .mapToObj(slot -> set.listing(slot, cursors.get(slot)))
-                    .toList(),
-            timeout);
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    Objects.requireNonNull(cursor, "the cursor is null");
+    long nowMillis = clock.wallMillis();
+    long nowNanos = clock.nanos();
+    Key[] noKeys = {};
+    ReadSet set = new ReadSet(noKeys, reads.clusterNumber(), nowNanos, nowMillis);
+    int slot = set.add(cursor.request());
+    Query<Listing> query =
+        new Query<>(reads, set, same -> set.listing(slot, cursor), null, after(nowNanos, timeout));
+    return read(query, noKeys, nowNanos, nowMillis);
   }
 
   @Override
-  public CompletableFuture<Page> scan(Interval within, @Nullable Key after) {
-    return submit(
-        new PendingScan(router, retries, within, after, after(clock.nanos(), readTimeout())));
+  public CompletableFuture<Page> scan(@Nullable Key after) {
+    return submit(new PendingScan(router, retries, after, after(clock.nanos(), readTimeout())));
   }
 
   @Override
@@ -380,21 +319,8 @@ final class RoutingClient implements RangefenceClient {
   }
 
   private boolean tick() {
-    if (isFirst) {
-      shared.owner().review(this, lanes);
-    }
     boolean waiting = operations.expire();
-    waiting |= detours.tick();
     return !operations.closed() && (router.tick() || waiting);
-  }
-
-  private boolean dropOldestRead() {
-    return reads.dropOldest();
-  }
-
-  /** The leases of a lane that is no longer in use lapse, and the other lanes take their own. */
-  private boolean mayPingForLeases() {
-    return lanes.isInUse(this) && copies.leaseAccount().takePing();
   }
 
   private void forgetCluster() {
@@ -433,32 +359,26 @@ final class RoutingClient implements RangefenceClient {
 
   @Override
   public ClientStats stats() {
-    return Counters.toStats(lanes.all().stream().map(lane -> lane.counters).toList(), copies);
+    return counters.toStats(copies);
   }
 
   @Override
   public void requireMayBlock() {
-    for (RoutingClient lane : lanes.all()) {
-      LoopFuture.requireMayBlock(lane.loop);
+    if (loop.inLoop()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would wait for ever; use the async form");
     }
   }
 
   @Override
   public void close() {
-    List<RoutingClient> open = lanes.close();
-    open.forEach(RoutingClient::closeLane);
-    if (!open.isEmpty()) {
-      copies.close();
-      shared.owner().close();
+    if (closing.compareAndSet(false, true)) {
+      operations.close();
+      loop.execute(() -> {
+        operations.failAll(Failure.CLOSED);
+        router.close();
+      });
+      afterClose.run();
     }
-  }
-
-  private void closeLane() {
-    operations.close();
-    loop.execute(() -> {
-      operations.failAll(Failure.CLOSED);
-      router.close();
-      detours.close();
-    });
   }
 }

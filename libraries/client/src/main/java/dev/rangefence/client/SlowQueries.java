@@ -3,7 +3,6 @@ package dev.rangefence.client;
 import dev.rangefence.protocol.Trace;
 import java.util.Collections;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -52,16 +51,12 @@ final class SlowQueries {
     totals.addAndGet(2 * delay.ordinal() + 1, nanos);
   }
 
-  static Map<Delay, Delay.Total> totals(List<SlowQueries> lanes) {
+  Map<Delay, Delay.Total> totals() {
     Map<Delay, Delay.Total> all = new EnumMap<>(Delay.class);
     for (Delay delay : DELAYS) {
       int at = 2 * delay.ordinal();
-      all.put(delay, new Delay.Total(sum(lanes, at), sum(lanes, at + 1)));
+      all.put(delay, new Delay.Total(totals.get(at), totals.get(at + 1)));
     }
     return Collections.unmodifiableMap(all);
-  }
-
-  private static long sum(List<SlowQueries> lanes, int at) {
-    return lanes.stream().mapToLong(lane -> lane.totals.get(at)).sum();
   }
 }

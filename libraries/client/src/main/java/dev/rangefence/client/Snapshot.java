@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A step that cannot keep to the instant, because a key that the function has seen has changed,
  * fails with a {@link ReadException}. The function is then run again, whatever it makes of that.
- * Asynchronous steps that overlap run side by side, and end together.
+ * Steps are taken one after another, so ask for keys together where you can.
  */
 public interface Snapshot {
   /** The most distinct keys that one run may read. A page of a listing counts as one. */
@@ -39,12 +39,7 @@ public interface Snapshot {
   }
 
   /** Lists any page. All pages that one run is shown are of its one instant. */
-  default Listing list(ListCursor cursor) {
-    return listAll(List.of(cursor)).get(0);
-  }
-
-  /** Lists up to 1,024 pages, of any prefixes, and answers in their order. */
-  List<Listing> listAll(List<ListCursor> cursors);
+  Listing list(ListCursor cursor);
 
   /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */
   default CompletableFuture<Listing> listAsync(Prefix prefix) {
@@ -52,10 +47,5 @@ public interface Snapshot {
   }
 
   /** As {@link #list(ListCursor)}. The future fails only with a {@link ReadException}. */
-  default CompletableFuture<Listing> listAsync(ListCursor cursor) {
-    return listAllAsync(List.of(cursor)).thenApply(pages -> pages.get(0));
-  }
-
-  /** As {@link #listAll}. The future fails only with a {@link ReadException}. */
-  CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors);
+  CompletableFuture<Listing> listAsync(ListCursor cursor);
 }

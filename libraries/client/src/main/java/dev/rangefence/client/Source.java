@@ -5,8 +5,7 @@ package dev.rangefence.client;
  *
  * @param connection the {@link Connection#number} that it came through
  * @param opened how many connections had opened when the request left
- * @param clusterNumber {@link CopyTable#timesCleared} at that time
  */
-record Source(int connection, int opened, int clusterNumber) {
-  static final Source UNSENT = new Source(Integer.MAX_VALUE, 0, 0);
+record Source(int connection, int opened) {
+  static final Source UNSENT = new Source(Integer.MAX_VALUE, 0);
 }

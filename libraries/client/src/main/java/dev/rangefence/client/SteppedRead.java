@@ -3,25 +3,27 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
-import java.time.Duration;
+import dev.rangefence.protocol.PageRequest;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a caller's function until one run has been shown a single instant (S6).
  *
- * <p>A run has one {@link ReadSet}, and a {@link Query} adds the keys or pages of a step to it.
- * Steps that begin while that query is open join it. A later run first reads all the keys of the
- * run before it together. If the function asks for the same keys again, as it mostly does, nothing
- * can then go wrong. If its keys depend on a value that keeps changing, writes are paused from the
- * third run on, or the second if it is slow.
+ * <p>A run has one {@link ReadSet}, and each step is a {@link Query} that adds keys or a page to
+ * it. A later run first reads all the keys of the run before it together. If the function asks for
+ * the same keys again, as it mostly does, nothing can then go wrong. If its keys depend on a value
+ * that keeps changing, writes are paused from the third run on, or the second if it is slow.
  */
 final class SteppedRead<T extends @Nullable Object> {
   private static final Failure CONTRADICTED =
@@ -31,7 +33,7 @@ final class SteppedRead<T extends @Nullable Object> {
   private final Reads reads;
   private final long startNanos;
   private final long deadlineNanos;
-  private final CompletableFuture<T> outcome;
+  private final CompletableFuture<T> outcome = new CompletableFuture<>();
   private final PauseRequests pauses;
   private int runs;
 
@@ -40,14 +42,13 @@ final class SteppedRead<T extends @Nullable Object> {
     this.reads = reads;
     this.deadlineNanos = deadlineNanos;
     this.startNanos = reads.clock().nanos();
-    this.outcome = new LoopFuture<T>().completedBy(reads.loop());
     this.pauses = new PauseRequests(reads, outcome, startNanos);
   }
 
   /** Runs {@code reader} on this thread. */
   T run(Function<Snapshot, T> reader) {
     try {
-      for (Run run = new Run(List.of()); ; run = after(run)) {
+      for (Run run = new Run(Wanted.NOTHING); ; run = after(run)) {
         try {
           T result = reader.apply(run);
           if (run.end()) {
@@ -60,12 +61,12 @@ final class SteppedRead<T extends @Nullable Object> {
         }
       }
     } finally {
-      outcome.completeExceptionally(new Ended()); // Ends the pauses.
+      outcome.cancel(false); // Ends the pauses.
     }
   }
 
   CompletableFuture<T> runAsync(Function<Snapshot, ? extends CompletionStage<T>> reader) {
-    runAsync(reader, new Run(List.of()));
+    runAsync(reader, new Run(Wanted.NOTHING));
     return outcome;
   }
 
@@ -92,10 +93,6 @@ final class SteppedRead<T extends @Nullable Object> {
     }
   }
 
-  private Duration timeLeft() {
-    return Duration.ofNanos(deadlineNanos - reads.clock().nanos());
-  }
-
   private Run after(Run spoiled) {
     if (reads.clock().nanos() - deadlineNanos >= 0) {
       throw new ReadException(Reason.TIMEOUT, "the keys of a snapshot kept changing for too long");
@@ -104,63 +101,31 @@ final class SteppedRead<T extends @Nullable Object> {
     return new Run(spoiled.asked());
   }
 
-  /** It has no stack trace, which would cost more than a snapshot of a few hits. */
-  private static final class Ended extends Exception {
-    private static final long serialVersionUID = 1;
-
-    Ended() {
-      super(null, null, false, false);
-    }
-  }
-
-  /** A step's slots, and how to show their answers. */
-  private record Step<E>(int[] slots, View<E> view, CompletableFuture<List<E>> future) {
-    /** Takes the answers out of the set now, and returns what hands them over. */
-    Runnable show(ReadSet set) {
-      List<E> answers = new ArrayList<>(slots.length);
-      for (int index = 0; index < slots.length; index++) {
-        set.markShown(slots[index]);
-        answers.add(view.of(slots[index], index));
-      }
-      return () -> future.complete(answers);
-    }
-  }
-
-  private interface View<E> {
-    E of(int slot, int index);
+  /** What a step, or a whole run, asks for. */
+  private record Wanted(List<Key> keys, List<PageRequest> pages) {
+    static final Wanted NOTHING = new Wanted(List.of(), List.of());
   }
 
   /**
-   * One run's view. Whoever finds it idle takes the set, and has it until its query has ended. Only
-   * the loop adds steps to that query meanwhile. No lock is held while the caller's code runs.
+   * One run's view. Steps follow each other through their futures, so one at a time has the set.
    */
   private final class Run implements Snapshot {
     private final ReadSet set;
+    private final Map<Key, Integer> slots = new HashMap<>();
+    private final Map<PageRequest, Integer> pageSlots = new HashMap<>();
+    private Wanted toPrefetch;
     private volatile boolean contradicted;
 
     // Guarded by this.
-    private final Map<Key, Integer> slots = new LinkedHashMap<>();
-
-    /** The slots that steps have named. The others were only likely. */
-    private final BitSet asked = new BitSet();
-
-    /** Keys that have a slot, and are not in the set yet. */
-    private final List<Key> unread = new ArrayList<>();
-
-    private final List<Step<?>> waiting = new ArrayList<>();
-    private final List<Step<?>> running = new ArrayList<>();
-    private @Nullable Query<?> joinable;
-    private boolean busy;
-    private boolean joinDue;
+    private final Set<Key> asked = new LinkedHashSet<>();
+    private final Set<PageRequest> askedPages = new LinkedHashSet<>();
+    private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(null);
     private boolean ended;
 
-    /** After a failed step the set is in no known state, and all later steps fail with it. */
-    private @Nullable Throwable failure;
-
-    Run(List<Key> likely) {
+    Run(Wanted likely) {
       long startMillis = reads.clock().wallMillis();
       this.set = new ReadSet(new Key[0], reads.clusterNumber(), reads.clock().nanos(), startMillis);
-      likely.forEach(this::slotOf);
+      this.toPrefetch = likely;
       if (PauseRequests.areDue(++runs, reads.clock().nanos() - startNanos)) {
         pauses.turnOn();
       }
@@ -169,122 +134,80 @@ final class SteppedRead<T extends @Nullable Object> {
     @Override
     public List<Versioned> getAll(List<Key> keys) {
       client.requireMayBlock();
-      return Blocking.read(getAllAsync(keys), timeLeft());
+      return Blocking.read(getAllAsync(keys));
     }
 
     @Override
-    public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys) {
-      return readKeys(List.copyOf(keys), Limits.MAX_KEYS_PER_READ);
-    }
-
-    private CompletableFuture<List<Versioned>> readKeys(List<Key> keys, int limit) {
-      return step(keys, limit, (slot, index) -> set.versioned(slot));
+    public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keyList) {
+      List<Key> keys = List.copyOf(keyList);
+      return enqueue(new Wanted(keys, List.of()), () -> show(keys));
     }
 
     @Override
-    public List<Listing> listAll(List<ListCursor> cursors) {
+    public Listing list(ListCursor cursor) {
       client.requireMayBlock();
-      return Blocking.read(listAllAsync(cursors), timeLeft());
+      return Blocking.read(listAsync(cursor));
     }
 
     @Override
-    public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> list) {
-      List<ListCursor> cursors = List.copyOf(list);
-      CompletableFuture<List<Listing>> pages =
-          step(
-              PageNames.of(cursors),
-              Limits.MAX_KEYS_PER_READ,
-              (slot, index) -> set.listing(slot, cursors.get(index)));
-      return ListCursor.anyBringsValues(cursors) ? pages.thenCompose(this::addValues) : pages;
+    public CompletableFuture<Listing> listAsync(ListCursor cursor) {
+      return enqueue(new Wanted(List.of(), List.of(cursor.request())), () -> show(cursor));
     }
 
-    private CompletableFuture<List<Listing>> addValues(List<Listing> pages) {
-      List<Key> keys = new ArrayList<>();
-      pages.stream().filter(Listing::needsValues).forEach(page -> keys.addAll(page.keys()));
-      return readKeys(keys, Integer.MAX_VALUE).thenApply(values -> Listing.shareOut(pages, values));
-    }
-
-    private <E> CompletableFuture<List<E>> step(List<Key> keys, int limit, View<E> view) {
-      Step<E> step = new Step<>(new int[keys.size()], view, outcome.newIncompleteFuture());
-      boolean wasIdle;
+    private <R> CompletableFuture<R> enqueue(Wanted wanted, Supplier<R> show) {
+      List<Key> keys = wanted.keys();
+      CompletableFuture<Boolean> mayStart = new CompletableFuture<>();
+      CompletableFuture<R> step;
       synchronized (this) {
         if (ended) {
           throw new IllegalStateException(
               "a snapshot may be used only until its function has ended");
         }
-        Failure tooMany = ifTooMany(keys, limit);
-        Throwable refusal = tooMany == null ? failure : tooMany.toReadException();
-        if (refusal != null) {
-          return CompletableFuture.failedFuture(refusal);
+        Failure tooMany = Failure.ifTooManyKeys(keys.size(), Limits.MAX_KEYS_PER_READ);
+        if (tooMany == null) {
+          int newKeys = (int) keys.stream().distinct().filter(key -> !asked.contains(key)).count();
+          int newPages = askedPages.containsAll(wanted.pages()) ? 0 : 1;
+          tooMany =
+              Failure.ifTooManyKeys(
+                  asked.size() + askedPages.size() + newKeys + newPages, MAX_KEYS);
         }
-        for (int index = 0; index < keys.size(); index++) {
-          step.slots[index] = slotOf(keys.get(index));
-          asked.set(step.slots[index]);
+        if (tooMany != null) {
+          return CompletableFuture.failedFuture(tooMany.toReadException());
         }
-        waiting.add(step);
-        wasIdle = !busy;
-        busy = true;
+        asked.addAll(keys);
+        askedPages.addAll(wanted.pages());
+        // After a failed step the set is in no known state, and all later steps fail with it.
+        step = CompletableFuture.allOf(lastStep, mayStart).thenCompose(none -> step(wanted, show));
+        lastStep = step;
       }
-      if (wasIdle) {
-        beginQuery();
-      } else {
-        joinSoon();
-      }
-      return step.future;
+      mayStart.complete(true); // Outside the lock, since a step can run the caller's code.
+      return step.copy();
     }
 
-    private @Nullable Failure ifTooMany(List<Key> keys, int limit) {
-      Failure inThisStep = Failure.ifTooManyKeys(keys.size(), limit);
-      if (inThisStep != null || slots.size() + keys.size() <= MAX_KEYS) {
-        return inThisStep;
+    private <R> CompletableFuture<R> step(Wanted wanted, Supplier<R> show) {
+      int sizeBefore = set.size();
+      List<Wanted> all = List.of(wanted, toPrefetch);
+      toPrefetch = Wanted.NOTHING;
+      all.forEach(each -> each.pages().forEach(page -> pageSlots.computeIfAbsent(page, set::add)));
+      List<Key> unread = new ArrayList<>();
+      for (Wanted each : all) {
+        for (Key key : each.keys()) {
+          if (slots.putIfAbsent(key, set.size() + unread.size()) == null) {
+            unread.add(key);
+          }
+        }
       }
-      long more = keys.stream().distinct().filter(key -> !wasAsked(slots.get(key))).count();
-      return Failure.ifTooManyKeys(asked.cardinality() + (int) more, MAX_KEYS);
-    }
-
-    private boolean wasAsked(@Nullable Integer slot) {
-      return slot != null && asked.get(slot);
-    }
-
-    private int slotOf(Key key) {
-      Integer slot = slots.putIfAbsent(key, slots.size());
-      if (slot != null) {
-        return slot;
+      if (unread.isEmpty() && set.size() == sizeBefore) {
+        return CompletableFuture.completedFuture(show.get());
       }
-      unread.add(key);
-      return slots.size() - 1;
-    }
-
-    /** Puts the keys of the waiting steps in the set, and returns those that are new to it. */
-    private synchronized Key[] takeWaiting() {
       Key[] newKeys = unread.toArray(new Key[0]);
-      unread.clear();
-      running.addAll(waiting);
-      waiting.clear();
       set.add(newKeys);
-      return newKeys;
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored") // The steps' own futures carry every outcome.
-    private void beginQuery() {
-      Key[] newKeys = takeWaiting();
-      if (newKeys.length == 0) {
-        endSteps(null);
-        return;
-      }
-      Query<Boolean> query = new Query<>(reads, set, same -> keepAll(), pauses, deadlineNanos);
+      Query<R> query = new Query<>(reads, set, same -> keepAndShow(show), pauses, deadlineNanos);
       long nowMillis = reads.clock().wallMillis();
-      client.read(query, newKeys, reads.clock().nanos(), nowMillis);
-      if (!query.done()) {
-        synchronized (this) {
-          joinable = query;
-        }
-        joinSoon();
-      }
-      query.future.whenComplete((kept, thrown) -> endSteps(thrown));
+      return client.read(query, newKeys, reads.clock().nanos(), nowMillis);
     }
 
-    private boolean keepAll() {
+    private <R> R keepAndShow(Supplier<R> show) {
       if (set.isContradicted()) {
         contradicted = true;
         throw CONTRADICTED.toReadException();
@@ -292,55 +215,23 @@ final class SteppedRead<T extends @Nullable Object> {
       for (int slot = 0; slot < set.size(); slot++) {
         set.keep(slot);
       }
-      return true;
+      return show.get();
     }
 
-    private void joinSoon() {
-      synchronized (this) {
-        if (joinable == null || waiting.isEmpty() || joinDue) {
-          return;
-        }
-        joinDue = true;
-      }
-      reads.loop().execute(this::join);
+    private Listing show(ListCursor cursor) {
+      int slot = Objects.requireNonNull(pageSlots.get(cursor.request()));
+      set.markShown(slot);
+      return set.listing(slot, cursor);
     }
 
-    /** Steps that miss the query wait for the next, which begins when this one has ended. */
-    private void join() {
-      Query<?> query;
-      Key[] newKeys;
-      synchronized (this) {
-        joinDue = false;
-        query = joinable;
-        if (query == null || query.done() || waiting.isEmpty()) {
-          return;
-        }
-        newKeys = takeWaiting();
+    private List<Versioned> show(List<Key> keys) {
+      List<Versioned> answers = new ArrayList<>(keys.size());
+      for (Key key : keys) {
+        int slot = Objects.requireNonNull(slots.get(key));
+        set.markShown(slot);
+        answers.add(set.versioned(slot));
       }
-      client.join(query, newKeys);
-    }
-
-    private void endSteps(@Nullable Throwable thrown) {
-      List<Runnable> endings = new ArrayList<>();
-      boolean more;
-      synchronized (this) {
-        joinable = null;
-        failure = thrown;
-        if (thrown == null) {
-          running.forEach(step -> endings.add(step.show(set)));
-        } else {
-          running.addAll(waiting);
-          waiting.clear();
-          running.forEach(step -> endings.add(() -> step.future.completeExceptionally(thrown)));
-        }
-        running.clear();
-        more = !waiting.isEmpty();
-        busy = more;
-      }
-      if (more) {
-        beginQuery();
-      }
-      endings.forEach(Runnable::run);
+      return answers;
     }
 
     /** Says whether what the function made of this run stands. */
@@ -349,8 +240,8 @@ final class SteppedRead<T extends @Nullable Object> {
       return !contradicted;
     }
 
-    synchronized List<Key> asked() {
-      return slots.keySet().stream().filter(key -> wasAsked(slots.get(key))).toList();
+    synchronized Wanted asked() {
+      return new Wanted(List.copyOf(asked), List.copyOf(askedPages));
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 
 /**
@@ -14,8 +15,8 @@ public interface ValueReader {
   /**
    * The key at {@code index} has a value.
    *
-   * @param value a read-only view of the client's own memory, lent until this returns. Don't keep
-   *     it, or any slice of it.
+   * @param value the client's own memory, lent until this returns: don't keep it or write to it. It
+   *     is not marked read-only, because checksums and parsers copy such buffers before reading.
    */
   void found(int index, Version version, ByteBuffer value);
 
@@ -24,7 +25,7 @@ public interface ValueReader {
    * Override it to keep such a value without copying it.
    */
   default void foundToKeep(int index, Version version, Bytes value) {
-    found(index, version, value.asBuffer());
+    found(index, version, ByteBuffer.wrap(Raw.array(value)));
   }
 
   /** The key at {@code index} has no value. */

@@ -32,7 +32,7 @@ final class ClientRacesTest {
           },
           () -> {
             Copy copy = new Copy();
-            boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, 1, copy);
+            boolean found = shard.findLeased(KEY, slot, 0, 0, false, 1, copy);
             require(!found || (copy.version == 1 && copy.keep().equals(own)), "it is the key's");
           });
     });
@@ -41,9 +41,9 @@ final class ClientRacesTest {
   @Test
   void aLeasedHitIsNeverOlderThanAWriteThatFollowedItsRecall() {
     Races.explore(() -> {
-      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16, SlabSource.NONE, true));
+      CopyTable table = Races.shared(new CopyTable(Copies.BOTH, 1 << 16));
       LeaseTerm term = new LeaseTerm(10, 10);
-      Source source = new Source(1, 1, 0);
+      Source source = new Source(1, 1);
       AtomicLong committed = Races.shared(new AtomicLong(1));
       table.learn(KEY, 1, Bytes.EMPTY, false, 0, 0, source, term, new Copy());
       Races.run(
@@ -80,9 +80,7 @@ final class ClientRacesTest {
     Races.explore(() -> {
       Races.HeldLoop loop = new Races.HeldLoop();
       OpenOperations open =
-          Races.shared(
-              new OpenOperations(
-                  loop, new Ticker(loop, () -> false), 1 << 20, 0, new AtomicLong(), () -> false));
+          Races.shared(new OpenOperations(loop, new Ticker(loop, () -> false), 0));
       Counted operation = new Counted();
       Races.run(() -> open.submit(operation), open::close, loop::drain);
       require(operation.starts + (operation.done() ? 1 : 0) == 1, "it has one fate");
@@ -94,9 +92,7 @@ final class ClientRacesTest {
     Races.explore(() -> {
       Races.HeldLoop loop = new Races.HeldLoop();
       OpenOperations open =
-          Races.shared(
-              new OpenOperations(
-                  loop, new Ticker(loop, () -> false), 1 << 20, 0, new AtomicLong(), () -> false));
+          Races.shared(new OpenOperations(loop, new Ticker(loop, () -> false), 0));
       Counted first = new Counted();
       Counted second = new Counted();
       open.submit(first);

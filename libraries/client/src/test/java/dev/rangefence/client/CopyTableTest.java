@@ -37,15 +37,12 @@ class CopyTableTest {
 
   private final Key[] keys =
       IntStream.range(0, KEYS).mapToObj(i -> Key.of("key-" + i)).toArray(Key[]::new);
-  private final Map<CopyTable, LeaseTerm> running = new HashMap<>();
   private final double[] zipf = new double[KEYS];
   private final SplittableRandom draws = new SplittableRandom(1);
   private final CopyTable table =
       new CopyTable(
           Copies.BOTH,
-          (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()),
-          SlabSource.NONE,
-          true);
+          (long) ROOM_FOR * CopyShard.sizeBytes(keys[KEYS - 1].length(), VALUE.length()));
 
   CopyTableTest() {
     Arrays.setAll(zipf, rank -> Math.pow(rank + 1, -0.99));
@@ -84,21 +81,17 @@ class CopyTableTest {
           lent,
           earlierReads,
           0,
-          new Source(1, 1, 0),
+          new Source(1, 1),
           granted,
           new Copy());
     }
-  }
-
-  private int drawRank() {
-    return -Arrays.binarySearch(zipf, draws.nextDouble() * zipf[KEYS - 1]) - 1;
   }
 
   /** The share of reads that find a copy, as a fraction of what holding the top keys would give. */
   private double shareOfIdeal(int reads, int hottest) {
     int held = 0;
     for (int i = 0; i < reads; i++) {
-      int rank = drawRank();
+      int rank = -Arrays.binarySearch(zipf, draws.nextDouble() * zipf[KEYS - 1]) - 1;
       Key key = keys[(hottest + rank) % KEYS];
       held += table.find(key) < 0 ? 0 : 1;
       learn(table, key, VALUE, null);
@@ -115,158 +108,6 @@ class CopyTableTest {
 
     shareOfIdeal(10_000, KEYS / 2);
     assertThat(shareOfIdeal(50_000, KEYS / 2)).isGreaterThan(0.95);
-  }
-
-  @Example
-  void anAnswerThatWasAskedForBeforeTheClusterChangedIsNotKept() {
-    table.clear();
-    learn(table, keys[0], VALUE, new LeaseTerm(1, 1));
-
-    assertThat(table.size()).isZero();
-  }
-
-  @Example
-  void aTableOfSeveralLoopsLendsNoMemoryThatAnotherCouldReuse() {
-    CopyTable shared = new CopyTable(Copies.BOTH, 1 << 20, SlabSource.NONE, false);
-    for (int version = 1; version < 300; version++) {
-      learn(shared, keys[0], large(version, 20_000), true, new LeaseTerm(1, 1));
-    }
-    learn(shared, keys[1], large(1, 10), true, new LeaseTerm(1, 1));
-
-    Copy copy = new Copy();
-    for (Key key : List.of(keys[0], keys[1])) {
-      assertThat(shared.findLeased(key, guess(shared, key), 0, 0, true, copy)).isTrue();
-      assertThat(copy.shared()).isNotNull();
-      assertThat(shared.isLeased(key, 0, 0, copy)).isTrue();
-      assertThat(copy.shared()).isNotNull();
-    }
-    synchronized (shared) {
-      assertThat(shared.toRevalidate(keys[0], shared.find(keys[0]), 1, copy)).isTrue();
-    }
-    assertThat(copy.offer()).isInstanceOf(Bytes.class);
-  }
-
-  /** Slabs of 256 KiB. */
-  private static final class FewSlabs implements SlabSource {
-    private final int max;
-    private int given;
-
-    FewSlabs(int max) {
-      this.max = max;
-    }
-
-    @Override
-    public int maxSlabs() {
-      return max;
-    }
-
-    @Override
-    public byte[] poll() {
-      if (given == max) {
-        return null;
-      }
-      given++;
-      return new byte[256 << 10];
-    }
-
-    @Override
-    public void forget(int slabs) {
-      given -= slabs;
-    }
-  }
-
-  /** Says whether it was a hit. */
-  private boolean read(CopyTable from, Key key, Versioned latest) {
-    boolean hit = from.findLeased(key, guess(from, key), 0, 0, true, new Copy());
-    if (!hit) {
-      learn(from, key, latest, running.computeIfAbsent(from, any -> new LeaseTerm(1, 1)));
-    }
-    return hit;
-  }
-
-  private double shareOfHits(CopyTable from, int reads) {
-    return IntStream.range(0, reads).filter(i -> read(from, keys[drawRank()], VALUE)).count()
-        / (double) reads;
-  }
-
-  @Example
-  void theRoomGrowsByKeysThatAreReadAgainOutOfSlabsThatClientsShare() {
-    FewSlabs slabs = new FewSlabs(32);
-    CopyTable first = new CopyTable(Copies.BOTH, 1 << 20, slabs, true);
-    CopyTable second = new CopyTable(Copies.BOTH, 1 << 20, slabs, true);
-    for (int i = 0; i < 200; i++) {
-      read(first, Key.of("once-" + i), VALUE);
-    }
-    assertThat(slabs.given).isLessThanOrEqualTo(1);
-
-    shareOfHits(first, 100_000);
-    shareOfHits(second, 100_000);
-    double ideal = zipf[(9 << 20) / VALUE.length()] / zipf[KEYS - 1];
-    assertThat(shareOfHits(first, 100_000)).isGreaterThan(0.93 * ideal);
-    assertThat(first.usedBytes()).isBetween(8L << 20, 9L << 20);
-    assertThat(second.usedBytes()).isLessThanOrEqualTo(1 << 20);
-
-    first.close();
-    shareOfHits(second, 100_000);
-    assertThat(second.usedBytes()).isBetween(8L << 20, 9L << 20);
-  }
-
-  @Example
-  void aFarCopyThatTurnsHotGetsAnArrayToShareForOneMoreRequest() {
-    CopyTable both = new CopyTable(Copies.BOTH, 1 << 20, new FewSlabs(32), true);
-    shareOfHits(both, 100_000);
-    Key rising = Key.of("rising");
-    for (int misses = 0; misses < 100 && !read(both, rising, VALUE); ) {
-      misses++;
-    }
-    Copy copy = new Copy();
-    assertThat(both.isLeased(rising, 0, 0, copy)).isTrue();
-    assertThat(copy.shared()).isNull();
-
-    assertThat(IntStream.range(0, 2000).filter(i -> !read(both, rising, VALUE))).hasSize(1);
-    assertThat(both.isLeased(rising, 0, 0, copy)).isTrue();
-    assertThat(copy.shared()).isNotNull();
-  }
-
-  /** The loop keeps giving a far copy's blocks to other values, while a reader copies them out. */
-  @Example
-  void aReaderOnAnotherThreadNeverSeesBlocksThatWereReused() {
-    CopyTable farOnly = new CopyTable(Copies.BOTH, 16 << 10, new FewSlabs(1), false);
-    CompletableFuture<Void> reader =
-        CompletableFuture.runAsync(
-            () -> {
-              Copy copy = new Copy();
-              for (int hits = 0; hits < 5000; ) {
-                if (farOnly.isLeased(keys[hits % 2], 0, 0, copy)) {
-                  assertThat(copy.keep()).isEqualTo(large(copy.version, 20_000).value());
-                  hits++;
-                }
-              }
-            },
-            task -> new Thread(task).start());
-    LeaseTerm term = new LeaseTerm(1, 1);
-    for (long version = 1; !reader.isDone(); version++) {
-      Key key = keys[(int) (version % 2)];
-      learn(farOnly, key, large(version, 20_000), term);
-      learn(farOnly, key, large(version, 20_000), term);
-    }
-    reader.join();
-  }
-
-  @Example
-  void whereKeysTravelAloneSmallValuesAreKeptBeforeLargeOnesThatAreReadMore() {
-    long[] copies = new long[2];
-    for (int alone = 0; alone < 2; alone++) {
-      CopyTable mixed = new CopyTable(Copies.BOTH, 2 << 20, SlabSource.NONE, true);
-      for (int i = 0; i < 200_000; i++) {
-        int rank = drawRank();
-        mixed.leaseAccount().countRequest(alone == 1 ? 1 : 8);
-        learn(mixed, keys[rank], rank % 2 == 0 ? VALUE : value(2000, 1), null);
-      }
-      copies[alone] = mixed.size();
-    }
-
-    assertThat(copies[1]).isGreaterThan(copies[0] * 3 / 2);
   }
 
   @Example
@@ -297,7 +138,7 @@ class CopyTableTest {
   @Property(tries = 50)
   void theLimitHoldsAndTheAccountIsExact(
       @ForAll @IntRange(max = 300_000) int limitBytes, @ForAll Random random) {
-    CopyTable small = new CopyTable(Copies.BOTH, limitBytes, SlabSource.NONE, true);
+    CopyTable small = new CopyTable(Copies.BOTH, limitBytes);
     for (int i = 0; i < 3000; i++) {
       int bytes = random.nextInt(1 << random.nextInt(15));
       learn(small, keys[random.nextInt(1 + random.nextInt(500))], value(bytes, 1 + i), null);
@@ -318,8 +159,7 @@ class CopyTableTest {
   @Property(tries = 10)
   void aHitIsTheKeysLatestLeasedAnswer(
       @ForAll @IntRange(min = 20_000, max = 9_000_000) int limitBytes, @ForAll Random random) {
-    CopyTable churned =
-        new CopyTable(Copies.BOTH, limitBytes, new FewSlabs(random.nextInt(3)), true);
+    CopyTable churned = new CopyTable(Copies.BOTH, limitBytes);
     List<LeaseTerm> terms =
         Stream.generate(() -> new LeaseTerm(1, 1)).limit(20).collect(Collectors.toList());
     Map<Key, Versioned> answers = new HashMap<>();
@@ -375,18 +215,6 @@ class CopyTableTest {
   }
 
   @Example
-  void oneVersionThatWasSeldomReadStopsTheLeasingOfAKeyThatWasQuiet() {
-    for (int read = 0; read < 100; read++) {
-      learn(table, keys[0], large(1, 10), false, null);
-    }
-    learn(table, keys[0], large(2, 10), false, null);
-    assertThat(table.wantsLease(keys[0], table.find(keys[0]))).isTrue();
-
-    learn(table, keys[0], large(3, 10), false, null);
-    assertThat(table.wantsLease(keys[0], table.find(keys[0]))).isFalse();
-  }
-
-  @Example
   void aCopyThatKeepsChangingKeepsItsArray() {
     Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
     Copy copy = new Copy();
@@ -396,9 +224,7 @@ class CopyTableTest {
       assertThat(table.toRevalidate(keys[0], table.find(keys[0]), 1, copy)).isTrue();
       assertThat(view(copy)).isEqualTo(latest.value().asBuffer());
       if (version > 200) {
-        ReusableValue value = (ReusableValue) copy.offer();
-        arrays.add(value.array);
-        Copy.endOffer(value);
+        arrays.add(view(copy).array());
       }
     }
     assertThat(arrays).hasSize(1);
@@ -406,7 +232,7 @@ class CopyTableTest {
 
   @Property(tries = 10)
   void aValueThatWasOfferedOrKeptOutlastsItsCopy(@ForAll Random random) {
-    CopyTable churned = new CopyTable(Copies.BOTH, 200_000, SlabSource.NONE, true);
+    CopyTable churned = new CopyTable(Copies.BOTH, 200_000);
     Map<Long, Payload> offered = new HashMap<>();
     Map<Long, Bytes> kept = new HashMap<>();
     Map<Long, Bytes> shownToKeep = new HashMap<>();

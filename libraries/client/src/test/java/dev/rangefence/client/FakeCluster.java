@@ -9,10 +9,8 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.core.time.Clock;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.CacheMessage;
-import dev.rangefence.protocol.Deadline;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -49,11 +47,10 @@ final class FakeCluster {
   final SimProcess app = world.process("app", Role.CLIENT);
   final List<Heard> heard = new ArrayList<>();
   final Map<String, Refusal> refusing = new LinkedHashMap<>();
-  FakeStorage storage = new FakeStorage(1);
+  long spacingNanos;
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
-  boolean tellsTime = true;
 
   /** Writes are answered one after another, each so long after the last. */
   Duration writesTake = Duration.ZERO;
@@ -156,10 +153,6 @@ final class FakeCluster {
 
     @Override
     public void onMessage(long call, CacheMessage message) {
-      if (message instanceof Request.AskTime) {
-        link.send(call, time());
-        return;
-      }
       heard.add(new Heard(name, (Request) message));
       if (message instanceof Request.AwaitMap await) {
         awaitedEpoch = await.epoch();
@@ -167,82 +160,34 @@ final class FakeCluster {
       } else if (message instanceof Request.Ping) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
       } else if (refusing.containsKey(name) && !(message instanceof Request.Complaint)) {
-        refuse(call, (Request) message);
+        Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
+        if (refusalsTake.isZero()) {
+          link.send(call, refusal);
+        } else {
+          link.loop().schedule(refusalsTake, () -> link.send(call, refusal));
+        }
       } else if (message instanceof Request.Read read) {
-        read(call, read);
+        long trace = Trace.withSpacing(Trace.NONE, spacingNanos);
+        // One reply a key, last key first: the client must put them in order.
+        for (int i = read.asks().size() - 1; i >= 0; i--) {
+          link.send(
+              call,
+              new Reply.Answers(
+                  map.epoch(), leaseTime.toNanos(), spacingNanos > 0, trace, answer(read, i)));
+        }
       } else if (message instanceof Request.Reserve) {
         link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
+      } else if (message instanceof Request.Write write && !writesTake.isZero()) {
+        writingUntilNanos = Math.max(writingUntilNanos, world.nowNanos()) + writesTake.toNanos();
+        link.loop()
+            .schedule(writingUntilNanos - world.nowNanos(), () -> link.send(call, write(write)));
       } else if (message instanceof Request.Write write) {
-        writeInTurn(call, write);
+        link.send(call, write(write));
       } else if (message instanceof Request.ListKeys list) {
         link.send(call, list(list));
       } else if (message instanceof Request.Scan scan) {
         link.send(call, page(scan.after() == null ? table : table.tailMap(scan.after(), false)));
       }
-    }
-
-    private void refuse(long call, Request request) {
-      Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
-      if (refusalsTake.isZero()) {
-        link.send(call, refusal);
-      } else {
-        long waitNanos = Math.min(refusalsTake.toNanos(), nanosLeft(request));
-        link.loop().schedule(waitNanos, () -> link.send(call, refusal));
-      }
-    }
-
-    /** One reply a key, last key first: the client must put them in order. */
-    private void read(long call, Request.Read read) {
-      for (int i = read.asks().size() - 1; i >= 0; i--) {
-        read(call, read, i);
-      }
-    }
-
-    private void read(long call, Request.Read read, int index) {
-      long nanos =
-          storage.nanosFor(read.asks().key(index), read.asks().isRetried(index), world.nowNanos());
-      if (nanos == FakeStorage.REFUSED) {
-        send(call, new AnswerBatch(1).declined(index, Refusal.OVERLOADED));
-      } else if (nanos == 0) {
-        send(call, answer(read, index));
-      } else {
-        send(call, new AnswerBatch(0));
-        AnswerBatch answer = answer(read, index);
-        link.loop().schedule(nanos, () -> send(call, answer));
-      }
-    }
-
-    private void send(long call, AnswerBatch answers) {
-      link.send(
-          call, new Reply.Answers(map.epoch(), leaseTime.toNanos(), false, Trace.NONE, answers));
-    }
-
-    private Reply time() {
-      Clock clock = link.loop().clock();
-      return tellsTime
-          ? new Reply.Time(clock.nanos(), clock.wallMillis())
-          : new Reply.Refused(Refusal.UNSUPPORTED, map.epoch());
-    }
-
-    private void writeInTurn(long call, Request.Write write) {
-      if (writingUntilNanos - world.nowNanos() >= nanosLeft(write)) {
-        Reply refusal = new Reply.Refused(Refusal.UNAVAILABLE, map.epoch());
-        link.loop().schedule(nanosLeft(write), () -> link.send(call, refusal));
-      } else if (writesTake.isZero()) {
-        link.send(call, write(write));
-      } else {
-        writingUntilNanos = Math.max(writingUntilNanos, world.nowNanos()) + writesTake.toNanos();
-        link.loop()
-            .schedule(writingUntilNanos - world.nowNanos(), () -> link.send(call, write(write)));
-      }
-    }
-
-    /** A server keeps no request waiting past its deadline. */
-    private long nanosLeft(Request request) {
-      Deadline deadline = request.deadline();
-      return deadline == null
-          ? Long.MAX_VALUE
-          : Math.max(0, deadline.nanosLeft(link.loop().clock()));
     }
 
     void offerMap() {

@@ -1,18 +1,13 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
-import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
-import dev.rangefence.core.internal.Causes;
-import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -110,76 +105,6 @@ final class ListingTest {
     assertThat(values).containsExactly(cluster.get(A));
     assertThat(cluster.heard(Request.ListKeys.class)).hasSize(1);
     assertThat(client.stats().secondRounds()).isZero();
-  }
-
-  @Test
-  void oneCallListsSeveralPrefixesAndBringsTheValuesThatWereAskedFor() {
-    Key other = Key.of("{u}/a");
-    List.of(A, M, Z, other).forEach(key -> cluster.set(key, "of " + key));
-    ListCursor two = ListCursor.of(PREFIX).withValues().limit(2);
-    ListCursor others = ListCursor.of(Prefix.of("{u}"));
-
-    List<Listing> pages =
-        world.await(client.listAllAsync(List.of(two, others, others.withValues())));
-
-    assertThat(pages.get(0).values()).containsExactly(cluster.get(A), cluster.get(M));
-    assertThat(pages.get(1).keys()).containsExactly(other);
-    assertThatIllegalStateException().isThrownBy(pages.get(1)::values);
-    assertThat(pages.get(2).values()).containsExactly(cluster.get(other));
-    assertThat(world.await(client.listAsync(pages.get(0).next().orElseThrow())).values())
-        .containsExactly(cluster.get(Z));
-    assertThat(world.await(client.listAllAsync(List.of()))).isEmpty();
-  }
-
-  @Test
-  void tooManyPagesOrValuesAreRefused() {
-    List<ListCursor> cursors = new ArrayList<>();
-    for (int prefix = 0; prefix < 9; prefix++) {
-      cursors.add(ListCursor.of(Prefix.of("{t}/" + prefix + "/")).withValues());
-      for (int key = 0; key < 1000; key++) {
-        cluster.set(Key.of("{t}/" + prefix + "/" + key), "v");
-      }
-    }
-
-    assertThat(world.await(client.listAllAsync(cursors.subList(0, 8))))
-        .allSatisfy(page -> assertThat(page.values()).hasSize(1000));
-    for (List<ListCursor> tooMany : List.of(cursors, nCopies(1025, ListCursor.of(PREFIX)))) {
-      Throwable thrown = world.await(client.listAllAsync(tooMany).handle((pages, why) -> why));
-      assertThat(((ReadException) Causes.unwrap(thrown)).reason()).isEqualTo(Reason.TOO_LARGE);
-    }
-  }
-
-  @Test
-  void aServerThatKnowsNothingOfCopiesSendsEachPageWhole() {
-    RangefenceClient copying = cluster.client(builder -> builder.copies(Copies.BOTH));
-    for (int read = 0; read < 10; read++) {
-      assertThat(world.await(copying.listAsync(PREFIX)).keys()).isEmpty();
-    }
-    cluster.set(A, "v");
-
-    assertThat(world.await(copying.listAsync(PREFIX)).keys()).containsExactly(A);
-    assertThat(copying.stats().listings()).isEqualTo(new ClientStats.Listings(0, 0, 11));
-    assertThat(copying.stats().sentWhole()).isZero();
-  }
-
-  @Test
-  void aPagesNameIsNoKeyAndGivesThePageBack() {
-    Prefix longest = Prefix.of("{t}" + "x".repeat(4093));
-    List<PageRequest> pages =
-        List.of(
-            new PageRequest(PREFIX, null, 1000),
-            new PageRequest(PREFIX, null, 1),
-            new PageRequest(PREFIX, PREFIX.asKey(), 1),
-            new PageRequest(PREFIX, A, 1),
-            new PageRequest(Prefix.of("{t}"), A, 1),
-            new PageRequest(longest, longest.asKey(), 7));
-    Key name = PageNames.of(pages.get(0));
-    Key sameBytes = Key.copyOf(name.bytes().toByteArray());
-
-    assertThat(pages).map(PageNames::of).doesNotHaveDuplicates();
-    assertThat(pages).map(PageNames::of).map(PageNames::pageOf).isEqualTo(pages);
-    assertThat(sameBytes).isNotEqualTo(name);
-    assertThat(PageNames.pageOf(sameBytes)).isNull();
   }
 
   private <T> T snapshot(Function<Snapshot, CompletableFuture<T>> reader) {

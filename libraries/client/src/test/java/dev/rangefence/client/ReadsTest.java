@@ -35,9 +35,7 @@ class ReadsTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final SimWorld world = cluster.world;
-  private final RangefenceClient client =
-      cluster.client(builder -> builder.copies(Copies.NONE).readMemoryBytes(256 << 20));
-  private int keysMade;
+  private final RangefenceClient client = cluster.client(builder -> builder.copies(Copies.NONE));
 
   @BeforeEach
   void fill() {
@@ -48,11 +46,6 @@ class ReadsTest {
 
   private String read(Key key) {
     return world.await(client.getAsync(key)).value().toUtf8();
-  }
-
-  /** Keys that no other read of this test has, and so cannot share a fetch. */
-  private List<Key> newKeys(int count) {
-    return Stream.generate(() -> Key.of("k" + keysMade++)).limit(count).toList();
   }
 
   private ReadException failureOf(CompletableFuture<?> read) {
@@ -265,7 +258,7 @@ class ReadsTest {
     List<CompletableFuture<Versioned>> reads = readEvery10Millis(5);
     world.wires().heal();
 
-    assertThat(reads.stream().map(world::await)).containsOnly(Versioned.ABSENT);
+    assertThat(reads.stream().map(world::await)).containsOnly(cluster.get(X));
     assertThat(
             cluster
                 .heard(Request.Read.class)
@@ -279,7 +272,7 @@ class ReadsTest {
   void aBacklogStandsInTheClientAndAWritePassesIt() {
     world.wires().hold("a", "app");
     List<CompletableFuture<List<Versioned>>> reads =
-        Stream.generate(() -> client.getAllAsync(newKeys(1024))).limit(5).toList();
+        Stream.generate(() -> client.getAllAsync(Collections.nCopies(1024, X))).limit(5).toList();
     CompletableFuture<WriteOutcome> write = client.write(Y, null, Condition.always());
     world.runFor(ofMillis(10));
     CompletableFuture<WriteOutcome> later = client.write(Y, null, Condition.always());
@@ -294,12 +287,11 @@ class ReadsTest {
 
   @Test
   void requestsForLargeValuesHaveFewerKeys() {
-    List<Key> keys = newKeys(100);
-    keys.forEach(key -> cluster.set(key, "x".repeat(100_000)));
+    cluster.set(X, "x".repeat(100_000));
     world.runFor(ofMillis(100));
-    world.await(client.getAllAsync(keys));
+    world.await(client.getAllAsync(Collections.nCopies(100, X)));
     cluster.heard.clear();
-    world.await(client.getAllAsync(keys.subList(0, 40)));
+    world.await(client.getAllAsync(Collections.nCopies(40, X)));
 
     assertThat(cluster.heard(Request.Read.class).map(read -> read.asks().size()))
         .containsExactly(16, 16, 8);
@@ -308,7 +300,7 @@ class ReadsTest {
   private List<CompletableFuture<Versioned>> readEvery10Millis(int count) {
     List<CompletableFuture<Versioned>> reads = new ArrayList<>();
     while (reads.size() < count) {
-      reads.add(client.getAsync(newKeys(1).get(0)));
+      reads.add(client.getAsync(X));
       world.runFor(ofMillis(10));
     }
     return reads;
@@ -402,70 +394,13 @@ class ReadsTest {
 
   @Test
   void aSlowAnswerFromAServerThatAnswersProbesIsWaitedFor() {
-    cluster.storage.delay = ofSeconds(1);
-    world.await(client.getAsync(Key.of(FakeStorage.MISS)));
+    cluster.process("a").pause();
+    CompletableFuture<Versioned> answer = client.getAsync(X);
+    world.runFor(ofMillis(100));
+    cluster.process("a").resume();
+    world.await(answer);
 
     assertThat(cluster.heard(Request.Read.class)).hasSize(1);
-  }
-
-  @Test
-  void linksThatAreAllSlowToOpenAreNotTakenForSilent() {
-    cluster.moveAllTo("b");
-    world.wires().hold("a", "app");
-    RangefenceClient cold =
-        RangefenceClient.builder("a:7000").loop(cluster.app.loop()).network(cluster.app).build();
-    world.runFor(ofMillis(400));
-    world.wires().heal();
-    world.await(cold.ready());
-    world.wires().hold("b", "app");
-    world.wires().hold("c", "app");
-    CompletableFuture<?> read = cold.getAllAsync(newKeys(1000));
-    world.runFor(ofMillis(400));
-    world.wires().heal();
-    world.await(read);
-
-    assertThat(cold.stats().throughBackup()).as("hedges alone").isLessThanOrEqualTo(32);
-  }
-
-  @Test
-  void anOwnerWhoseLinkAloneDoesNotOpenIsLeftWithin250Ms() {
-    cluster.moveAllTo("b");
-    cluster.process("b").pause();
-    world.runFor(ofMillis(10));
-    world.runUntil(client.getAllAsync(newKeys(1000))::isDone, ofMillis(250));
-
-    assertThat(client.stats().throughBackup()).isEqualTo(1000);
-  }
-
-  @Test
-  void anOwnerThatHasJustHadAHiccupIsStillLeftWithin250Ms() {
-    cluster.process("a").pause();
-    client.getAllAsync(newKeys(100));
-    world.runFor(ofMillis(120));
-    cluster.process("a").resume();
-    world.runFor(ofMillis(5));
-    cluster.process("a").pause();
-    CompletableFuture<?> read = client.getAllAsync(newKeys(100));
-    world.runFor(ofMillis(250));
-
-    assertThat(read).isCompleted();
-  }
-
-  @Test
-  void anOwnerThatWasCrowdedASecondAgoIsStillLeftWithin250Ms() {
-    for (int i = 0; i < 40; i++) {
-      world.wires().hold("a", "app");
-      client.getAllAsync(newKeys(100));
-      world.runFor(ofMillis(100));
-      world.wires().heal();
-      world.runFor(ofMillis(2));
-    }
-    world.runFor(ofSeconds(1));
-    cluster.process("a").pause();
-    CompletableFuture<?> read = client.getAllAsync(newKeys(100));
-    world.runFor(ofMillis(250));
-
-    assertThat(read).isCompleted();
   }
 
   @Test
@@ -492,22 +427,6 @@ class ReadsTest {
   }
 
   @Test
-  void inAnOutageTheRetriesOfManyReadsShareTheirRequests() {
-    List.of("a", "b", "c").forEach(name -> cluster.refusing.put(name, Refusal.UNAVAILABLE));
-    List<CompletableFuture<Versioned>> reads = readEvery10Millis(100);
-    world.runFor(ofSeconds(1));
-    cluster.heard.clear();
-
-    world.runFor(ofMillis(1500));
-
-    assertThat(cluster.heard(Request.Read.class).mapToInt(read -> read.asks().size()).sum())
-        .isGreaterThan(100);
-    assertThat(cluster.heard(Request.Read.class)).hasSizeLessThan(50);
-    cluster.refusing.clear();
-    assertThat(reads.stream().map(world::await)).containsOnly(Versioned.ABSENT);
-  }
-
-  @Test
   void aShedReadBacksOffAndSparesTheOtherServers() {
     cluster.refusing.put("a", Refusal.OVERLOADED);
 
@@ -515,34 +434,6 @@ class ReadsTest {
     assertThat(cluster.heard(Request.Read.class))
         .hasSizeLessThan(15)
         .noneMatch(Request.Read::backup);
-  }
-
-  @Test
-  void aReadThatWasShedForMostOfItsTimeIsOverloadedWhateverItMetLast() {
-    cluster.refusing.put("a", Refusal.OVERLOADED);
-    CompletableFuture<List<Versioned>> read = client.getAllAsync(List.of(X), ofSeconds(5));
-    world.runFor(ofSeconds(3));
-    List.of("a", "b", "c").forEach(name -> cluster.refusing.put(name, Refusal.UNAVAILABLE));
-
-    ReadException failure = failureOf(read);
-
-    assertThat(failure.reason()).isEqualTo(Reason.OVERLOADED);
-    assertThat(failure).hasMessageContaining(Refusal.UNAVAILABLE.description());
-  }
-
-  @Test
-  void aReadIsOverloadedIfItsServerShedOthersMeanwhileButNotIfItDidSoEarlier() {
-    List.of("a", "b", "c").forEach(name -> cluster.refusing.put(name, Refusal.UNAVAILABLE));
-    CompletableFuture<List<Versioned>> beside = client.getAllAsync(List.of(X), ofSeconds(5));
-    world.runFor(ofSeconds(3));
-    cluster.refusing.put("a", Refusal.OVERLOADED);
-    failureOf(client.getAllAsync(List.of(Y), ofMillis(5)));
-    cluster.refusing.put("a", Refusal.UNAVAILABLE);
-    world.runFor(ofMillis(100));
-    CompletableFuture<List<Versioned>> later = client.getAllAsync(newKeys(1), ofSeconds(5));
-
-    assertThat(failureOf(beside).reason()).isEqualTo(Reason.OVERLOADED);
-    assertThat(failureOf(later).reason()).isEqualTo(Reason.UNAVAILABLE);
   }
 
   @Test
@@ -573,8 +464,7 @@ class ReadsTest {
   @Test
   void openWorkIsBoundedAndTheRoomComesBack() {
     List.of("a", "b", "c").forEach(name -> cluster.process(name).pause());
-    // With its bookkeeping, each read takes a 256th of the 256 MiB that all may take.
-    List<Key> most = Collections.nCopies(Limits.MAX_KEYS_PER_READ, Key.of("k".repeat(911)));
+    List<Key> most = Collections.nCopies(Limits.MAX_KEYS_PER_READ, X);
     List<CompletableFuture<?>> open = new ArrayList<>();
     for (int i = 0; i < 256; i++) {
       open.add(client.getAllAsync(most));
@@ -590,7 +480,10 @@ class ReadsTest {
 
   @Test
   void aReadWhoseValuesWouldFillTheHeapFailsAlone() {
-    RangefenceClient small = cluster.client(it -> it.copies(Copies.NONE).readMemoryBytes(10));
+    ClientSettings tenBytes =
+        new ClientSettings(
+            List.of(SimWorld.addressOf("a")), ofSeconds(5), ofSeconds(5), Copies.NONE, 0, 10);
+    RangefenceClient small = new RoutingClient(tenBytes, cluster.app, cluster.app.loop(), () -> {});
 
     assertThat(failureOf(small.getAllAsync(Collections.nCopies(9, Y))).reason())
         .isEqualTo(Reason.TOO_LARGE);
@@ -640,11 +533,12 @@ class ReadsTest {
   @Test
   void readsThatOutrunTheirServerAreRefusedAndNotLeftToTimeOut() {
     world.wires().delay("*", "app", ofMillis(60));
+    List<Key> keys = IntStream.range(0, 64).mapToObj(i -> Key.of("k" + i)).toList();
     List<CompletableFuture<String>> outcomes = new ArrayList<>();
     for (int i = 0; i < 2500; i++) {
       outcomes.add(
           client
-              .getAllAsync(newKeys(64), ofSeconds(3))
+              .getAllAsync(keys, ofSeconds(3))
               .handle((answers, failure) ->
                   failure instanceof ReadException refusal ? refusal.reason().name() : "done"));
       world.runFor(ofMillis(3));

@@ -1,7 +1,6 @@
 package dev.rangefence.client;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WritesTest {
@@ -150,13 +148,7 @@ class WritesTest {
     cluster.refusing.put("a", Refusal.OVERLOADED);
     List<CompletableFuture<WriteOutcome>> outcomes =
         Stream.generate(this::write).limit(1000).toList();
-    world.runFor(ofMillis(15));
-    long firstWindow = writesHeard();
-    world.runFor(ofMillis(5985));
-    assertThat(writesHeard()).isBetween(firstWindow + 1, firstWindow + 50);
-    world.runFor(ofSeconds(2));
-    assertThat(outcomes).noneMatch(CompletableFuture::isDone);
-    world.runFor(ofMillis(400));
+    world.runFor(ofSeconds(6));
     cluster.refusing.clear();
     world.runFor(ofSeconds(1));
 
@@ -164,42 +156,8 @@ class WritesTest {
         .allMatch(outcome ->
             outcome.getNow(null) instanceof Refused refused
                 && refused.reason() == Reason.OVERLOADED);
-    assertThat(writesHeard()).isLessThan(1000);
+    assertThat(cluster.heard(Request.Write.class)).hasSizeBetween(1000, 1050);
     assertThat(world.await(write())).isInstanceOf(Committed.class);
-  }
-
-  @Test
-  void writesThatQueueWhileTheirRangeMovesFollowItAndAreAppliedOnce() {
-    cluster.refusing.put("a", Refusal.OVERLOADED);
-    List<CompletableFuture<WriteOutcome>> outcomes =
-        Stream.generate(this::write).limit(1000).toList();
-    world.runFor(ofSeconds(2));
-    cluster.refusing.clear();
-    cluster.moveAllTo("b");
-    cluster.heard.clear();
-    world.runFor(ofSeconds(1));
-
-    assertThat(outcomes).allMatch(outcome -> outcome.getNow(null) instanceof Committed);
-    assertThat(writesHeard()).isEqualTo(1000);
-  }
-
-  @ParameterizedTest
-  @EnumSource(
-      value = Refusal.class,
-      names = {"WRONG_OWNER", "UNAVAILABLE", "EXPIRED"})
-  void aWriteThatSpentItsTimeInAnOverloadBlamesThatAndNamesItsLastSetback(Refusal last) {
-    cluster.refusing.put("a", Refusal.OVERLOADED);
-    CompletableFuture<WriteOutcome> outcome = write();
-    world.runFor(ofSeconds(7));
-    cluster.refusing.put("a", last);
-
-    assertThat(world.await(outcome))
-        .isInstanceOfSatisfying(
-            Refused.class,
-            refused -> {
-              assertThat(refused.reason()).isEqualTo(Reason.OVERLOADED);
-              assertThat(refused.detail()).contains(last.description());
-            });
   }
 
   @ParameterizedTest
@@ -219,16 +177,18 @@ class WritesTest {
   }
 
   @Test
-  void aWriteThatIsShedGoesAgainBeforeNewerOnesThatWait() {
+  void aWriteThatIsShedGoesAgainBeforeNewerOnes() {
     cluster.refusing.put("a", Refusal.OVERLOADED);
     CompletableFuture<WriteOutcome> older = write();
-    world.runFor(ofMillis(110));
+    world.runFor(ofMillis(100));
+    CompletableFuture<WriteOutcome> newer = write();
+    for (long sent = writesHeard(); writesHeard() == sent; ) {
+      world.runFor(ofMillis(1));
+    }
     cluster.refusing.clear();
-    cluster.writesTake = ofMillis(1);
-    List<CompletableFuture<WriteOutcome>> newer = Stream.generate(this::write).limit(1000).toList();
 
     assertThat(((Committed) world.await(older)).version())
-        .isLessThan(((Committed) world.await(newer.get(100))).version());
+        .isLessThan(((Committed) world.await(newer)).version());
   }
 
   @Test
@@ -263,27 +223,6 @@ class WritesTest {
         Stream.generate(this::write).limit(50).toList();
 
     assertThat(outcomes).allMatch(outcome -> world.await(outcome) instanceof Refused);
-  }
-
-  @Test
-  void aServerOfAnEarlierReleaseGetsWritesWithNoDeadline() {
-    cluster.tellsTime = false;
-    cluster.moveAllTo("b");
-    world.runFor(ofMillis(100));
-
-    assertThat(world.await(write())).isInstanceOf(Committed.class);
-    assertThat(cluster.heard(Request.Write.class))
-        .singleElement()
-        .matches(sent -> sent.deadline() == null);
-  }
-
-  @Test
-  void aWriteOnALinkThatWasLongIdleIsNotSentAlreadyExpired() {
-    world.await(write());
-    world.runFor(ofMinutes(10));
-
-    assertThat(world.await(write())).isInstanceOf(Committed.class);
-    assertThat(writesHeard()).isEqualTo(2);
   }
 
   @Test

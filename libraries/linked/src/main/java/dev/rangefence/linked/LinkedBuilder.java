@@ -18,13 +18,10 @@ import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
-import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import java.lang.System.Logger;
-import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link LinkedCache}. */
 public final class LinkedBuilder {
-  private static final Logger LOG = System.getLogger(LinkedBuilder.class.getName());
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(5);
 
   private Identity newcomer;
@@ -109,7 +105,7 @@ public final class LinkedBuilder {
     return this;
   }
 
-  /** Where to register the server's metrics, which have the labels of a cache server's. */
+  /** Where to register the server's metrics. */
   public LinkedBuilder meters(MeterRegistry meters) {
     this.meters = meters;
     return this;
@@ -138,18 +134,8 @@ public final class LinkedBuilder {
       throw new IllegalArgumentException("with TLS, name the cluster to join: cluster(name)");
     }
     CacheSettings settings =
-        new CacheSettings(
-            memoryBytes,
-            threads,
-            CacheSettings.defaults().handoverBytes(),
-            Runtime.getRuntime().maxMemory(),
-            true);
+        new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes());
     About.Answer cluster = askAny(Address.parseList(nodes));
-    if (store instanceof ExternalStorage database) {
-      database
-          .start(security.enabled())
-          .ifPresent(away -> LOG.log(Level.WARNING, "joining without the store, for now: " + away));
-    }
     Identity identity = new Identity(cluster.cluster(), newcomer.name(), Role.CACHE);
     List<Address> seeds = new ArrayList<>(cluster.cacheServers());
     seeds.addFirst(advertise);
@@ -162,7 +148,7 @@ public final class LinkedBuilder {
     NodeHost host =
         new NodeHost(
             new HostSettings(identity, security, listen, advertise, cluster.controllers(), zone),
-            labelled(identity));
+            meters);
     List<Runnable> afterClose = new ArrayList<>();
     Runnable cleanUp = () -> afterClose.forEach(Runnable::run);
     try {
@@ -192,14 +178,6 @@ public final class LinkedBuilder {
       host.close();
       throw e;
     }
-  }
-
-  /** The application's own meters keep their labels. */
-  private MeterRegistry labelled(Identity node) {
-    CompositeMeterRegistry own = new CompositeMeterRegistry();
-    own.config()
-        .commonTags("cluster", node.cluster(), "node", node.name(), "role", node.role().label());
-    return own.add(meters);
   }
 
   private About.Answer askAny(List<Address> nodes) {

@@ -1,6 +1,5 @@
 package dev.rangefence.linked;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.Cache;
@@ -21,11 +20,9 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.node.About;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.map.CacheServer;
@@ -36,7 +33,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -59,7 +55,6 @@ import org.jspecify.annotations.Nullable;
 public final class LinkedCache implements RangefenceClient {
   private static final Logger LOG = System.getLogger(LinkedCache.class.getName());
   private static final int DRAIN_SECONDS = 20;
-  private static final Executor SOON = CompletableFuture.delayedExecutor(20, MILLISECONDS);
 
   private final NodeHost host;
   private final CacheNode node;
@@ -67,7 +62,6 @@ public final class LinkedCache implements RangefenceClient {
   private final OwnReads ownReads;
   private final Runnable afterClose;
   private volatile LocalReads reads;
-  private volatile @Nullable CompletableFuture<Boolean> drained;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
 
   LinkedCache(
@@ -101,17 +95,10 @@ public final class LinkedCache implements RangefenceClient {
 
   /** The key's owner as far as this process knows, or nothing while the key has none. */
   public Optional<Owner> ownerOf(Key key) {
-    if (drained != null || serverStopped.get()) {
-      // A server without a lease hears of no more maps.
-      return remote.locate(key).map(at -> new Owner(at.name(), at.address(), isSelf(at.name())));
-    }
     CacheServer owner = node.cache().shared().ownership().map().ownerAt(key.position());
     return Optional.ofNullable(owner)
-        .map(server -> new Owner(server.name(), server.address(), isSelf(server.name())));
-  }
-
-  private boolean isSelf(String server) {
-    return server.equals(host.name());
+        .map(server ->
+            new Owner(server.name(), server.address(), server.name().equals(host.name())));
   }
 
   @Override
@@ -164,18 +151,32 @@ public final class LinkedCache implements RangefenceClient {
     return remote.write(key, value, condition, timeout);
   }
 
-  /** Each step takes its hits from this process, and asks the client for the rest. */
+  /** It runs on hits in this process if it can, and otherwise again through the client. */
   @Override
   public <T extends @Nullable Object> T snapshot(Function<Snapshot, T> reader) {
-    MixedRuns runs = new MixedRuns(reads());
-    return remote.snapshot(view -> runs.run(reader, view));
+    requireMayBlock();
+    LocalSnapshot local = new LocalSnapshot(reads());
+    try {
+      T result = reader.apply(local);
+      if (local.end()) {
+        return result;
+      }
+    } catch (RuntimeException thrown) {
+      if (local.end()) {
+        throw thrown;
+      }
+    }
+    return remote.snapshot(reader);
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    MixedRuns runs = new MixedRuns(reads());
-    return remote.snapshotAsync(view -> runs.runAsync(reader, view), timeout);
+    LocalSnapshot local = new LocalSnapshot(reads());
+    CompletableFuture<T> firstRun = CompletableFuture.completedFuture(local).thenCompose(reader);
+    return firstRun
+        .handle((_, _) -> local.end())
+        .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout));
   }
 
   @Override
@@ -184,13 +185,13 @@ public final class LinkedCache implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors, Duration timeout) {
-    return remote.listAllAsync(cursors, timeout);
+  public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    return remote.listAsync(cursor, timeout);
   }
 
   @Override
-  public CompletableFuture<Page> scan(Interval within, @Nullable Key after) {
-    return remote.scan(within, after);
+  public CompletableFuture<Page> scan(@Nullable Key after) {
+    return remote.scan(after);
   }
 
   @Override
@@ -224,65 +225,13 @@ public final class LinkedCache implements RangefenceClient {
     remote.requireMayBlock();
   }
 
-  /**
-   * How many keys and pages this process's reads and snapshots have asked of the client, because
-   * they were no hits here. A snapshot's third and later runs ask it for everything, uncounted.
-   */
-  public long keysNotLocal() {
-    return reads().keysLeft();
-  }
-
-  /** For a readiness or liveness check. It never waits. */
-  public Health health() {
-    if (serverStopped.get()) {
-      return new Health(Health.State.STOPPED, List.of());
-    }
-    About.Answer about = host.about();
-    return new Health(Health.State.valueOf(about.state().name()), about.problems());
-  }
-
-  /**
-   * Completes once the client is {@linkplain #ready ready} and the server has been {@link
-   * Health.State#UP}. It waits for as long as that takes, and fails if the server stops first.
-   */
-  public CompletableFuture<Void> serverReady() {
-    CompletableFuture<Void> up = new CompletableFuture<>();
-    completeOnceUp(up);
-    return up.thenCompose(_ -> ready());
-  }
-
-  private void completeOnceUp(CompletableFuture<Void> up) {
-    switch (health().state()) {
-      case STARTING -> SOON.execute(() -> completeOnceUp(up));
-      case UP, UNHEALTHY -> up.complete(null);
-      case DRAINING, STOPPED ->
-          up.completeExceptionally(new IllegalStateException("the server is stopping"));
-    }
-  }
-
-  /**
-   * Hands this process's ranges to its peers. Reads and writes go on, meanwhile and afterwards, so
-   * call it before you stop taking requests. It never fails.
-   *
-   * @return completes within 20 seconds, with whether all ranges were handed over
-   */
-  public synchronized CompletableFuture<Boolean> drain() {
-    if (drained == null && serverStopped.get()) {
-      drained = CompletableFuture.completedFuture(false);
-    } else if (drained == null) {
-      host.markDraining();
-      drained =
-          node.drain()
-              .handleAsync((_, failure) -> failure == null)
-              .completeOnTimeout(false, DRAIN_SECONDS, SECONDS);
-    }
-    return drained.copy();
-  }
-
-  /** {@linkplain #drain Drains} the server, unless that is done, and stops it and the client. */
+  /** Hands this process's ranges to its peers, for 20 seconds at most, and stops. */
   @Override
   public void close() {
-    drain().join();
+    if (!serverStopped.get()) {
+      host.markDraining();
+      node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
+    }
     remote.close();
     ownReads.close();
     afterClose.run();

@@ -13,7 +13,6 @@ import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -35,13 +34,11 @@ final class LocalReads {
 
   private static final int[] NONE_WANTED = {};
 
-  final SeenVersions seen = new SeenVersions(this::nanos);
   private final Shared cache;
   private final Shards shards;
   private final OwnReads own;
   private final RangefenceClient remote;
   private final Supplier<RandomGenerator> dice;
-  private final LongAdder keysLeft = new LongAdder();
 
   /** Takes dice that the calling thread may use. */
   LocalReads(Cache server, OwnReads own, RangefenceClient remote, Supplier<RandomGenerator> dice) {
@@ -58,8 +55,7 @@ final class LocalReads {
 
   /** The pin is never held across a wait, since it stops the cache from taking in new entries. */
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
-    long calledNanos = nanos();
-    long startNanos = calledNanos;
+    long startNanos = cache.clock().nanos();
     Fetched fetched = null;
     while (true) {
       int[] wanted;
@@ -77,11 +73,9 @@ final class LocalReads {
       Fetched.Ask ask = fetched.next(wanted, this::isOwn);
       if (ask.own()) {
         remote.requireMayBlock();
-        fetched.takeOwn(ask, own.await(shards, ask.keys()), nanos());
+        fetched.takeOwn(ask, own.read(shards, ask.keys()).join(), nanos());
       } else {
-        countLeft(ask.keys().size());
-        Duration left = remote.readTimeout().minusNanos(nanos() - calledNanos);
-        fetched.take(ask, remote.getAll(ask.keys(), left));
+        fetched.take(ask, remote.getAll(ask.keys()));
       }
       startNanos = fetched.startNanos();
     }
@@ -117,7 +111,6 @@ final class LocalReads {
     Duration left = timeout.minusNanos(nanos() - calledNanos);
     boolean hasTime = left.compareTo(TIME_FOR_OWN_READ) > 0;
     Fetched.Ask ask = fetched.next(wanted, key -> hasTime && isOwn(key));
-    countLeft(ask.own() ? 0 : ask.keys().size());
     CompletableFuture<Void> taken =
         ask.own()
             ? own.read(shards, ask.keys()).thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
@@ -130,42 +123,19 @@ final class LocalReads {
         && cache.ownership().lease().nanosLeft() > 0;
   }
 
-  long keysLeft() {
-    return keysLeft.sum();
-  }
-
   long nanos() {
     return cache.clock().nanos();
   }
 
-  /** By index, the keys that have been hits since {@code startNanos}, and null for the others. */
-  @Nullable Versioned[] copyHits(List<Key> keys, long startNanos) {
-    @Nullable Versioned[] copies = new Versioned[keys.size()];
+  /** Null unless every key is a hit, and has been as it is since {@code startNanos}. */
+  @Nullable List<Versioned> copyIfHits(List<Key> keys, long startNanos) {
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
-      count(keys, local, find(keys, Fetched.NONE, startNanos, local, hits));
-      for (int i = 0; i < copies.length; i++) {
-        copies[i] = local.isHit(i) ? local.copy(i) : null;
-      }
-      return copies;
+      return lookUp(keys, Fetched.NONE, startNanos, local, hits).length == 0
+          ? apply(Values::copyAll, new Values(local, Fetched.NONE))
+          : null;
     } finally {
       local.giveBack();
-    }
-  }
-
-  /** Whether every key is a hit, and has been as it is since {@code startNanos}. */
-  boolean areHits(List<Key> keys, long startNanos) {
-    Findings local = Findings.take(keys.size());
-    try (Hits hits = cache.hits()) {
-      return find(keys, Fetched.NONE, startNanos, local, hits) == keys.size();
-    } finally {
-      local.giveBack();
-    }
-  }
-
-  void countLeft(int keys) {
-    if (keys > 0) {
-      keysLeft.add(keys);
     }
   }
 
@@ -176,31 +146,12 @@ final class LocalReads {
    */
   private int[] lookUp(
       List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
-    int found = find(keys, fetched, startNanos, local, hits);
-    int missing = keys.size() - found;
-    for (Versioned answer : fetched) {
-      missing -= answer == null ? 0 : 1;
-    }
-    if (missing == 0) {
-      count(keys, local, found);
-      return NONE_WANTED;
-    }
-    int[] wanted = new int[missing];
-    for (int i = 0, count = 0; i < local.size(); i++) {
-      if (!local.isHit(i) && (i >= fetched.length || fetched[i] == null)) {
-        wanted[count++] = i;
-      }
-    }
-    return wanted;
-  }
-
-  /** Puts the hits among the keys that have not been fetched in {@code local}, and counts them. */
-  private int find(
-      List<Key> keys, @Nullable Versioned[] fetched, long startNanos, Findings local, Hits hits) {
     local.clear();
+    int sought = 0;
     int found = 0;
     for (int i = 0; i < local.size(); i++) {
       if (i >= fetched.length || fetched[i] == null) {
+        sought++;
         long place = hits.locate(keys, i);
         if (place != NOWHERE
             && Fetched.heldAt(startNanos, hits.sinceNanos(keys.get(i).position(), place))) {
@@ -211,9 +162,19 @@ final class LocalReads {
     }
     if (hits.leaseNanosLeft() <= 0) {
       local.clear();
-      return 0;
+      found = 0;
     }
-    return found;
+    if (found == sought) {
+      count(keys, local, found);
+      return NONE_WANTED;
+    }
+    int[] wanted = new int[sought - found];
+    for (int i = 0, count = 0; i < local.size(); i++) {
+      if (!local.isHit(i) && (i >= fetched.length || fetched[i] == null)) {
+        wanted[count++] = i;
+      }
+    }
+    return wanted;
   }
 
   private void count(List<Key> keys, Findings local, int found) {

@@ -5,7 +5,6 @@ import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
@@ -13,9 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -57,7 +53,7 @@ final class OwnReads {
   CompletableFuture<@Nullable Answers> read(Shards shards, List<Key> keys) {
     Read read = new Read(shards, keys.size());
     open.put(read.number, read);
-    if (closed || open.size() > MAX_OPEN) {
+    if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {
       read.end(null);
     } else {
       for (int index = 0; index < keys.size(); index++) {
@@ -66,18 +62,6 @@ final class OwnReads {
       sweepSoon();
     }
     return read.future;
-  }
-
-  /** As {@link #read}, but waits, and times that itself: a callback may be blocking the loop. */
-  @Nullable Answers await(Shards shards, List<Key> keys) {
-    try {
-      return read(shards, keys).get(2 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt(); // The client then reports it.
-      return null;
-    } catch (TimeoutException | ExecutionException e) {
-      return null;
-    }
   }
 
   private void sweepSoon() {
@@ -125,11 +109,6 @@ final class OwnReads {
     Reader readerOf(int index) {
       return new Reader() {
         @Override
-        public boolean isFirstAttempt() {
-          return true;
-        }
-
-        @Override
         public void found(Stored stored, long sinceNanos) {
           take(index, stored, sinceNanos);
         }
@@ -150,7 +129,7 @@ final class OwnReads {
       values[index] =
           stored.value() == null
               ? Versioned.ABSENT
-              : new Versioned(Compression.expand(stored.value()), stored.version());
+              : new Versioned(stored.value(), stored.version());
       if (answered++ == 0 || sinceNanos - latestSinceNanos > 0) {
         latestSinceNanos = sinceNanos;
       }

@@ -79,7 +79,7 @@ public final class Values {
         reader.missing(index);
       } else if (isLocal(index)) {
         found++;
-        reader.found(index, version, value(index).asByteBuffer());
+        reader.found(index, version, local.value(index).asByteBuffer());
       } else {
         found++;
         reader.foundToKeep(index, version, requireNonNull(fetched[index]).value());

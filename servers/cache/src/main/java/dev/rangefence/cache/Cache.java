@@ -47,63 +47,64 @@ public final class Cache {
   private static final Duration HANDOVER_QUIET = Duration.ofMillis(250);
 
   private final CacheSettings settings;
-  private final Loop bulkLoop;
+  private final Loop firstLoop;
   private final Shared shared;
   private final Shards shards;
   private final Donor donor;
   private final Prefetcher prefetcher;
-  private final MapWatchers watchers;
+  private final MapWatchers watchers = new MapWatchers();
 
   private Cache(
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
       List<Loop> loops,
-      Loop bulkLoop,
       Network network,
       MeterRegistry meters) {
     this.settings = settings;
-    this.bulkLoop = bulkLoop;
-    this.watchers = new MapWatchers(ownership, bulkLoop);
+    this.firstLoop = loops.getFirst();
     this.shared =
         new Shared(
             ownership,
-            new Entries(settings.memoryBytes(), settings.indexBytes(), settings.linked(), loops),
+            new Entries(settings.memoryBytes(), settings.indexBytes(), loops),
             new KeySets(),
             new Transfers(),
             new ReadLeases(settings.leaseTableBytes()),
             new WritePauses(),
-            bulkLoop.clock(),
+            firstLoop.clock(),
             new Counters(),
-            new ReadSamples(ownership, bulkLoop.clock()),
-            new Latencies("rangefence.cache.read.latency", meters, bulkLoop.clock()),
-            new Latencies("rangefence.cache.write.latency", meters, bulkLoop.clock()));
+            new ReadSamples(ownership, firstLoop.clock()),
+            new Latencies("rangefence.cache.read.latency", meters, firstLoop.clock()),
+            new Latencies("rangefence.cache.write.latency", meters, firstLoop.clock()));
     this.shards =
         new Shards(shared, loops, stores, settings.keySetBytes(), settings.listingBytes());
-    this.donor = new Donor(shared, shards, bulkLoop);
+    this.donor = new Donor(shared, shards, firstLoop);
     this.prefetcher =
         new Prefetcher(
-            network, bulkLoop, shared, shards, settings.memoryBytes(), settings.handoverBytes());
+            network,
+            loops.getLast(),
+            shared,
+            shards,
+            settings.memoryBytes(),
+            settings.handoverBytes());
   }
 
   /**
    * Starts to serve, and starts {@code ownership}, which from now on belongs to the cache.
    *
    * @param loops as many as the settings say. Several caches may share them.
-   * @param bulkLoop for hand-overs and maps, which would keep hits waiting on one of {@code loops}
    */
   public static Cache start(
       CacheSettings settings,
       Ownership ownership,
       Store.Opener stores,
       List<Loop> loops,
-      Loop bulkLoop,
       Network network,
       Server server,
       MeterRegistry meters) {
     Invariant.check(
         loops.size() == settings.loops(), "a cache has the loops that its settings name");
-    Cache cache = new Cache(settings, ownership, stores, loops, bulkLoop, network, meters);
+    Cache cache = new Cache(settings, ownership, stores, loops, network, meters);
     CacheMeters.register(cache, settings, meters);
     StatsGatherer stats = new StatsGatherer(ownership::runAside, cache::stats);
     server.serve(
@@ -111,7 +112,7 @@ public final class Cache {
         loops,
         link ->
             new ClientSession(link, network, cache.shared, cache.shards, cache.watchers, stats));
-    server.serve(HandoverMessage.PROTOCOL, List.of(cache.bulkLoop), cache.donor::accept);
+    server.serve(HandoverMessage.PROTOCOL, List.of(cache.firstLoop), cache.donor::accept);
     ownership.start(cache.new Changes());
     return cache;
   }
@@ -152,7 +153,7 @@ public final class Cache {
     CompletableFuture<Void> left = new CompletableFuture<>();
     Futures.whenDone(
         shared.ownership().leave(),
-        bulkLoop,
+        firstLoop,
         (_, failure) -> {
           if (failure == null) {
             linger(left);
@@ -166,7 +167,7 @@ public final class Cache {
   /** Clients that still route here meanwhile are told of the new map. */
   private void linger(CompletableFuture<Void> left) {
     long pagesBefore = donor.pagesSent();
-    bulkLoop.schedule(
+    firstLoop.schedule(
         HANDOVER_QUIET,
         () -> {
           if (donor.pagesSent() == pagesBefore) {

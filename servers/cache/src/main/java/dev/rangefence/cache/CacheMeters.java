@@ -76,7 +76,6 @@ final class CacheMeters {
       case LISTING_HITS -> "Pages of listings answered from memory";
       case STORAGE_LISTINGS -> "Pages of listings read from storage";
       case REFUSED_WRITES -> "Writes refused, other than by a redirect";
-      case RELAYED_WRITES -> "Writes passed on to an owner that their client cannot reach";
       case STALLED_WRITES -> "Writes that storage had not answered after a second";
     };
   }

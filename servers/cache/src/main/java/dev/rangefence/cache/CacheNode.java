@@ -4,16 +4,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.cache.stats.FailedWrites;
+import dev.rangefence.cache.warmup.Rehearsal;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.node.HealthCheck;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.RunningNode;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
-import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +29,6 @@ public final class CacheNode implements RunningNode {
   private final CacheSettings settings;
   private final Supplier<Store.Opener> storage;
   private final Loop leaseLoop;
-  private final Loop bulkLoop;
   private final List<Loop> loops;
   private final ClusterMember member;
   private volatile Store.Opener stores;
@@ -43,7 +41,6 @@ public final class CacheNode implements RunningNode {
     this.stores = storage.get();
     // The lease has a thread of its own, so that no amount of traffic can make it lapse.
     this.leaseLoop = host.newLoop("lease");
-    this.bulkLoop = host.newLoop("bulk");
     this.loops = host.newLoops("cache", settings.loops());
     this.member =
         new ClusterMember(
@@ -62,11 +59,6 @@ public final class CacheNode implements RunningNode {
     FailedWrites failed = new FailedWrites(count -> node.cache().count(count));
     node.leaseLoop.execute(() -> node.leaseLoop.every(FailedWrites.SAMPLE_PAUSE, failed::sample));
     host.addHealthNote("writes", failed::problem);
-    HealthCheck silent = () -> node.member.life().agent().storageTrouble();
-    host.addHealthNote("storage", silent);
-    Gauge.builder("rangefence.cache.storage.silent", () -> silent.problem().isPresent() ? 1 : 0)
-        .description("1 while the database, or a storage group, does not answer this server")
-        .register(host.meters());
     host.advertiseCacheServers(() ->
         node.member.life().agent().map().servers().stream().map(CacheServer::address).toList());
     return node;
@@ -92,17 +84,16 @@ public final class CacheNode implements RunningNode {
             host.server(),
             leaseLoop,
             store);
+    agent.warmUpWith(this::warmUp);
     return new ClusterMember.Life(
         agent,
-        Cache.start(
-            settings,
-            agent,
-            stores,
-            loops,
-            bulkLoop,
-            host.network(),
-            host.server(),
-            host.meters()));
+        Cache.start(settings, agent, stores, loops, host.network(), host.server(), host.meters()));
+  }
+
+  private CompletableFuture<Void> warmUp() {
+    cache().shards().openLinksToStorage();
+    return Rehearsal.start(
+        host.network(), host.server(), host.address(), leaseLoop, loops.getFirst());
   }
 
   private void replaceStores() {

@@ -9,12 +9,9 @@ import dev.rangefence.cache.memory.Entries;
  * @param loops the number of threads that serve links and keys. A value is cached only if four for
  *     each thread would fit in the memory.
  * @param handoverBytes the most that is copied from a range's last owner; 0 lets ranges arrive cold
- * @param maxHeapBytes the size that the heap can reach. Tables take up to half, if entries are
- *     small.
- * @param linked whether an application reads values where they lie, so that none stays compressed
+ * @param maxHeapBytes the size that the heap can reach, if the server has it to itself, or else 0
  */
-public record CacheSettings(
-    long memoryBytes, int loops, long handoverBytes, long maxHeapBytes, boolean linked) {
+public record CacheSettings(long memoryBytes, int loops, long handoverBytes, long maxHeapBytes) {
   private static final long HEAP_FOR_REQUESTS = 112 << 20;
   private static final int MAX_LOOPS = 256;
 
@@ -37,7 +34,7 @@ public record CacheSettings(
   }
 
   public CacheSettings(long memoryBytes, int loops, long handoverBytes) {
-    this(memoryBytes, loops, handoverBytes, 0, false);
+    this(memoryBytes, loops, handoverBytes, 0);
   }
 
   /** 1 GiB, a thread for each core up to eight, and no limit on a hand-over but the memory. */
@@ -47,19 +44,15 @@ public record CacheSettings(
   }
 
   public CacheSettings withMemoryBytes(long bytes) {
-    return new CacheSettings(bytes, loops, handoverBytes, maxHeapBytes, linked);
-  }
-
-  public CacheSettings withLinked(boolean inApplication) {
-    return new CacheSettings(memoryBytes, loops, handoverBytes, maxHeapBytes, inApplication);
+    return new CacheSettings(bytes, loops, handoverBytes, maxHeapBytes);
   }
 
   public CacheSettings withLoops(int count) {
-    return new CacheSettings(memoryBytes, count, handoverBytes, maxHeapBytes, linked);
+    return new CacheSettings(memoryBytes, count, handoverBytes, maxHeapBytes);
   }
 
   public CacheSettings withHandoverBytes(long bytes) {
-    return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes, linked);
+    return new CacheSettings(memoryBytes, loops, bytes, maxHeapBytes);
   }
 
   /**

@@ -112,7 +112,7 @@ final class AbsentKeysTest extends Story {
   @Test
   void aServerWithHeapToSpareKnowsAKeyForEveryHundredBytesOfItsMemory() {
     IntStream.range(0, 40_000).forEach(i -> seed("{one slice}" + i, "v"));
-    Node small = node("small", new CacheSettings(4 << 20, 2, 0, 1L << 30, false));
+    Node small = node("small", new CacheSettings(4 << 20, 2, 0, 1L << 30));
     move(a, small);
     RawClient reader = clientOf(small);
     list(reader);

@@ -97,7 +97,6 @@ final class BatchesTest extends Story {
     assertThat(storedPair()).containsExactly("old", "old");
     assertThat(await(clientOf(a).lease(X))).as("the other key gets no new lease").isFalse();
     committed(batch);
-    world.runFor(Duration.ofSeconds(10)); // Until then it counts as a key that keeps changing.
     assertThat(await(clientOf(a).lease(X))).isTrue();
   }
 

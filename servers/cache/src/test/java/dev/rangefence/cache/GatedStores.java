@@ -1,6 +1,5 @@
 package dev.rangefence.cache;
 
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
@@ -12,7 +11,6 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,13 +42,6 @@ final class GatedStores implements Store.Opener {
   final Gate writes = new Gate();
   int writeRepliesToLose;
   int valuesRead;
-
-  /** Storage then seems to have two groups, and this gate is that of the negative positions. */
-  Gate readsOfSecondGroup;
-
-  /** Added to each read of a value. */
-  Duration latency = Duration.ZERO;
-
   private final Store.Opener storage;
 
   GatedStores(Store.Opener storage) {
@@ -64,20 +55,7 @@ final class GatedStores implements Store.Opener {
       @Override
       public CompletableFuture<Stored> read(Key key) {
         valuesRead++;
-        CompletableFuture<Stored> reply = store.read(key);
-        if (latency.isPositive()) {
-          CompletableFuture<Void> delay = new CompletableFuture<>();
-          loop.schedule(latency, () -> delay.complete(null));
-          reply = reply.thenCombine(delay, (stored, _) -> stored);
-        }
-        return (placeOf(key.position()).group() == 2 ? readsOfSecondGroup : reads).pass(reply);
-      }
-
-      @Override
-      public Place placeOf(long position) {
-        return readsOfSecondGroup != null && position < 0
-            ? new Place(2, new Interval(Long.MIN_VALUE, -1))
-            : store.placeOf(position);
+        return reads.pass(store.read(key));
       }
 
       @Override

@@ -160,24 +160,6 @@ final class HandoverTest extends Story {
   }
 
   @Test
-  void aReaderDoesNotWaitForAHintsCheckThatStallsAndItsLateAnswerIsVoid() {
-    committed(client.put("k", "old"));
-    prefetch(a, b);
-    settle();
-    Runnable letCheckReturn = b.stores().reads.shut();
-    a.owner().endTenure();
-    grant(b);
-    b.stores().reads.bypass();
-    RawClient ofB = clientOf(b);
-
-    assertThat(await(ofB.get("k"))).isEqualTo("old");
-    committed(ofB.put("k", "new"));
-    letCheckReturn.run();
-    assertThat(await(ofB.get("k"))).isEqualTo("new");
-    assertThat(b.cache().count(Count.HITS)).isOne();
-  }
-
-  @Test
   void aSmallBudgetIsSpentOnTheEntriesThatAreRead() {
     Node frugal = node("c", 100_000);
     fill(1000);
@@ -219,27 +201,6 @@ final class HandoverTest extends Story {
         .forEach(this::await);
 
     assertThat(b.cache().stats().entries()).isEqualTo(600);
-  }
-
-  @Test
-  void aCopyKeepsManyPagesInFlight() {
-    Node roomy = node("c", 16 << 20);
-    IntStream.range(0, 160).forEach(i -> committed(client.put("k" + i, "x".repeat(64 << 10))));
-    CompletableFuture<Void> copied = startCopy(Interval.ALL, a, roomy);
-    world.wires().hold("a", "c");
-
-    int roundTrips = 0;
-    for (; !copied.isDone(); roundTrips++) {
-      settle();
-      world.wires().heal();
-      world.wires().hold("c", "a");
-      settle();
-      world.wires().heal();
-      world.wires().hold("a", "c");
-    }
-
-    assertThat(roomy.cache().stats().entries()).isEqualTo(160);
-    assertThat(roundTrips).as("for 160 pages").isLessThan(32);
   }
 
   @Test

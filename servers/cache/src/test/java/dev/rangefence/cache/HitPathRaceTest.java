@@ -72,7 +72,6 @@ final class HitPathRaceTest {
         new Entries(
             Entries.MIN_PARTITION_BYTES,
             Entries.MIN_PARTITION_BYTES / 8,
-            false,
             List.<Executor>of(Runnable::run));
     List<Key> keys = IntStream.range(0, 2000).mapToObj(i -> Key.of("{" + i % 3 + "}" + i)).toList();
     AtomicLongArray floors = new AtomicLongArray(keys.size());
@@ -147,7 +146,6 @@ final class HitPathRaceTest {
               owner,
               storage,
               loops.list(),
-              loops.next(),
               new SimWorld(1).process("unused", Role.CACHE),
               server,
               new CompositeMeterRegistry());

@@ -3,17 +3,12 @@ package dev.rangefence.cache;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.core.link.Right;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Condition;
-import dev.rangefence.protocol.Deadline;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -26,10 +21,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** One link to one server, with no routing, retries or copies to hide what the server does. */
 final class RawClient implements Receiver<CacheMessage> {
@@ -45,7 +38,6 @@ final class RawClient implements Receiver<CacheMessage> {
   long mapEpoch = 1;
   long lastLeaseNanos;
   private boolean retrying;
-  Deadline deadline;
   int sharedValues;
   boolean takesLeases;
   boolean acknowledges = true;
@@ -96,7 +88,7 @@ final class RawClient implements Receiver<CacheMessage> {
         .thenApply(Answer::leased);
   }
 
-  /** From now on each key says that it has been turned away before. */
+  /** From now on the last key of each read says that it has been turned away before. */
   void retry() {
     retrying = true;
   }
@@ -105,14 +97,12 @@ final class RawClient implements Receiver<CacheMessage> {
     List<CompletableFuture<Answer>> answers =
         asks.stream().map(_ -> new CompletableFuture<Answer>()).toList();
     AskBatch batch = new AskBatch(asks.size());
-    for (Ask ask : asks) {
-      batch.add(ask.key(), ask.held().value(), ask.wantsLease());
-      if (retrying) {
-        batch.markRetried();
-      }
+    asks.forEach(ask -> batch.add(ask.key(), ask.held().value(), ask.wantsLease()));
+    if (retrying) {
+      batch.markRetried();
     }
     send(
-        new Request.Read(mapEpoch, backup, false, takesLeases, batch, deadline),
+        new Request.Read(mapEpoch, backup, false, takesLeases, batch),
         reply -> {
           Reply.Answers frame = (Reply.Answers) reply;
           lastLeaseNanos = frame.leaseNanos();
@@ -123,17 +113,6 @@ final class RawClient implements Receiver<CacheMessage> {
           }
         });
     return answers;
-  }
-
-  /** Makes it a user who may read and write the keys with these prefixes, as of now. */
-  void restrictTo(String... prefixes) {
-    restrictTo(new KeyScope.Fixed(Arrays.stream(prefixes).map(Bytes::utf8).toList()));
-  }
-
-  void restrictTo(Predicate<Key> keys) {
-    Set<Right> rights = Set.of(Right.READ, Right.WRITE);
-    process.appearAs(
-        new Peer("simulated", null, process.name(), Role.CLIENT, rights, "user", "", keys));
   }
 
   void close() {

@@ -260,39 +260,6 @@ final class ReadLeasesTest extends Story {
     assertThat(holder.recalls).hasSize(1);
   }
 
-  @Test
-  void aKeyThatKeepsChangingIsLeasedOnlyToAClientThatReadsItOftenInBetween() {
-    RawClient busy = clientOf(a);
-    committed(client.put("k", "first"));
-    for (int write = 0; write < 5; write++) {
-      committed(client.put("k", "v" + write));
-      assertThat(Stream.generate(() -> await(busy.lease("k"))).limit(5))
-          .containsExactly(false, false, false, false, true);
-      assertThat(await(holder.lease("k"))).isFalse();
-      assertThat(await(holder.lease("k"))).isFalse();
-    }
-    assertThat(holder.recalls).isEmpty();
-    assertThat(busy.recalls).hasSize(4);
-
-    world.runFor(Duration.ofSeconds(10));
-    assertThat(await(holder.lease("k"))).as("it has settled").isTrue();
-  }
-
-  @Test
-  void norIsItLeasedUnaskedHoweverManyOthersSeekIt() {
-    RawClient crowd = clientOf(a);
-    crowd.takesLeases = true;
-    holder.takesLeases = true;
-    committed(client.put("k", "v"));
-    committed(client.put("k", "w"));
-    world.runFor(Duration.ofSeconds(1));
-
-    seek(crowd, "k");
-
-    assertThat(isLeasedUnasked(holder, "k")).isFalse();
-    assertThat(isLeasedUnasked(crowd, "k")).isTrue();
-  }
-
   private void seek(RawClient crowd, String key) {
     Stream.generate(() -> crowd.get(key)).limit(100).toList().forEach(this::await);
   }

@@ -15,7 +15,6 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.map.MapUpdate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class ReadsTest extends Story {
@@ -196,25 +194,6 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void wholeMapsGoOutInTurnAndALinkThatClosesHoldsUpNoOther() {
-    List<MapUpdate.Span> spans = new ArrayList<>();
-    Interval.ALL
-        .divide(4000)
-        .forEach(range -> spans.add(new MapUpdate.Span(range, 1 + spans.size() % 2)));
-    List<RawClient> joiners = Stream.generate(() -> clientOf(a)).limit(20).toList();
-    List<CompletableFuture<CacheMessage>> maps =
-        joiners.stream().map(each -> each.call(new Request.AwaitMap(epoch()))).toList();
-    settle();
-
-    joiners.getFirst().close();
-    a.owner().showMap(new MapUpdate(0, 9, List.of(a.identity(), b.identity()), spans, List.of()));
-
-    assertThat(maps.subList(1, 20))
-        .map(map -> ((Reply.NewMap) await(map)).update().spans())
-        .containsOnly(spans);
-  }
-
-  @Test
   void backupReadsAreMergedButNeverWithOneThatWasSentBeforeThem() {
     committed(client.put("k", "old"));
     RawClient ofB = clientOf(b);
@@ -312,26 +291,6 @@ final class ReadsTest extends Story {
   }
 
   @Test
-  void storageThatStaysSlowIsAskedForVersionsAndNoValues() {
-    String[] keys = keys("k", 20);
-    Arrays.stream(keys).forEach(key -> seed(key, "v"));
-    RawClient ofB = clientOf(b);
-    ofB.getAll(keys).forEach(this::await);
-
-    int valuesAfterFirst = 0;
-    for (int round = 0; round < 10; round++) {
-      Runnable storageAnswers = b.stores().reads.shut();
-      List<CompletableFuture<String>> answers = ofB.getAll(keys);
-      world.runFor(Duration.ofMillis(200));
-      storageAnswers.run();
-      assertThat(answers).map(this::await).containsOnly("v");
-      valuesAfterFirst = round == 0 ? b.stores().valuesRead : valuesAfterFirst;
-    }
-
-    assertThat(b.stores().valuesRead).isEqualTo(valuesAfterFirst);
-  }
-
-  @Test
   void whatABackupReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
     committed(client.put("same", "kept"));
     committed(client.put("changed", "old"));
@@ -344,6 +303,46 @@ final class ReadsTest extends Story {
         .map(this::await)
         .containsExactly("kept", "new");
     assertThat(b.cache().count(Count.HITS)).isOne();
+  }
+
+  @Test
+  void aColdStartAgainstSlowStorageShedsAndThenRecovers() {
+    Runnable storageSpeedsUp = a.stores().reads.shut();
+    List<CompletableFuture<String>> flood = new ArrayList<>();
+    for (int query = 0; query < 20; query++) {
+      flood.addAll(client.getAll(keys("q" + query + "-", 1000)));
+    }
+    world.runFor(Duration.ofMillis(400));
+
+    assertThat(storage.reads()).as("what storage was sent of 20,000").isLessThan(1000);
+    assertThat(flood.stream().filter(CompletableFuture::isDone).map(this::await))
+        .hasSizeGreaterThan(19_000)
+        .containsOnly("OVERLOADED");
+
+    storageSpeedsUp.run();
+    assertThat(client.getAll(keys("q0-", 1000)).stream().map(this::await)).containsOnly("absent");
+    assertThat(a.cache().count(Count.SHED)).isGreaterThan(19_000);
+  }
+
+  @Test
+  void onceReadsAreShedANewMissIsRefusedAtOnceButNotAHitOrARetry() {
+    committed(client.put("warm", "v"));
+    Runnable storageSpeedsUp = a.stores().reads.shut();
+    for (int query = 0; query < 5; query++) {
+      client.getAll(keys("q" + query + "-", 1000));
+    }
+    world.runFor(Duration.ofMillis(400));
+
+    CompletableFuture<String> fresh = client.get("new");
+    CompletableFuture<String> hit = client.get("warm");
+    client.retry();
+    CompletableFuture<String> retried = client.get("retried");
+    world.runFor(Duration.ofMillis(10));
+
+    assertThat(fresh).isCompletedWithValue("OVERLOADED");
+    assertThat(hit).isCompletedWithValue("v");
+    storageSpeedsUp.run();
+    assertThat(await(retried)).isEqualTo("absent");
   }
 
   @Test

@@ -13,7 +13,6 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +27,6 @@ final class ScriptedOwner implements Ownership {
   private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
   boolean mayFallBack;
-  final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
   private volatile Token token;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -88,11 +86,6 @@ final class ScriptedOwner implements Ownership {
   void showOwner(CacheServer owner, long epoch) {
     List<MapUpdate.Span> spans = List.of(new MapUpdate.Span(Interval.ALL, owner.id()));
     map = map.apply(new MapUpdate(0, epoch, List.of(owner), spans, List.of()));
-    dataPath.mapChanged();
-  }
-
-  void showMap(MapUpdate update) {
-    map = map.apply(update);
     dataPath.mapChanged();
   }
 
@@ -175,9 +168,7 @@ final class ScriptedOwner implements Ownership {
   public void recordLoad(long position, int weight) {}
 
   @Override
-  public void ownerSilent(long position, int keys) {
-    complaints.add(position);
-  }
+  public void ownerSilent(long position, int keys) {}
 
   @Override
   public CompletableFuture<Void> leave() {

@@ -61,7 +61,6 @@ abstract class Story {
             owner,
             stores,
             List.of(process.loop(), process.newLoop()),
-            process.newLoop(),
             process,
             process,
             new CompositeMeterRegistry());

@@ -2,18 +2,14 @@ package dev.rangefence.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Condition;
-import dev.rangefence.protocol.Deadline;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
-import dev.rangefence.protocol.Request;
-import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -268,27 +264,6 @@ final class WritesTest extends Story {
     storageSpeedsUp.run();
     committed(writes.getFirst());
     committed(client.put("k", value));
-  }
-
-  @Test
-  void aWriteThatStillWaitsAtItsDeadlineIsRefusedButOneAtStorageIsSeenThrough() {
-    Deadline soon = new Deadline(a.clock().nanos() + 50_000_000, a.clock().wallMillis() + 50);
-    Runnable storageAnswers = a.stores().writes.shut();
-    a.stores().writeRepliesToLose = 1;
-    CompletableFuture<CacheMessage> sent = client.call(put("sent", soon));
-    settle();
-    CompletableFuture<CacheMessage> waiting = client.call(put("waiting", soon));
-    world.runFor(Duration.ofMillis(60));
-
-    assertThat(waiting).isCompletedWithValue(refused(Refusal.UNAVAILABLE));
-    assertThat(await(client.call(put("late", soon)))).isEqualTo(refused(Refusal.EXPIRED));
-    storageAnswers.run();
-    committed(sent);
-    assertThat(stored("k")).isEqualTo("sent");
-  }
-
-  private Request put(String value, Deadline deadline) {
-    return new Request.Write(epoch(), Transaction.of(Key.of("k"), Bytes.utf8(value)), deadline);
   }
 
   private Reply refused(Refusal why) {

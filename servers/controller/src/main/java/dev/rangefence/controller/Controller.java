@@ -9,8 +9,9 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
 import dev.rangefence.control.lease.LeaseMessage;
+import dev.rangefence.controller.leader.CheckIns;
 import dev.rangefence.controller.leader.Leader;
-import dev.rangefence.controller.leader.Leadership;
+import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerMachine;
 import dev.rangefence.controller.state.Effects;
@@ -22,7 +23,6 @@ import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
@@ -69,8 +69,6 @@ public final class Controller {
   private final SoleFounder soleFounder;
   private final LogWitnesses logWitnesses;
   private final AbsentVoters absentVoters;
-  private final Absentees absentees;
-  private final ExpiredServers expired;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -83,8 +81,6 @@ public final class Controller {
 
   /** This process has seen a leader at work that storage vouched for, or has been one. */
   private boolean sawVouchedLeader;
-
-  private final FollowedLeader followed = new FollowedLeader();
 
   /** Where the controller meets storage. Both belong to the controller's loop. */
   public record Storage(Store store, StorageSurvey survey) {}
@@ -111,8 +107,6 @@ public final class Controller {
     this.affiliation = affiliation;
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
-    this.absentees = new Absentees(loop.clock());
-    this.expired = new ExpiredServers(loop.clock());
     this.logWitnesses = new LogWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
     affiliation.stopAdopting();
@@ -198,16 +192,6 @@ public final class Controller {
         .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor));
   }
 
-  /** What of storage does not answer this controller, if it leads. For any thread. */
-  public Optional<String> storageTrouble() {
-    return Optional.ofNullable(witness).map(StorageWitness::trouble);
-  }
-
-  /** The cache servers that are missing, if this controller leads. For any thread. */
-  public Optional<String> serverTrouble() {
-    return witness == null ? Optional.empty() : expired.problem();
-  }
-
   /**
    * Whether all that is wrong is that there is no cluster yet, for want of storage. Such a
    * controller counts as ready, since storage may be started only after it is. For any thread.
@@ -245,10 +229,7 @@ public final class Controller {
     WitnessState witnessState = witnessState();
     ClusterId cluster = witnessState.cluster();
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
-      if (witnessState.vouchedTerm() == replica.status().term()) {
-        sawVouchedLeader = true;
-        followed.note(loop.clock().nanos());
-      }
+      sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
     }
     StorageWitness leading = witness;
     if (witnessState.halt() == null && witnessState.vouchedTerm() == replica.status().term()) {
@@ -286,9 +267,6 @@ public final class Controller {
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
         logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
-        if (!sawVouchedLeader) {
-          absentees.onGreeting(hello.self().id());
-        }
       }
       link.send(call, refusal);
     };
@@ -302,8 +280,6 @@ public final class Controller {
       return completedFuture(recover(confirmed, leading, halt));
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
-    } else if (request instanceof AdminMessage.ListExpired) {
-      return completedFuture(new AdminMessage.Expired(expired.list()));
     } else if (request instanceof SetController change) {
       return voterChanges.carryOut(change);
     } else if (leader != null) {
@@ -344,16 +320,16 @@ public final class Controller {
 
   /** Starts and stops the witness with this replica's lead, and the leader with storage's word. */
   private final class Succession implements ControllerMachine.Observer, StorageWitness.Listener {
-    private boolean tookOverAtOnce;
+    /** The leader began only to hear the servers check in. */
+    private boolean startedCold;
 
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
-      tookOverAtOnce = followed.wasWorkingUntil(loop.clock().nanos());
       absentVoters.onLead(replica.onEveryVoter(replica.position()));
       witness =
           new StorageWitness(
-              new Leadership(replica, loop),
+              new LeaderTerm(replica, loop),
               machine.state(),
               settings,
               affiliation,
@@ -368,25 +344,19 @@ public final class Controller {
     }
 
     @Override
-    public void onSilent(List<Interval> positions) {
-      if (leader != null) {
-        leader.cutAround(positions);
-      }
-    }
-
-    @Override
     public boolean missedAVoter() {
       return absentVoters.missedOne();
     }
 
     @Override
-    public boolean tookOverAtOnce() {
-      return tookOverAtOnce;
+    public boolean needsNewMap() {
+      return leader == null || startedCold;
     }
 
     @Override
-    public boolean needsNewMap() {
-      return leader == null;
+    public CheckIns checkIns() {
+      startedCold |= leader == null;
+      return (leader == null ? startLeader() : leader).checkIns();
     }
 
     @Override
@@ -398,12 +368,9 @@ public final class Controller {
 
     @Override
     public void onVouched() {
-      Leader acting = leader == null ? startLeader() : leader;
-      if (!sawVouchedLeader) {
-        acting.countSilences(absentees.silences());
-      }
       sawVouchedLeader = true;
-      acting.onVouched();
+      startedCold = false;
+      (leader == null ? startLeader() : leader).onVouched();
     }
 
     private Leader startLeader() {
@@ -423,7 +390,6 @@ public final class Controller {
 
     @Override
     public void onApplied(Effects effects) {
-      expired.onApplied(effects, machine.state());
       if (!effects.joined.isEmpty()) {
         isolation.onReached();
       }

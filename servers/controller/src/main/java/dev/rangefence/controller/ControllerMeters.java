@@ -44,9 +44,6 @@ final class ControllerMeters {
     Gauge.builder(PREFIX + "groups.leaderless", () -> storage.get().leaderless().size())
         .description("Storage groups that have tablets and no leader")
         .register(registry);
-    Gauge.builder(PREFIX + "groups.unheard", () -> storage.get().unheard().size())
-        .description("Storage groups that are down, or cut off from the controllers")
-        .register(registry);
     Gauge.builder(PREFIX + "groups.degraded", () -> storage.get().degraded().size())
         .description("Storage groups that would stop with the loss of one more node")
         .register(registry);

@@ -131,8 +131,6 @@ public final class ControllerNode implements RunningNode {
     }
     host.addHealthNote(
         "storage", () -> node.storage().problems(Instant.now()).stream().findFirst());
-    host.addHealthNote("ranges", node.controller::storageTrouble);
-    host.addHealthNote("cache servers", node.controller::serverTrouble);
     ControllerMeters.watchStorage(host.meters(), node::storage, node::awaitsOperator);
     host.advertiseCacheServers(node::cacheServers);
     return node;

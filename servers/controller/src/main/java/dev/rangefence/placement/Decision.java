@@ -38,8 +38,4 @@ sealed interface Decision {
 
   @Tag(7)
   record NoteBackup(long instantMillis) implements Decision {}
-
-  /** Ends lost groups, and routes their positions to others, in one step (G15). */
-  @Tag(8)
-  record WriteOff(List<Integer> groups, List<TabletRoute> tablets) implements Decision {}
 }

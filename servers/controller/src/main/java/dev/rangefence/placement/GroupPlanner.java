@@ -10,7 +10,6 @@ import dev.rangefence.placement.Step.Decide;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.Order;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +34,6 @@ final class GroupPlanner {
 
   /** How many replicas each node that stays will have, once all that is planned has happened. */
   private final Map<String, Integer> load = new TreeMap<>();
-
-  /** The nodes that are up, zone by zone, the emptiest first. Null once a load has changed. */
-  private @Nullable Collection<List<String>> ranking;
 
   private GroupPlanner(NodeReports reports, Set<Integer> busy) {
     this.reports = reports;
@@ -230,7 +225,7 @@ final class GroupPlanner {
             .findFirst()
             .ifPresent(leaving -> {
               String recruit = recruit(group.members(), leaving).orElseThrow();
-              addLoad(leaving, -1);
+              load.merge(leaving, -1, Integer::sum);
               decide(group.with(recruit, leaving));
             });
       }
@@ -257,35 +252,17 @@ final class GroupPlanner {
 
   private Optional<String> recruit(List<String> members, @Nullable String leaving) {
     Optional<String> recruit = bestFor(members, leaving);
-    recruit.ifPresent(node -> addLoad(node, 1));
+    recruit.ifPresent(node -> load.merge(node, 1, Integer::sum));
     return recruit;
   }
 
   /** The emptiest node among those whose zone has the fewest of the members that stay. */
   private Optional<String> bestFor(List<String> members, @Nullable String leaving) {
-    return ranking().stream()
-        .flatMap(zone -> zone.stream().filter(node -> !members.contains(node)).findFirst().stream())
+    return load.keySet().stream()
+        .filter(node -> !members.contains(node) && reports.isUp(node))
         .min(
             Comparator.<String>comparingLong(node -> neighbours(node, members, leaving))
-                .thenComparingInt(this::loadOf)
-                .thenComparing(Comparator.naturalOrder()));
-  }
-
-  private Collection<List<String>> ranking() {
-    if (ranking == null) {
-      ranking =
-          load.keySet().stream()
-              .filter(reports::isUp)
-              .sorted(Comparator.comparingInt(this::loadOf))
-              .collect(Collectors.groupingBy(reports::zoneOf))
-              .values();
-    }
-    return ranking;
-  }
-
-  private void addLoad(String node, int replicas) {
-    load.merge(node, replicas, Integer::sum);
-    ranking = null;
+                .thenComparingInt(this::loadOf));
   }
 
   private long neighbours(String node, List<String> members, @Nullable String leaving) {

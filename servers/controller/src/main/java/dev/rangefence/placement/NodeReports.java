@@ -17,9 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A node is given up only for a silence during which others were heard. So after a long outage
  * of all storage, or of the network to it, the first nodes to return do not take over from the
  * rest.
- *
- * <p>A whole zone that falls silent has more likely lost its network or its power than its disks,
- * and a third of all data would have to be copied. So it is waited for three times as long.
  */
 final class NodeReports {
   static final Duration SILENT_AFTER = Duration.ofSeconds(2);
@@ -40,75 +35,28 @@ final class NodeReports {
   /** Longer than a replica takes to open its files. */
   private static final Duration EMPTY_AFTER = Duration.ofSeconds(15);
 
-  private static final int PATIENCE_FOR_A_ZONE = 3;
-
   /** Reports are not simultaneous, so a follower is compared with its leader of this many ago. */
   private static final int REPORTS_KEPT = 4;
 
   /** A group's leader, its account of the group, and how far it had applied a moment ago. */
-  record Lead(String node, long earlierIndex, LeaderReport report, Holdings holdings) {
+  record Lead(String node, long earlierIndex, LeaderReport report) {
     long bytes() {
-      return holdings.bytes();
+      return owned().stream().mapToLong(TabletInfo::bytes).sum();
     }
 
     List<TabletInfo> owned() {
-      return holdings.owned();
+      return report.tablets().stream().filter(tablet -> tablet.phase().isOwned()).toList();
     }
 
     boolean isMovingTablets() {
-      return holdings.moving();
-    }
-  }
-
-  /**
-   * A leader's tablets, summed up once for each report, since the planners ask many times a tick.
-   *
-   * @param share of all positions
-   */
-  record Holdings(List<TabletInfo> owned, long bytes, double share, boolean moving) {
-    static Holdings of(LeaderReport report) {
-      List<TabletInfo> owned = new ArrayList<>(report.tablets().size());
-      long bytes = 0;
-      double share = 0;
-      boolean moving = false;
-      for (TabletInfo tablet : report.tablets()) {
-        moving |= tablet.phase() != TabletPhase.SERVING;
-        if (tablet.phase().isOwned()) {
-          owned.add(tablet);
-          bytes += tablet.bytes();
-          share += tablet.route().bounds().share();
-        }
-      }
-      return new Holdings(owned, bytes, share, moving);
+      return report.tablets().stream().anyMatch(tablet -> tablet.phase() != TabletPhase.SERVING);
     }
   }
 
   private record Heard(
-      List<NodeReport> newestFirst,
-      long atNanos,
-      Map<Integer, Long> emptySinceNanos,
-      Map<Integer, Holdings> holdings) {
+      List<NodeReport> newestFirst, long atNanos, Map<Integer, Long> emptySinceNanos) {
     NodeReport report() {
       return newestFirst.getFirst();
-    }
-  }
-
-  private static final class Zone {
-    final Set<String> nodes = new TreeSet<>();
-    long heardNanos;
-    long returnedNanos;
-
-    Zone(long nowNanos) {
-      heardNanos = nowNanos;
-      returnedNanos = nowNanos;
-    }
-
-    void hear(String node, long nowNanos) {
-      nodes.add(node);
-      if (nowNanos - heardNanos >= SILENT_AFTER.toNanos()) {
-        returnedNanos = nowNanos;
-      }
-      heardNanos = nowNanos;
     }
   }
 
@@ -116,7 +64,6 @@ final class NodeReports {
   private final Clock clock;
   private final Duration goneAfter;
   private final Map<String, Heard> heard = new TreeMap<>();
-  private final Map<String, Zone> zones = new TreeMap<>();
   private long nowNanos;
   private long anyHeardNanos;
   private long hearingSinceNanos;
@@ -141,7 +88,6 @@ final class NodeReports {
   void hear(NodeReport report) {
     readClock();
     anyHeardNanos = nowNanos;
-    zones.computeIfAbsent(report.zone(), _ -> new Zone(nowNanos)).hear(report.name(), nowNanos);
     List<NodeReport> earlier =
         isReporting(report.name())
             ? requireNonNull(heard.get(report.name())).newestFirst()
@@ -158,8 +104,7 @@ final class NodeReports {
         new Heard(
             Stream.concat(Stream.of(report), earlier.stream()).limit(REPORTS_KEPT).toList(),
             nowNanos,
-            emptySinceNanos,
-            new TreeMap<>()));
+            emptySinceNanos));
   }
 
   /**
@@ -176,7 +121,6 @@ final class NodeReports {
 
   void forget(String node) {
     heard.remove(node);
-    zones.values().forEach(zone -> zone.nodes.remove(node));
   }
 
   Optional<NodeReport> lastReport(String node) {
@@ -193,19 +137,7 @@ final class NodeReports {
   }
 
   boolean isGone(String node) {
-    long silence = Math.min(silenceNanos(node), nowNanos - hearingSinceNanos);
-    return silence > PATIENCE_FOR_A_ZONE * goneAfter.toNanos()
-        || (silence > goneAfter.toNanos() && !isAwaited(zoneOf(node)));
-  }
-
-  /** Whether the zone is silent, or its nodes may still be returning one by one. */
-  private boolean isAwaited(String zone) {
-    Zone known = zones.get(zone);
-    return !zone.isEmpty()
-        && known != null
-        && known.nodes.size() > 1
-        && (nowNanos - known.heardNanos >= SILENT_AFTER.toNanos()
-            || nowNanos - known.returnedNanos <= goneAfter.toNanos());
+    return Math.min(silenceNanos(node), nowNanos - hearingSinceNanos) > goneAfter.toNanos();
   }
 
   NodeState state(String node) {
@@ -318,16 +250,9 @@ final class NodeReports {
       ReplicaReport replica = replica(member, group).orElse(null);
       if (replica != null && replica.leader() != null && replica.term() > term) {
         term = replica.term();
-        Heard last = requireNonNull(heard.get(member));
-        NodeReport oldest = last.newestFirst().getLast();
+        NodeReport oldest = requireNonNull(heard.get(member)).newestFirst().getLast();
         long earlierIndex = replicaIn(oldest, group).orElse(replica).appliedIndex();
-        LeaderReport report = replica.leader();
-        lead =
-            new Lead(
-                member,
-                earlierIndex,
-                report,
-                last.holdings().computeIfAbsent(group, _ -> Holdings.of(report)));
+        lead = new Lead(member, earlierIndex, replica.leader());
       }
     }
     return lead;

@@ -3,7 +3,6 @@ package dev.rangefence.placement;
 import dev.rangefence.core.Interval;
 import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.store.directory.NodeReport;
-import dev.rangefence.store.directory.NodeReport.ReplicaReport;
 import dev.rangefence.store.directory.StorageCounters;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.StorageOverview.Group;
@@ -26,8 +25,7 @@ final class Overviews {
     for (GroupPlan group : reports.plan.groups.values()) {
       Lead lead = reports.lead(group);
       if (lead == null) {
-        groups.add(
-            new Group(group.id(), group.members(), null, false, mayHaveLeader(group, reports), 0));
+        groups.add(new Group(group.id(), group.members(), null, false, false, 0));
       } else {
         groups.add(
             new Group(
@@ -48,16 +46,6 @@ final class Overviews {
     List<Node> nodes =
         reports.plan.nodes.values().stream().map(node -> describe(node, groups, reports)).toList();
     return new StorageOverview(nodes, groups, tablets, settled, reports.plan.backupMillis());
-  }
-
-  /** Only a member that reports can say that its group has no leader. */
-  private static boolean mayHaveLeader(GroupPlan group, NodeReports reports) {
-    List<ReplicaReport> heard =
-        group.members().stream()
-            .flatMap(node -> reports.replica(node, group.id()).stream())
-            .toList();
-    return group.members().stream().noneMatch(reports::isReporting)
-        || heard.stream().anyMatch(ReplicaReport::healthy);
   }
 
   private static Node describe(Plan.Node node, List<Group> groups, NodeReports reports) {

@@ -180,7 +180,7 @@ final class PlacementLeader {
   private boolean isSurplus(String node, int id) {
     GroupPlan group = plan.groups.get(id);
     if (group == null) {
-      return plan.ended.contains(id) && (plan.isWrittenOff(id) || reports.isAtRest());
+      return plan.ended.contains(id) && reports.isAtRest();
     }
     NodeReports.Lead lead = group.members().contains(node) ? null : reports.lead(group);
     return lead != null
@@ -232,7 +232,6 @@ final class PlacementLeader {
           switch (decision) {
             case Decision.Forget(String node) -> reports.forget(node);
             case Decision.EndGroup(int id) -> learned.remove(id);
-            case Decision.WriteOff off -> off.groups().forEach(learned::remove);
             default -> {}
           }
         });
@@ -267,7 +266,7 @@ final class PlacementLeader {
             .filter(group -> reports.hasNoData(group) && plan.routesTo(group.id()))
             .findFirst()
             .map(group ->
-                "storage group %d has no data left on %s: bring back their disks, or run 'rangefence restore-lost'. If no group is left, empty the controllers' folders too to start a new cluster"
+                "storage group %d has no data left on %s: bring back their disks, or empty the controllers' folders too to start a new cluster"
                     .formatted(group.id(), group.members()))
             .orElse(null);
     if (undecided == 0) {

@@ -148,10 +148,11 @@ final class Plan implements StateMachine<Decision, Boolean> {
         }
       }
       case PutGroups(List<GroupPlan> plans) -> plans.forEach(this::put);
-      case EndGroup(int id) -> end(id);
-      case Decision.WriteOff(List<Integer> lost, List<TabletRoute> tablets) -> {
-        lost.forEach(this::end);
-        tablets.forEach(directory::learn);
+      case EndGroup(int id) -> {
+        groups.remove(id);
+        marks.remove(id);
+        ended.add(id);
+        noteUsed(id);
       }
       case Decision.Witnessed(List<GroupMark> risen, List<String> joined, List<String> left) -> {
         risen.forEach(this::raise);
@@ -163,25 +164,6 @@ final class Plan implements StateMachine<Decision, Boolean> {
     }
   }
 
-  private void end(int group) {
-    groups.remove(group);
-    ended.add(group);
-    noteUsed(group);
-    if (!isWrittenOff(group)) {
-      marks.remove(group);
-    }
-  }
-
-  /** Whether every witness has been told to act on nothing more from the group (G15). */
-  boolean isWrittenOff(int group) {
-    return marks.getOrDefault(group, GroupMark.none(group)).isWrittenOff();
-  }
-
-  /** An ended group needs no mark, unless its disks may return with tablets on them. */
-  boolean keeps(GroupMark mark) {
-    return !ended.contains(mark.group()) || mark.isWrittenOff();
-  }
-
   private void put(GroupPlan group) {
     groups.put(group.id(), group);
     ended.remove(group.id());
@@ -190,7 +172,7 @@ final class Plan implements StateMachine<Decision, Boolean> {
 
   /** A plan that was restored or rebuilt may hear of a group from a witness first. */
   private void raise(GroupMark mark) {
-    if (keeps(mark)) {
+    if (!ended.contains(mark.group())) {
       marks.merge(mark.group(), mark, GroupMark::merge);
       noteUsed(mark.group());
     }

@@ -6,14 +6,12 @@ import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
-import dev.rangefence.store.directory.LostStorage;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.PlacementMessage.Done;
 import dev.rangefence.store.directory.PlacementMessage.DropGuards;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
-import dev.rangefence.store.directory.PlacementMessage.GetLost;
 import dev.rangefence.store.directory.PlacementMessage.GetOverview;
 import dev.rangefence.store.directory.PlacementMessage.GetRefusals;
 import dev.rangefence.store.directory.PlacementMessage.MoveTablet;
@@ -55,7 +53,7 @@ final class StorageAdminRequests {
   }
 
   CompletableFuture<PlacementMessage> answer(Peer caller, PlacementMessage request) {
-    boolean looks = request instanceof GetOverview || request instanceof GetLost;
+    boolean looks = request instanceof GetOverview;
     if (!(looks ? caller.mayLook() : caller.may(Right.ADMIN))) {
       Audit.denial(caller.describe(), request);
       return fail(
@@ -79,10 +77,6 @@ final class StorageAdminRequests {
       case SetDraining(String node, boolean draining) -> setDraining(node, draining);
       case PlacementMessage.NoteBackup(long instantMillis) ->
           outcomeOf(leader.decide(new Decision.NoteBackup(instantMillis)));
-      case GetLost(List<Integer> named) ->
-          aboutLosses(losses -> completedFuture(losses.find(named)));
-      case PlacementMessage.WriteOff(LostStorage shown) ->
-          aboutLosses(losses -> losses.writeOff(shown));
       case GetRefusals(long position) -> refusals(position);
       default -> fail(Kind.REFUSED, "not a request");
     };
@@ -156,24 +150,12 @@ final class StorageAdminRequests {
         .handle((_, _) -> new Refusals(all));
   }
 
-  private CompletableFuture<PlacementMessage> aboutLosses(
-      Function<Losses, CompletableFuture<LostStorage>> work) {
-    return orFailed(
-        completedFuture(new Losses(leader, nodes))
-            .thenCompose(work)
-            .thenApply(PlacementMessage.Lost::new));
-  }
-
   private static CompletableFuture<PlacementMessage> outcomeOf(CompletableFuture<Void> work) {
-    return orFailed(work.thenApply(_ -> new Done()));
-  }
-
-  private static CompletableFuture<PlacementMessage> orFailed(
-      CompletableFuture<PlacementMessage> reply) {
-    return reply.exceptionally(failure -> {
-      StorageAdminException cause = StorageAdminException.in(failure);
-      return new Failed(cause.kind(), cause.why());
-    });
+    return work.<PlacementMessage>thenApply(_ -> new Done())
+        .exceptionally(failure -> {
+          StorageAdminException cause = StorageAdminException.in(failure);
+          return new Failed(cause.kind(), cause.why());
+        });
   }
 
   private static CompletableFuture<PlacementMessage> fail(Kind kind, String why) {

@@ -53,7 +53,8 @@ final class TabletPlanner {
           ? !lead.owned().isEmpty()
           : reports.isWhole(group)) {
         free.add(
-            new Load(group, lead.owned(), planner.weight(lead.bytes(), lead.holdings().share())));
+            new Load(
+                group, lead.owned(), lead.owned().stream().mapToDouble(planner::weight).sum()));
       }
     }
     planner.pair(free);
@@ -84,18 +85,12 @@ final class TabletPlanner {
     }
   }
 
-  /**
-   * Moves the tablet that comes closest to closing the gap, and of two that come as close the one
-   * with less to copy. If none is small enough, it makes one.
-   */
+  /** Moves the tablet that comes closest to closing the gap, or makes one that is small enough. */
   private void narrow(double gap, Load heavy, Load light) {
     Optional<TabletInfo> best =
         heavy.tablets().stream()
             .filter(tablet -> weight(tablet) < 0.75 * gap)
-            .min(
-                Comparator.<TabletInfo>comparingLong(
-                        tablet -> Math.round(Math.abs(gap / 2 - weight(tablet))))
-                    .thenComparingLong(TabletInfo::bytes));
+            .min(Comparator.comparingDouble(tablet -> Math.abs(gap / 2 - weight(tablet))));
     if (best.isPresent()) {
       move(best.get(), light);
     } else {
@@ -127,10 +122,7 @@ final class TabletPlanner {
   }
 
   private double weight(TabletInfo tablet) {
-    return weight(tablet.bytes(), tablet.route().bounds().share());
-  }
-
-  private double weight(long bytes, double share) {
-    return bytes + share * SHARE_BYTES * reports.plan.groups.size();
+    return tablet.bytes()
+        + tablet.route().bounds().share() * SHARE_BYTES * reports.plan.groups.size();
   }
 }

@@ -12,7 +12,6 @@ import dev.rangefence.store.directory.PlacementMessage.Marks;
 import dev.rangefence.store.directory.PlacementMessage.Promises;
 import dev.rangefence.store.directory.PlacementMessage.Receipt;
 import dev.rangefence.store.directory.PlacementMessage.Witnessed;
-import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -126,27 +125,6 @@ final class WitnessRequests {
   }
 
   CompletableFuture<PlacementMessage> ask(String node, AskWitnesses question) {
-    return gather(node, question)
-        .thenApply(reply ->
-            reply instanceof Witnessed(GroupMark mark) && mark.isWrittenOff()
-                ? new Failed(Kind.REFUSED, "an operator has given this group up as lost")
-                : reply);
-  }
-
-  /**
-   * Has every witness promise to act on nothing more from the group (G15). Repeat it if it fails.
-   */
-  CompletableFuture<Void> shutOut(int group) {
-    long term = GroupMark.writtenOff(group).promisedTerm();
-    return gather("", new AskWitnesses(0, group, term, true))
-        .thenAccept(reply -> {
-          if (reply instanceof Failed(Kind kind, String why)) {
-            throw new StorageAdminException(kind, why);
-          }
-        });
-  }
-
-  private CompletableFuture<PlacementMessage> gather(String node, AskWitnesses question) {
     long now = loop.clock().nanos();
     Asker asker = new Asker(node, question.group());
     Asked first = asked.get(asker);
@@ -238,7 +216,8 @@ final class WitnessRequests {
 
   private void raise(GroupMark mark) {
     GroupMark old = marks.get(mark.group());
-    if (plan.keeps(mark) && !marks.merge(mark.group(), mark, GroupMark::merge).equals(old)) {
+    if (!plan.ended.contains(mark.group())
+        && !marks.merge(mark.group(), mark, GroupMark::merge).equals(old)) {
       save();
     }
   }
@@ -275,7 +254,7 @@ final class WitnessRequests {
     nextSave = new CompletableFuture<>();
     saveWanted = false;
     awaited = false;
-    marks.values().removeIf(mark -> !plan.keeps(mark));
+    marks.keySet().removeAll(plan.ended);
     commit
         .apply(
             new Decision.Witnessed(

@@ -45,13 +45,14 @@ final class ControlPlane {
   final SimWorld world;
   final FakeRaft raft;
   final MemoryStorage storage = new MemoryStorage();
-  final Wire.Tablets tablets = new Wire.Tablets();
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final AdminClient admin;
   final Map<String, SimProcess> controllers = new TreeMap<>();
-  final Map<String, Controller> running = new TreeMap<>();
   final Map<String, Owner> owners = new TreeMap<>();
   final Map<String, Wire> wires = new TreeMap<>();
+
+  /** What the servers that are started from now on wait for, if they warm up at all. */
+  CompletableFuture<Void> warmUp = CompletableFuture.completedFuture(null);
 
   private final ControllerSettings settings;
   private final @Nullable FakeDatabase database;
@@ -93,17 +94,15 @@ final class ControlPlane {
     List<Member> members = founders.contains(member(name)) ? founders : List.of();
     Store wire = wire(process);
     process.run(() ->
-        running.put(
-            name,
-            new Controller(
-                consensus,
-                members,
-                process,
-                process.affiliation(),
-                process.loop(),
-                new Controller.Storage(wire, ours -> survey(wire)),
-                settings,
-                meters)));
+        new Controller(
+            consensus,
+            members,
+            process,
+            process.affiliation(),
+            process.loop(),
+            new Controller.Storage(wire, ours -> survey(wire)),
+            settings,
+            meters));
   }
 
   /** As on a database, which has its id from the start. */
@@ -123,7 +122,7 @@ final class ControlPlane {
   }
 
   Owner startOwner(SimProcess process) {
-    Owner owner = new Owner(process, addresses(), wire(process));
+    Owner owner = new Owner(process, addresses(), wire(process), warmUp);
     owners.put(process.name(), owner);
     everyOwner.removeIf(old -> old.process.crashed());
     everyOwner.add(owner);
@@ -201,11 +200,8 @@ final class ControlPlane {
   }
 
   private Store wire(SimProcess process) {
-    Wire wire = new Wire(storage.open(process.loop()), process.loop(), tablets);
-    Wire earlier = wires.put(process.name(), wire);
-    if (earlier != null) {
-      wire.silent.addAll(earlier.silent);
-    }
+    Wire wire = new Wire(storage.open(process.loop()), process.loop());
+    wires.put(process.name(), wire);
     return database == null ? wire : database.connect(process.name(), wire, process.loop());
   }
 

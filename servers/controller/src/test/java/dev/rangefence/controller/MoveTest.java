@@ -59,7 +59,7 @@ class MoveTest extends Story {
 
   @Test
   void nothingShowsTheMoveUntilStorageHasTheFence() {
-    onceTheMoveHasBegun(() -> cluster.storage.setDown(true));
+    cluster.storage.setDown(true);
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(10));
 
@@ -74,7 +74,7 @@ class MoveTest extends Story {
 
   @Test
   void theMetricTimesASlowMoveWholeAndLeavesOutOneThatHadNothingToDo() {
-    onceTheMoveHasBegun(() -> cluster.storage.setDown(true));
+    cluster.storage.setDown(true);
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(5));
     cluster.storage.setDown(false);
@@ -102,7 +102,7 @@ class MoveTest extends Story {
 
   @Test
   void theControllerFencesWhenTheNewOwnerDoesNot() {
-    onceTheMoveHasBegun(() -> cluster.wires.get(b.name()).cut = true);
+    cluster.wires.get(b.name()).cut = true;
 
     RangeInfo moved = cluster.await(cluster.admin.move(POSITION, b.name()));
 
@@ -209,11 +209,9 @@ class MoveTest extends Story {
   }
 
   @Test
-  void onlyARangeWithADeleteGetsAFreshTokenWithinTenMinutesSoThatTombstonesCanGo() {
+  void aRangeThatWasWrittenToGetsAFreshTokenWithinTenMinutesSoThatTombstonesCanGo() {
     Tenure tenure = a.agent.tenureAt(POSITION);
     Token used = a.agent.nextVersion(tenure, POSITION).token();
-    a.agent.noteDelete(POSITION);
-    assertThat(cluster.takesWrites(Long.MIN_VALUE)).isTrue();
     Token unused = cluster.storage.guard(Long.MIN_VALUE);
 
     cluster.runFor(seconds(601));
@@ -221,6 +219,31 @@ class MoveTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(used);
     assertThat(cluster.storage.guard(Long.MIN_VALUE)).isEqualTo(unused);
     assertThat(tenure.isUnbroken(POSITION)).isTrue();
+  }
+
+  @Test
+  void aServerThatJoinsIsGivenNoRangeUntilItIsWarm() {
+    cluster.warmUp = new CompletableFuture<>();
+    Owner late = cluster.startOwner("late");
+    cluster.runFor(seconds(1));
+    CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, late.name());
+    c.process.crash();
+    cluster.runFor(seconds(8));
+    assertThat(cluster.statusOf(late).state()).isEqualTo(ClusterStatus.State.WARMING);
+    assertThat(late.events).containsExactly("lease valid");
+
+    late.process.run(() -> cluster.warmUp.complete(null));
+    assertThat(cluster.await(move).owner()).isEqualTo(late.name());
+  }
+
+  @Test
+  void aServerThatIsStillWarmingTakesTheRangesThatNobodyElseCan() {
+    cluster.warmUp = new CompletableFuture<>();
+    Owner late = cluster.startOwner("late");
+    cluster.runFor(seconds(1));
+    List.of(a, b, c).forEach(owner -> owner.process.crash());
+    cluster.runUntil(() -> late.writes(POSITION), seconds(10));
+    assertThat(cluster.warmUp).isDone();
   }
 
   @Test

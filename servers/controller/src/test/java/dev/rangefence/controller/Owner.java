@@ -22,7 +22,8 @@ final class Owner implements DataPath {
   boolean finishesRecalls = true;
   CompletableFuture<Void> writesSettle = CompletableFuture.completedFuture(null);
 
-  Owner(SimProcess process, List<Address> controllers, Store store) {
+  Owner(
+      SimProcess process, List<Address> controllers, Store store, CompletableFuture<Void> warmUp) {
     this.process = process;
     this.agent =
         new OwnerAgent(
@@ -34,6 +35,7 @@ final class Owner implements DataPath {
             process,
             process.loop(),
             store);
+    agent.warmUpWith(() -> warmUp);
     agent.start(this);
   }
 
@@ -47,7 +49,7 @@ final class Owner implements DataPath {
     return !process.crashed()
         && tenure != null
         && tenure.isUnbroken(position)
-        && tenure.isLeasedAt(position);
+        && tenure.lease().isValid();
   }
 
   boolean writes(long position) {

@@ -24,7 +24,6 @@ import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -134,28 +133,6 @@ final class PlannersTest {
 
     runs(2, "bca", THIRDS.get(1), THIRDS.get(2));
     assertThat(groupSteps()).containsExactly(new Decide(new EndGroup(3)));
-  }
-
-  @Test
-  void aGroupIsSaidToBeOutOnlyOnTheWordOfAMember() {
-    threeGroups();
-    decide(new Decision.Learn(List.of(new TabletRoute(THIRDS.getFirst(), 1, 1))));
-    nodes.keySet().removeAll(List.of("a", "b"));
-    pass(Duration.ofSeconds(3));
-    assertThat(problems()).contains("group 1 on a, b, c does not report").doesNotContain("are out");
-
-    nodes.get("c").put(1, new ReplicaReport(1, 1, 10, false, null));
-    pass(Duration.ofSeconds(1));
-    assertThat(problems()).contains("group 1 on a, b, c has no leader, so its keys are out");
-
-    nodes.clear();
-    pass(Duration.ofSeconds(3));
-    assertThat(problems()).contains("group 1 on a, b, c does not report").doesNotContain("are out");
-  }
-
-  private String problems() {
-    reports.readClock();
-    return Overviews.of(reports, false).problems(Instant.EPOCH).toString();
   }
 
   private static boolean makesGroup(Step step, int id) {

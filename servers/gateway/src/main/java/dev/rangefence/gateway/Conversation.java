@@ -8,7 +8,6 @@ import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -61,17 +60,8 @@ final class Conversation {
     return rights.contains(right);
   }
 
-  void require(Right right) {
-    if (!may(right)) {
-      throw deny(right.name().toLowerCase(Locale.ROOT));
-    }
-  }
-
-  void require(Right right, Key key) {
-    require(right);
-    if (!keys.test(key)) {
-      throw deny("keys outside its prefixes");
-    }
+  boolean mayUse(Key key) {
+    return keys.test(key);
   }
 
   boolean mayUseEveryKey() {
@@ -79,7 +69,7 @@ final class Conversation {
   }
 
   /** Only a login's first denial is logged, so that a loop cannot fill the disk. */
-  private BadCommand deny(String right) {
+  BadCommand deny(String right) {
     if (!denied) {
       denied = true;
       Audit.denial(Audit.who("user " + user, host, "Redis"), right);
@@ -194,9 +184,6 @@ final class Conversation {
       Audit.denial(Audit.who("user " + login.user(), host, "Redis"), "a login");
       over = ++failedLogins >= MAX_FAILED_LOGINS;
       throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
-    }
-    if (!loggedIn() || !login.user().equals(user)) {
-      transaction.abort(); // What one login has begun, another does not finish.
     }
     rights = granted;
     keys = accounts.keysOf(login);

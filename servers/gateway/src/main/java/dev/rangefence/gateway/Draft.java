@@ -13,6 +13,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.gateway.DataCommand.Write;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,11 +56,23 @@ final class Draft {
     for (DataCommand command : commands) {
       if (command instanceof DataCommand.Read get) {
         keys.addAll(get.keys());
-      } else if (command instanceof Write write && !write.isBlind()) {
+      } else if (command instanceof Write write && !isBlind(write)) {
         keys.addAll(write.keys());
       }
     }
     return keys;
+  }
+
+  private static boolean isBlind(Write write) {
+    return write.condition() instanceof Condition.Always
+        && write.changes().getFirst().value() != null;
+  }
+
+  static void requireOneTag(Collection<Key> keys) {
+    if (keys.stream().map(Key::position).distinct().count() > 1) {
+      throw new BadCommand(
+          "CROSSSLOT keys that are written together must share one {tag}; nothing has changed");
+    }
   }
 
   static void add(Batch batch, Change change) {
@@ -91,7 +104,7 @@ final class Draft {
 
   private Function<Version, Resp> play(Write write) {
     int removed = 0;
-    for (Change change : write.isBlind() ? List.<Change>of() : write.changes()) {
+    for (Change change : isBlind(write) ? List.<Change>of() : write.changes()) {
       Version current = versionOf(change.key());
       if (!holds(write.condition(), current)) {
         Resp conflict = write.onConflict().apply(current == null ? Version.ABSENT : current);

@@ -42,7 +42,7 @@ final class Execution {
   private final Map<Key, Version> watchedKeys;
   private final Map<ListCursor, Listing> watchedPages = new HashMap<>();
   private final long deadlineNanos;
-  private final boolean writes;
+  private final List<Key> written = new ArrayList<>();
   private final List<ListCursor> cursors = new ArrayList<>();
   private final Set<Key> keysToRead;
 
@@ -61,16 +61,23 @@ final class Execution {
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
     this.keysToRead = Draft.keysToRead(commands);
     watchedPrefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
-    writes = commands.stream().anyMatch(DataCommand.Write.class::isInstance);
     for (DataCommand command : commands) {
-      if (command instanceof DataCommand.ListKeys list) {
+      if (command instanceof DataCommand.Write write) {
+        written.addAll(write.keys());
+      } else if (command instanceof DataCommand.ListKeys list) {
         cursors.add(list.cursor());
       }
     }
-    if (!writes) {
+    if (written.isEmpty()) {
       keysToRead.addAll(watchedKeys.keySet());
       cursors.addAll(watchedPages.keySet());
-    } else if (!cursors.isEmpty()) {
+    } else if (cursors.isEmpty()) {
+      List<Key> all = new ArrayList<>(written);
+      all.addAll(keysToRead);
+      all.addAll(watchedKeys.keySet());
+      watchedPrefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
+      Draft.requireOneTag(all);
+    } else {
       throw new BadCommand(
           "EXECABORT a transaction that writes cannot list: use RF.WATCH before it");
     }
@@ -92,7 +99,7 @@ final class Execution {
   }
 
   private Resp failed(Throwable read) {
-    return writes ? Failures.refused(Failures.describe(read)) : Failures.ofRead(read);
+    return written.isEmpty() ? Failures.ofRead(read) : Failures.refused(Failures.describe(read));
   }
 
   private CompletableFuture<Seen> read(Snapshot view) {
@@ -125,7 +132,7 @@ final class Execution {
     try {
       Draft draft =
           new Draft(commands, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
-      return writes ? commit(draft, seen) : completedFuture(draft.reply(Version.ABSENT));
+      return written.isEmpty() ? completedFuture(draft.reply(Version.ABSENT)) : commit(draft, seen);
     } catch (BadCommand conflict) {
       return completedFuture(conflict.reply());
     }

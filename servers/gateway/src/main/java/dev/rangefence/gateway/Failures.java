@@ -9,9 +9,6 @@ import dev.rangefence.core.internal.Causes;
  * the command again by themselves, such as {@code TRYAGAIN} or {@code LOADING}.
  */
 final class Failures {
-  static final String CROSS_TAGS =
-      "CROSSSLOT keys that are written together must share one {tag}; nothing has changed";
-
   private Failures() {}
 
   /** For a write that was not applied and never will be. */

@@ -43,13 +43,11 @@ public final class GatewayNode implements RunningNode {
   private final AtomicLong lastId = new AtomicLong();
   private final ByteBufAllocator buffers;
   private final Channel listener;
-  private final long startNanos;
   private volatile CompletableFuture<Void> joined;
   private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
 
   private GatewayNode(Host host, GatewaySettings settings) {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
-    startNanos = loops.getFirst().clock().nanos();
     security = Tls.of(host.security());
     clients =
         RangefenceClient.builder(settings.cacheServers())
@@ -120,17 +118,14 @@ public final class GatewayNode implements RunningNode {
     // A script may close its sending side and still wait for its replies.
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     LoopContext shard = Objects.requireNonNull(shards.get(channel.eventLoop()));
-    boolean justStarted =
-        shard.clock().nanos() - startNanos < CutTransaction.RECONNECT_TIME.toNanos();
-    RedisSession session =
-        RedisSession.attach(channel, shard, lastId.incrementAndGet(), justStarted);
+    RedisSession session = RedisSession.attach(channel, shard, lastId.incrementAndGet());
     connections.add(channel);
     if (connections.size() > MAX_CONNECTIONS) {
       session.finishWith(new Resp.Problem("ERR max number of clients reached"));
     }
   }
 
-  /** Answers the commands that it has taken, and takes only those that end a transaction. */
+  /** Answers the commands that it has taken, and takes no more. */
   @Override
   public CompletableFuture<?> drain() {
     listener.close().awaitUninterruptibly();

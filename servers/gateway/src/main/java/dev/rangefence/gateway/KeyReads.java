@@ -10,16 +10,11 @@ import dev.rangefence.core.internal.Causes;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,9 +104,6 @@ final class KeyReads {
     private final int[] sizes;
     private final @Nullable Resp[] values;
 
-    /** By index. Most reads have none. */
-    private @Nullable Map<Integer, MemoryPool.SharedValue> shared;
-
     /** The sum of {@link #sizes}, whether or not the values were kept. */
     private long neededBytes;
 
@@ -138,37 +130,16 @@ final class KeyReads {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      if (!admit(index, version, value.remaining())) {
-        return;
-      }
-      if (value.remaining() >= LargeReads.LARGE_BYTES) {
-        share(index, version, () -> toHeap(value));
-      } else if (value.remaining() >= OWN_BUFFER_BYTES) {
-        values[index] = Resp.Encoded.bulk(value, channel.alloc());
-      } else {
-        values[index] = new Resp.Bulk(toHeap(value));
+      if (admit(index, version, value.remaining())) {
+        values[index] = copy(value);
       }
     }
 
     @Override
     public void foundToKeep(int index, Version version, Bytes value) {
-      if (!admit(index, version, value.length())) {
-        return;
-      }
-      if (value.length() >= LargeReads.LARGE_BYTES) {
-        share(index, version, () -> value);
-      } else {
+      if (admit(index, version, value.length())) {
         values[index] = new Resp.Bulk(value);
       }
-    }
-
-    private void share(int index, Version version, Supplier<Bytes> bytes) {
-      MemoryPool.SharedValue value = memory.share(read.keys().get(index), version, bytes);
-      if (shared == null) {
-        shared = new HashMap<>();
-      }
-      shared.put(index, value);
-      values[index] = new Resp.Bulk(value.bytes());
     }
 
     /** Notes an answer, and says whether its value is wanted and has been given room. */
@@ -207,10 +178,13 @@ final class KeyReads {
       }
     }
 
-    private static Bytes toHeap(ByteBuffer value) {
+    private Resp copy(ByteBuffer value) {
+      if (value.remaining() >= OWN_BUFFER_BYTES) {
+        return Resp.Encoded.bulk(value, channel.alloc());
+      }
       byte[] bytes = new byte[value.remaining()];
       value.get(bytes);
-      return Bytes.wrap(bytes);
+      return new Resp.Bulk(Bytes.wrap(bytes));
     }
 
     boolean hold(long bytes) {
@@ -240,10 +214,6 @@ final class KeyReads {
       if (values[index] instanceof Resp.Encoded encoded) {
         encoded.bytes().release();
       }
-      MemoryPool.SharedValue value = shared == null ? null : shared.remove(index);
-      if (value != null) {
-        value.leave();
-      }
       values[index] = null;
     }
 
@@ -269,8 +239,7 @@ final class KeyReads {
       lastReplyBytes = neededBytes;
       if (!lacksRoom) {
         Resp found = read.reply().apply(this);
-        Collection<MemoryPool.SharedValue> large = shared == null ? List.of() : shared.values();
-        return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes, large));
+        return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes));
       }
       long bytes = neededBytes;
       for (int index = 0; index < values.length; index++) {

@@ -4,7 +4,6 @@ import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.gateway.DataCommand.Write;
@@ -52,9 +51,7 @@ final class LoneCommands {
 
   private static CompletableFuture<Resp> writeAll(
       RangefenceClient client, Write write, Duration timeout) {
-    if (write.keys().stream().map(Key::position).distinct().count() > 1) {
-      throw new BadCommand(Failures.CROSS_TAGS);
-    }
+    Draft.requireOneTag(write.keys());
     Batch batch = new Batch();
     for (Change change : write.changes()) {
       Draft.add(batch.check(change.key(), write.condition()), change);

@@ -15,7 +15,6 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -26,9 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Runs one connection's commands in program order, and answers each in time.
  *
  * <p>A command is queued, then running, then answered. Reads in a row run side by side. Any other
- * command starts when all before it are answered, and runs alone, or with the writes after it as
- * one {@link WriteGroup}. A write starts once the input at hand has been read, so that it knows
- * what follows it.
+ * command starts when all before it are answered, and runs alone.
  *
  * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
  * has a deadline that counts from its arrival, and a connection closes only after its last reply.
@@ -37,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command that is left in the socket has no known arrival. So a full queue stops the reading
  * only while it moves: once it is held up, the rest of the pipeline is read, as memory allows.
- *
- * <p>A drain closes the connection between two transactions, because some clients would reconnect
- * and carry on without their {@code WATCH} or {@code MULTI}.
  *
  * <p>When memory is short, a client that {@link Stalls} loses what it holds: an unfinished command
  * or transaction gets an error, and only unread replies cost it the connection.
@@ -54,18 +48,15 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   /** The shortest default timeout among stock clients is Jedis's 2 s. */
   static final Duration TIME_LIMIT = Duration.ofMillis(1500);
 
-  /** How long a drain waits for a transaction to end. A process has 30 s for its drain. */
-  static final Duration DRAIN_LIMIT = Duration.ofSeconds(20);
-
   private static final Logger LOG = System.getLogger(RedisSession.class.getName());
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final Duration LOGIN_TIME = Duration.ofSeconds(10);
+  private static final int LOGIN_SECONDS = 10;
   private static final int MAX_QUEUED = 4096;
   private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final int QUEUE_ENTRY_BYTES = 160;
 
-  private record Queued(Verb verb, Command command, long arrivedNanos, boolean afterDrain) {
+  private record Queued(Verb verb, Command command, long arrivedNanos) {
     long heldBytes() {
       return command.heldBytes() + QUEUE_ENTRY_BYTES;
     }
@@ -78,21 +69,15 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private final CommandReader reader;
   private final Replies replies;
   private final Stalls stalls;
-  private final CutTransaction cutTransaction;
   private final Queue<Queued> queue = new ArrayDeque<>();
 
   private long queuedBytes;
   private int running;
   private boolean alone;
   private boolean advancing;
-  private boolean reading;
-  private boolean draining;
   private boolean finishing;
   private boolean willLookAgain;
   private boolean blocked;
-
-  /** How many of the first commands in the queue were in a group in which a condition failed. */
-  private int conflicted;
 
   /** Time that does not count against deadlines, and how far it has been added up. */
   private long excusedNanos;
@@ -100,9 +85,8 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private long excusedUntilNanos;
   private long blockedSinceNanos;
 
-  private RedisSession(Channel channel, LoopContext shard, long id, boolean gatewayJustStarted) {
+  private RedisSession(Channel channel, LoopContext shard, long id) {
     this.channel = channel;
-    this.cutTransaction = new CutTransaction(gatewayJustStarted);
     this.shard = shard;
     this.memory = shard.memory().newAccount();
     this.conversation =
@@ -120,22 +104,17 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   /** Adds all that speaks the Redis protocol to the end of {@code channel}'s pipeline. */
-  static RedisSession attach(
-      Channel channel, LoopContext shard, long id, boolean gatewayJustStarted) {
-    RedisSession session = new RedisSession(channel, shard, id, gatewayJustStarted);
+  static RedisSession attach(Channel channel, LoopContext shard, long id) {
+    RedisSession session = new RedisSession(channel, shard, id);
     channel
         .pipeline()
         .addLast(new ChunkedWriteHandler(), new RedisDecoder(true), session.reader, session);
     if (!session.conversation.loggedIn()) {
-      session.after(LOGIN_TIME, session::requireLogin);
+      Future<?> timer =
+          channel.eventLoop().schedule(session::requireLogin, LOGIN_SECONDS, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> timer.cancel(false));
     }
     return session;
-  }
-
-  /** Sets a timer that ends with the connection. A connection has only a few in its life. */
-  private void after(Duration time, Runnable task) {
-    Future<?> timer = channel.eventLoop().schedule(task, time.toNanos(), TimeUnit.NANOSECONDS);
-    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   private void requireLogin() {
@@ -157,19 +136,12 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void enqueue(Command command) {
-    Verb verb = Verb.of(command);
-    Queued queued = new Queued(verb, command, shard.clock().nanos() - excusedNanos, draining);
-    reading = true;
-    switch (cutTransaction.onArrival(verb, command)) {
-      case NOTHING -> {}
-      case START_TIMER -> after(CutTransaction.WAIT, this::releaseWrites);
-      case REFUSE_WRITES -> refuseQueuedWrites();
-    }
+    Queued queued = new Queued(Verb.of(command), command, shard.clock().nanos() - excusedNanos);
     queue.add(queued);
     queuedBytes += queued.heldBytes();
     if (!memory.tryTake(QUEUE_ENTRY_BYTES)) {
       memory.take(QUEUE_ENTRY_BYTES);
-      if (!channel.isWritable() && queue.size() > MAX_QUEUED) {
+      if (!channel.isWritable()) {
         // It neither reads nor stops sending, so there is no way to tell it anything.
         cutOff();
       } else if (shard.memory().isExhausted()) {
@@ -179,22 +151,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     advance();
   }
 
-  private void releaseWrites() {
-    cutTransaction.stopWaiting();
-    advance();
-  }
-
-  private void refuseQueuedWrites() {
-    for (int left = queue.size(); left > 0; left--) {
-      Queued next = queue.remove();
-      Command command =
-          next.verb.kind() == Verb.Kind.WRITE
-              ? next.command.turnedDown(CutTransaction.WHY)
-              : next.command;
-      queue.add(new Queued(next.verb, command, next.arrivedNanos, next.afterDrain));
-    }
-  }
-
   private void cutOff() {
     abandon();
     channel.close();
@@ -202,9 +158,8 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    reading = false;
     stalls.noteInput();
-    advance();
+    keepLooking();
   }
 
   /** Starts all that may start. Commands that end at once call this again, from inside. */
@@ -213,16 +168,11 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       return;
     }
     advancing = true;
-    while (!queue.isEmpty() && !isDrained() && mayStart(queue.element().verb)) {
-      if (!startGroup()) {
-        start(takeFirst());
-      }
+    while (!queue.isEmpty() && mayStart(queue.element().verb)) {
+      start(queue.remove());
       if (conversation.over()) {
         abandon();
       }
-    }
-    if (isDrained()) {
-      abandon();
     }
     advancing = false;
     regulateReading();
@@ -232,25 +182,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
         conversation.transaction().clear();
       }
     }
-  }
-
-  /** Whether all that came before the drain has started, and left no transaction under way. */
-  private boolean isDrained() {
-    return draining
-        && !alone
-        && (queue.isEmpty() || queue.element().afterDrain)
-        && !conversation.transaction().isUnderWay();
-  }
-
-  private void stopDraining() {
-    if (conversation.transaction().isUnderWay()) {
-      LOG.log(
-          Level.WARNING,
-          "closing the connection from %s, whose WATCH or MULTI outlasted the drain's %d s"
-              .formatted(channel.remoteAddress(), DRAIN_LIMIT.toSeconds()));
-    }
-    finishing = true;
-    advance();
   }
 
   private void regulateReading() {
@@ -273,7 +204,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void lookAgain() {
     willLookAgain = false;
-    reading = false; // A timer runs between reads, even if TLS did not announce the last one's end.
     if (running > 0 || !queue.isEmpty()) {
       stalls.noteInput(); // A client that awaits replies has not stalled.
     }
@@ -289,91 +219,24 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   /** Whether the first in the queue has used this much of its time. */
   private boolean hasWaited(long nanos) {
-    return usedNanos(queue.element()) >= nanos;
-  }
-
-  private long usedNanos(Queued command) {
-    return Math.max(0, shard.clock().nanos() - excusedNanos - command.arrivedNanos);
-  }
-
-  private boolean isLoneWrite(Verb verb) {
-    return verb.kind() == Verb.Kind.WRITE && !conversation.transaction().isOpen();
+    return shard.clock().nanos() - excusedNanos - queue.element().arrivedNanos >= nanos;
   }
 
   private boolean mayStart(Verb verb) {
     boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !alone);
     return inOrder
-        && !(isLoneWrite(verb) && (reading || cutTransaction.holdsWrites(queue.size())))
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
   }
 
-  private Queued takeFirst() {
-    Queued first = queue.remove();
-    queuedBytes -= first.heldBytes();
-    conflicted = Math.max(0, conflicted - 1);
-    return first;
-  }
-
-  private void noteStart(Verb verb) {
-    if (running++ == 0) {
-      excusedUntilNanos = shard.clock().nanos();
-    }
-    alone = verb.kind() != Verb.Kind.READ;
-  }
-
-  private void noteEnd(boolean madeProgress) {
-    if (!advancing && madeProgress) {
-      excuseProgress();
-    }
-    running--;
-    alone = false;
-  }
-
-  /** Starts the first writes together, if several can. They stay in the queue until they end. */
-  private boolean startGroup() {
-    Queued first = queue.element();
-    if (queue.size() < 2 || !isLoneWrite(first.verb)) {
-      return false;
-    }
-    Duration left = TIME_LIMIT.minusNanos(usedNanos(first));
-    if (!left.isPositive()) {
-      return false;
-    }
-    WriteGroup group = new WriteGroup(conflicted == 0);
-    for (Queued next : queue) {
-      DataCommand.Write write = next.verb.asWrite(conversation, next.command);
-      if (write == null || !group.offer(write)) {
-        break;
-      }
-    }
-    if (group.size() < 2) {
-      return false;
-    }
-    noteStart(first.verb);
-    group
-        .commit(shard.client(), left)
-        .thenAccept(answers -> finishGroup(group, answers))
-        .exceptionally(this::report);
-    return true;
-  }
-
-  private void finishGroup(WriteGroup group, List<Resp> answers) {
-    noteEnd(answers.isEmpty() || !(answers.getFirst() instanceof Resp.Problem));
-    if (answers.isEmpty()) {
-      conflicted = group.size();
-    } else if (!queue.isEmpty()) { // Or else the connection has been given up meanwhile.
-      for (Resp answer : answers) {
-        memory.release(takeFirst().heldBytes());
-        replies.reserve().fill(answer, conversation.resp3(), true);
-      }
-    }
-    advance();
-  }
-
   private void start(Queued next) {
-    Duration left = TIME_LIMIT.minusNanos(usedNanos(next));
-    noteStart(next.verb);
+    long nowNanos = shard.clock().nanos();
+    Duration left = TIME_LIMIT.minusNanos(Math.max(0, nowNanos - excusedNanos - next.arrivedNanos));
+    if (running++ == 0) {
+      excusedUntilNanos = nowNanos;
+    }
+    alone = next.verb.kind() != Verb.Kind.READ;
+    queuedBytes -= next.heldBytes();
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     next.verb
@@ -389,7 +252,11 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void finish(Queued done, Replies.Slot slot, Resp reply, boolean ofWrite) {
-    noteEnd(!(reply instanceof Resp.Problem));
+    if (!advancing && !(reply instanceof Resp.Problem)) {
+      excuseProgress();
+    }
+    running--;
+    alone = false;
     memory.release(done.heldBytes());
     slot.fill(reply, conversation.resp3(), ofWrite);
     advance();
@@ -422,11 +289,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event == Event.HTTP_SEEN) {
       finishWith(new Resp.Problem("ERR this port speaks the Redis protocol, not HTTP"));
-    } else if (event == Event.DRAIN) {
-      draining = true;
-      after(DRAIN_LIMIT, this::stopDraining);
-      advance();
-    } else if (event instanceof ChannelInputShutdownEvent) {
+    } else if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
       finishing = true;
       advance();
     }

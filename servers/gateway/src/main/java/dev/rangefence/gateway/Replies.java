@@ -7,8 +7,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -180,21 +178,16 @@ final class Replies {
             streams.write(value);
           }
         };
-    List<MemoryPool.SharedValue> shared = new ArrayList<>();
     for (; count > 0; count--) {
       Slot slot = slots.remove();
-      if (slot.reply instanceof Resp.Charged charged) {
-        shared.addAll(charged.shared());
-      }
       Objects.requireNonNull(slot.reply).writeTo(loose, insert, slot.resp3);
     }
     long batchBytes = bytes;
     unsentBatches++;
-    channel.writeAndFlush(loose).addListener(_ -> onSent(batchBytes, shared));
+    channel.writeAndFlush(loose).addListener(_ -> onSent(batchBytes));
   }
 
-  private void onSent(long bytes, List<MemoryPool.SharedValue> shared) {
-    shared.forEach(MemoryPool.SharedValue::leave);
+  private void onSent(long bytes) {
     unsentBatches--;
     sentBytes += bytes;
     memory.release(bytes);

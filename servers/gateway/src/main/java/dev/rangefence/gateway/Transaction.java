@@ -6,7 +6,6 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
-import dev.rangefence.core.link.Right;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -15,16 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What one connection has watched, and what it has queued since {@code MULTI}.
  *
  * <p>Clients send a whole transaction before they read its first reply. So any of its commands that
  * fails, a {@code WATCH} or the {@code MULTI} included, makes the {@code EXEC} fail too.
- *
- * <p>A transaction can stay open for longer than its user keeps a right. So {@code EXEC} checks the
- * rights to all that is queued and watched once more.
  */
 final class Transaction {
   private static final int MAX_COMMANDS = 8192;
@@ -44,9 +39,6 @@ final class Transaction {
   private boolean open;
   private boolean broken;
   private boolean sawAChange;
-  private boolean writes;
-  private @Nullable Key firstKey;
-  private boolean spansTags;
 
   Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads) {
     this.reads = reads;
@@ -60,17 +52,7 @@ final class Transaction {
   }
 
   boolean writes() {
-    return writes;
-  }
-
-  /** Whether the client relies on state that it would lose with this connection. */
-  boolean isUnderWay() {
-    return open || broken || isWatching();
-  }
-
-  /** Has the {@code EXEC} of a transaction that is under way fail. */
-  void abort() {
-    broken = isUnderWay();
+    return queued.stream().anyMatch(DataCommand.Write.class::isInstance);
   }
 
   /** Hears of each command that was turned down. */
@@ -147,26 +129,9 @@ final class Transaction {
     if (queued.size() == MAX_COMMANDS) {
       throw new BadCommand("ERR a transaction has too many commands; the limit is " + MAX_COMMANDS);
     }
-    writes |= command instanceof DataCommand.Write;
-    command.keys().forEach(this::noteTag);
-    requireOneTag();
     hold(bytes + COMMAND_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * command.maxKeys());
     queued.add(command);
     return new Resp.Status("QUEUED");
-  }
-
-  private void noteTag(Key key) {
-    if (firstKey == null) {
-      firstKey = key;
-    }
-    spansTags |= key.position() != firstKey.position();
-  }
-
-  /** Turns down the command that makes it so, and all after it, the {@code EXEC} included. */
-  private void requireOneTag() {
-    if (writes && spansTags) {
-      throw new BadCommand(Failures.CROSS_TAGS);
-    }
   }
 
   CompletableFuture<Resp> watch(Command command, Duration timeout) {
@@ -185,7 +150,6 @@ final class Transaction {
             answers -> {
               for (int i = 0; i < keys.size(); i++) {
                 watchedKeys.putIfAbsent(keys.get(i), answers.version(i));
-                noteTag(keys.get(i));
               }
               return Resp.Status.OK;
             });
@@ -224,7 +188,6 @@ final class Transaction {
       sawAChange |= !earlier.items().equals(page.items());
     } else if (tryHold(keys.maxBytes() + (long) KEY_OVERHEAD_BYTES * page.items().size())) {
       watchedPrefixes.put(prefix, page);
-      noteTag(prefix.asKey());
       keysUnderWatchedPrefixes.addAll(page.keys());
     } else {
       return breakWith(Failures.unavailable("the gateway has no memory left for transactions"));
@@ -246,13 +209,11 @@ final class Transaction {
     return Resp.Status.OK;
   }
 
-  CompletableFuture<Resp> exec(Conversation from, Duration timeout) {
+  CompletableFuture<Resp> exec(Duration timeout) {
     requireOpen("EXEC");
-    requireOneTag();
     if (broken) {
       throw new BadCommand("EXECABORT Transaction discarded because of previous errors.");
     }
-    requireRights(from);
     CompletableFuture<Resp> reply =
         sawAChange
             ? CompletableFuture.completedFuture(new Resp.NullArray())
@@ -267,15 +228,6 @@ final class Transaction {
     return reply.whenComplete((_, _) -> clear());
   }
 
-  private void requireRights(Conversation from) {
-    watchedKeys.keySet().forEach(key -> from.require(Right.READ, key));
-    watchedPrefixes.keySet().forEach(prefix -> from.require(Right.READ, prefix.asKey()));
-    for (DataCommand command : queued) {
-      Right right = command instanceof DataCommand.Write ? Right.WRITE : Right.READ;
-      command.keys().forEach(key -> from.require(right, key));
-    }
-  }
-
   void clear() {
     queued.clear();
     watchedKeys.clear();
@@ -286,9 +238,6 @@ final class Transaction {
     open = false;
     broken = false;
     sawAChange = false;
-    writes = false;
-    firstKey = null;
-    spansTags = false;
   }
 
   /** Gives its memory back, and has the next {@code EXEC} fail. */

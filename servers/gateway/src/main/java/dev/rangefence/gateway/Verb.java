@@ -9,25 +9,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The table of commands.
  *
  * @param minWords the fewest words that it takes, counting its name
- * @param parser null unless it reads or writes keys
  */
-record Verb(
-    Kind kind,
-    int minWords,
-    int maxWords,
-    KeyWords keys,
-    Action action,
-    @Nullable Function<Command, DataCommand> parser) {
-  private Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action) {
-    this(kind, minWords, maxWords, keys, action, null);
-  }
-
+record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action) {
   /** Which of a command's arguments are keys, or prefixes of keys. */
   enum KeyWords {
     NONE,
@@ -50,7 +38,7 @@ record Verb(
     /** A read that no other may overtake. */
     WATCH,
     WRITE,
-    /** Needs the rights of all that its transaction has queued and watched. */
+    /** Its commands had their rights checked as they were queued. */
     EXEC
   }
 
@@ -99,12 +87,7 @@ record Verb(
             (from, it, time) -> from.transaction().watchPrefix(it, time)));
     add(
         "EXEC",
-        new Verb(
-            Kind.EXEC,
-            1,
-            1,
-            KeyWords.NONE,
-            (from, _, time) -> from.transaction().exec(from, time)));
+        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(time)));
     add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
@@ -162,8 +145,7 @@ record Verb(
             from.transaction().isOpen()
                 ? completedFuture(
                     from.transaction().queue(parser.apply(command), command.heldBytes()))
-                : LoneCommands.run(from, parser.apply(command), timeout),
-        parser);
+                : LoneCommands.run(from, parser.apply(command), timeout));
   }
 
   /** A command that touches no key, so that a transaction need only queue its reply. */
@@ -224,28 +206,15 @@ record Verb(
     }
   }
 
-  /** The write that this command stands for, or null if it is none or would be turned down. */
-  DataCommand.@Nullable Write asWrite(Conversation from, Command command) {
-    if (kind != Kind.WRITE || parser == null) {
-      return null;
-    }
-    try {
-      check(from, command);
-      return (DataCommand.Write) parser.apply(command);
-    } catch (BadCommand _) {
-      return null; // It gets its error when it starts by itself.
-    }
-  }
-
   private void check(Conversation from, Command command) {
     boolean reads = kind == Kind.READ || kind == Kind.WATCH;
-    Right right = reads ? Right.READ : Right.WRITE;
     if (kind != Kind.OPEN && !from.loggedIn()) {
       throw new BadCommand("NOAUTH Authentication required.");
-    } else if (reads || kind == Kind.WRITE) {
-      from.require(right);
-    }
-    if (command.dropped() != null) {
+    } else if (reads && !from.may(Right.READ)) {
+      throw from.deny("read");
+    } else if (kind == Kind.WRITE && !from.may(Right.WRITE)) {
+      throw from.deny("write");
+    } else if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
       throw command.wrongNumberOfArguments();
@@ -253,14 +222,14 @@ record Verb(
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
     } else if (!from.mayUseEveryKey()) {
-      checkKeys(from, right, command);
+      checkKeys(from, command);
     }
   }
 
-  private void checkKeys(Conversation from, Right right, Command command) {
+  private void checkKeys(Conversation from, Command command) {
     for (int word = 1; word < command.size(); word++) {
-      if (keys.include(word)) {
-        from.require(right, command.key(word));
+      if (keys.include(word) && !from.mayUse(command.key(word))) {
+        throw from.deny("keys outside its prefixes");
       }
     }
   }

@@ -128,7 +128,8 @@ class CommandsTest {
   @Test
   void readingWhatIsWatchedOrBesideItStopsNothing() {
     rig.ask("SET {t}/k v", "RF.WATCH {t}/", "SET {t}beside v", "MGET {t}/k {t}/none {t}beside");
-    assertThat(rig.ask("RF.LIST {t}", "MULTI", "SET {t}other v", "EXEC")).endsWith("*1|+OK|");
+    // Only a transaction that no watch has stopped gets as far as the check of its tags.
+    assertThat(rig.ask("RF.LIST {t}", "MULTI", "SET elsewhere v", "EXEC")).contains("-CROSSSLOT");
   }
 
   @Test
@@ -165,13 +166,6 @@ class CommandsTest {
       assertThat(rig.ask(commands.split(";", -1))).matches(".*-CROSSSLOT[^|]+\\|");
     }
     assertThat(rig.ask("MGET a b c")).isEqualTo("*3|$1|1|$-1|$-1|");
-  }
-
-  @Test
-  void theCommandThatCrossesTagsIsTurnedDownAtOnceAndSoIsItsExec() {
-    assertThat(rig.ask("MULTI", "GET a", "GET b", "SET a 1", "EXEC", "MULTI", "SET c 1", "EXEC"))
-        .matches("\\+OK\\|(\\+QUEUED\\|){2}(-CROSSSLOT[^|]+\\|){2}\\+OK\\|\\+QUEUED\\|.*\\+OK\\|");
-    assertThat(rig.client.table).containsOnlyKeys(Key.of("c"));
   }
 
   @Test

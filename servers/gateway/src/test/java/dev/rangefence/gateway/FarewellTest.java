@@ -28,7 +28,7 @@ class FarewellTest {
               false,
               loops,
               channel -> {
-                RedisSession.attach(channel, shard, 1, false);
+                RedisSession.attach(channel, shard, 1);
                 accepted.complete(channel);
               });
       // So small that the write's reply has to wait in the gateway's kernel.

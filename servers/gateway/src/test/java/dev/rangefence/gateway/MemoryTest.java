@@ -35,15 +35,9 @@ class MemoryTest {
     return new Versioned(Bytes.wrap(new byte[bytes]), new Version(1));
   }
 
-  private Rig stalledReader() {
-    return stalledReader(1);
-  }
-
   /** Its socket takes nothing. */
-  private Rig stalledReader(int version) {
+  private Rig stalledReader() {
     Rig rig = connect();
-    rig.client.table.put(
-        Key.of("large"), new Versioned(valueOf(1 << 20).value(), new Version(version)));
     rig.channel
         .pipeline()
         .addFirst(
@@ -63,47 +57,16 @@ class MemoryTest {
   }
 
   @Test
-  void stalledReadersOfOneLargeValueKeepNobodyFromReadingAndAreKept() {
-    for (int i = 0; i < 40; i++) {
-      stalledReader();
-    }
-    Rig healthy = connect();
-    healthy.client.table.put(Key.of("another"), valueOf(1 << 20));
-
-    assertThat(healthy.ask("GET usual")).startsWith("$50000|");
-    assertThat(healthy.ask("GET large")).startsWith(LARGE);
-    assertThat(healthy.ask("GET another")).startsWith(LARGE);
-    pass(6000);
-    assertThat(rigs).allMatch(rig -> rig.channel.isOpen());
-    rigs.forEach(rig -> rig.channel.close());
-    assertThat(pool.usedBytes()).isZero();
-  }
-
-  @Test
-  void aReplyNeverCarriesTheVersionThatAStalledReaderHolds() {
-    stalledReader();
-    Rig healthy = connect();
-    String value = "n".repeat(1 << 20);
-
-    assertThat(healthy.ask("SET large " + value, "GET large")).endsWith(value + "|");
-  }
-
-  @Test
-  void readersWhoFillTheMemoryAreKeptThroughAPauseAndThenGiveWay() {
+  void stalledReadersOfLargeValuesKeepNobodyFromReading() {
     List<Rig> stalled = new ArrayList<>();
-    for (int version = 2; version < 9; version++) {
-      stalled.add(stalledReader(version));
+    for (int i = 0; i < 7; i++) {
+      stalled.add(stalledReader());
     }
     Rig healthy = connect();
 
     assertThat(healthy.ask("GET usual")).startsWith("$50000|");
-    pass(4500);
     assertThat(healthy.ask("GET large")).as("it waits for memory").isEmpty();
-    pass(300);
-    stalled.getFirst().setWritable(false, ZERO);
-    stalled.getFirst().ask("GET usual");
-    assertThat(stalled).allMatch(rig -> rig.channel.isOpen());
-    pass(400);
+    pass(700);
     assertThat(healthy.replies()).startsWith(LARGE);
     assertThat(stalled.getFirst().channel.isOpen()).isFalse();
     rigs.forEach(rig -> rig.channel.close());
@@ -113,7 +76,7 @@ class MemoryTest {
   @Test
   void aStalledReaderIsLeftAloneWhileThereIsPlenty() {
     Rig stalled = stalledReader();
-    pass(10_000);
+    pass(5000);
 
     assertThat(stalled.channel.isOpen()).isTrue();
   }

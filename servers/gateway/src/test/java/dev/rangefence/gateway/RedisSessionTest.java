@@ -12,7 +12,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.util.Collections;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -26,13 +25,6 @@ class RedisSessionTest {
 
   private static String[] times(int count, String command) {
     return Collections.nCopies(count, command).toArray(String[]::new);
-  }
-
-  /** Writes that cannot be committed together. */
-  private static String[] inTurn(int count, String key) {
-    return IntStream.range(0, count)
-        .mapToObj(i -> "SET " + key + i % 2 + " v")
-        .toArray(String[]::new);
   }
 
   @Test
@@ -95,7 +87,7 @@ class RedisSessionTest {
 
   @Test
   void aLongPipelineOfHealthyWritesIsNotRefused() {
-    rig.ask(inTurn(5000, "k"));
+    rig.ask(times(5000, "SET k v"));
 
     assertThat(rig.channel.config().isAutoRead()).isFalse();
     for (int i = 0; i < 5000; i++) {
@@ -107,13 +99,12 @@ class RedisSessionTest {
 
   @Test
   void theUnreadTailOfAStalledPipelineDoesNotWaitAllOverAgain() {
-    rig.client.failing.put(Key.of("stalled0"), new WriteOutcome.Unknown(Reason.TIMEOUT, "late"));
-    rig.client.failing.put(Key.of("stalled1"), new WriteOutcome.Unknown(Reason.TIMEOUT, "late"));
-    rig.ask(inTurn(5000, "stalled"));
+    rig.client.failing.put(Key.of("stalled"), new WriteOutcome.Unknown(Reason.TIMEOUT, "late"));
+    rig.ask(times(5000, "SET stalled v"));
     rig.pass(ofMillis(100));
 
     assertThat(rig.channel.config().isAutoRead()).isTrue();
-    rig.ask(inTurn(5000, "stalled"));
+    rig.ask(times(5000, "SET stalled v"));
     String replies = rig.finish(0, ofMillis(1400));
     assertThat(rig.client.held.getFirst().timeout()).isEqualTo(ofMillis(100));
     replies += rig.finish(0, ofMillis(100));

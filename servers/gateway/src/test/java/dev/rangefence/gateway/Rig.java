@@ -29,16 +29,12 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
-    this(accounts, memory, false);
-  }
-
-  Rig(Accounts accounts, MemoryPool memory, boolean gatewayJustStarted) {
     this.memory = memory;
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
     shard = new LoopContext(client, this, accounts, memory, new LargeReads(this), meters);
-    RedisSession.attach(channel, shard, 7, gatewayJustStarted);
+    RedisSession.attach(channel, shard, 7);
   }
 
   static String encode(String... words) {
@@ -87,11 +83,6 @@ final class Rig implements Clock {
   void pass(Duration time) {
     nowNanos += time.toNanos();
     channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
-    channel.runPendingTasks();
-  }
-
-  void drain() {
-    channel.pipeline().fireUserEventTriggered(RedisSession.Event.DRAIN);
     channel.runPendingTasks();
   }
 

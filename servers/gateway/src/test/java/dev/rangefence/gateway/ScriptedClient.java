@@ -2,7 +2,6 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
-import dev.rangefence.client.Batches;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
@@ -11,17 +10,13 @@ import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Change;
-import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +37,6 @@ final class ScriptedClient implements RangefenceClient {
   final List<Held> held = new ArrayList<>();
   boolean holding;
   int largeValuesFetched;
-  int batches;
   private long lastVersion = 1L << 60;
 
   @Override
@@ -105,43 +99,7 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
-    Transaction sent = Batches.onWire(batch);
-    return run(timeout, () -> apply(sent));
-  }
-
-  private BatchOutcome apply(Transaction batch) {
-    batches++;
-    for (Change change : batch.changes()) {
-      if (failing.get(change.key()) instanceof WriteOutcome.Unknown(Reason why, String detail)) {
-        return new BatchOutcome.Unknown(why, detail);
-      } else if (failing.get(change.key())
-          instanceof WriteOutcome.Refused(Reason why, String detail)) {
-        return new BatchOutcome.Refused(why, detail);
-      }
-    }
-    for (Transaction.KeyCheck check : batch.keyChecks()) {
-      Version current = find(check.key()).version();
-      if (check.condition() instanceof dev.rangefence.protocol.Condition.IfVersion(Version wanted)
-          ? !wanted.equals(current)
-          : current.isAbsent()) {
-        return new BatchOutcome.Conflict(check.key(), current);
-      }
-    }
-    Version version = new Version(++lastVersion);
-    List<Key> removed = new ArrayList<>();
-    for (Change change : batch.changes()) {
-      if (change.value() != null) {
-        table.put(change.key(), new Versioned(change.value(), version));
-      } else if (table.remove(change.key()) != null) {
-        removed.add(change.key());
-      }
-    }
-    return new BatchOutcome.Committed(version, removed);
-  }
-
-  @Override
-  public CompletableFuture<List<Listing>> listAllAsync(List<ListCursor> cursors, Duration timeout) {
-    throw new UnsupportedOperationException("the gateway lists one page at a time");
+    throw new AssertionError("these tests send no batch");
   }
 
   @Override
@@ -171,7 +129,7 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   @Override
-  public CompletableFuture<Page> scan(Interval within, Key after) {
+  public CompletableFuture<Page> scan(Key after) {
     throw new AssertionError("the gateway does not scan");
   }
 
@@ -197,8 +155,7 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public ClientStats stats() {
-    return new ClientStats(
-        0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), 0, new ClientStats.Listings(0, 0, 0));
+    return new ClientStats(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
   }
 
   @Override

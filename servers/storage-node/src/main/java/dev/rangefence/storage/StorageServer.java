@@ -192,13 +192,7 @@ public final class StorageServer {
     if (!(request instanceof BackupMessage.ToGroup asked)) {
       return completedFuture(new BackupMessage.Failed(Kind.REFUSED, "not a request"));
     }
-    if (asked.step() instanceof BackupMessage.Restore && !caller.may(Right.WRITE)) {
-      Audit.denial(caller.describe(), "a restore");
-      return completedFuture(
-          new BackupMessage.Failed(Kind.REFUSED, "a restore needs the right 'write'"));
-    } else if (asked.step() instanceof BackupMessage.Serve serve) {
-      Audit.act(caller.describe(), "a restore of " + serve.tablet().bounds(), "ending");
-    } else if (asked.step() instanceof BackupMessage.Confirm) {
+    if (asked.step() instanceof BackupMessage.Confirm) {
       Audit.act(caller.describe(), "a backup of group " + asked.group(), "begun");
     }
     Group group = groups.get(asked.group());

@@ -9,7 +9,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.raft.fake.FakeRaft;
@@ -79,22 +78,6 @@ final class StorageStoriesTest {
         .returns(Version.of(old, 1), RefusedWrite::version)
         .returns(RefusedWrite.Why.FENCED, RefusedWrite::why);
     assertThat(storage.read(KEY)).isEqualTo(Stored.ABSENT);
-  }
-
-  @Test
-  void aGroupWithAMemberThatReadsNoCompressedValueStoresNone() {
-    Token token = storage.up().own();
-    Bytes value = Compression.compress(Bytes.utf8("open ".repeat(1000)));
-    storage.write(KEY, Version.of(token, 1), value);
-    assertThat(storage.read(KEY).value()).isEqualTo(value).matches(Compression::isCompressed);
-
-    storage.raft.withoutCompression(
-        storage.leaderOf(KEY).equals("storage-1") ? "storage-2" : "storage-1");
-    storage.write(KEY, Version.of(token, 2), value);
-
-    assertThat(storage.read(KEY).value())
-        .isEqualTo(value)
-        .matches(stored -> !Compression.isCompressed(stored));
   }
 
   @Test

@@ -48,31 +48,6 @@ final class ZonesTest {
     assertThat(storage.overview().problems(Instant.EPOCH)).isEmpty();
   }
 
-  @Test
-  void aZoneThatIsAwayForLongerThanOneNodeMayBeAndReturnsOneByOneKeepsItsReplicas(
-      @TempDir Path folder) {
-    storage = new SimStorage(1, folder);
-    List<String> nodes = IntStream.rangeClosed(1, 6).mapToObj(i -> "storage-" + i).toList();
-    IntStream.range(0, 6).forEach(i -> storage.zones.put(nodes.get(i), "zone-" + i % 3));
-    storage.up();
-    nodes.subList(3, 6).forEach(storage::start);
-    assertEveryGroupSpans(3);
-    List<List<String>> members = members();
-
-    List<String> zone = List.of("storage-1", "storage-4");
-    zone.forEach(storage::crash);
-    storage.world.runFor(SimStorage.GONE_AFTER.multipliedBy(2));
-    for (String node : zone) {
-      storage.start(node);
-      storage.world.runFor(Duration.ofSeconds(5));
-      assertThat(members()).isEqualTo(members);
-    }
-  }
-
-  private List<List<String>> members() {
-    return storage.overview().groups().stream().map(group -> group.members()).toList();
-  }
-
   private void assertEveryGroupSpans(int zones) {
     storage.world.runFor(Duration.ofSeconds(1));
     StorageOverview settled = storage.settle();

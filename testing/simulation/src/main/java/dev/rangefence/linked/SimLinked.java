@@ -2,13 +2,11 @@ package dev.rangefence.linked;
 
 import dev.rangefence.cache.Cache;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The reads of a {@link LinkedCache}, without its threads and sockets. */
 public final class SimLinked {
@@ -23,10 +21,5 @@ public final class SimLinked {
 
   public CompletableFuture<List<Versioned>> getAll(List<Key> keys) {
     return reads.lendAsync(keys, Values::copyAll, remote.readTimeout());
-  }
-
-  public <T> CompletableFuture<T> snapshot(Function<Snapshot, CompletableFuture<T>> reader) {
-    MixedRuns runs = new MixedRuns(reads);
-    return remote.snapshotAsync(view -> runs.runAsync(reader, view));
   }
 }

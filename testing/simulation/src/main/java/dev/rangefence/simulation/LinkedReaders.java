@@ -1,13 +1,11 @@
 package dev.rangefence.simulation;
 
-import dev.rangefence.client.Snapshot;
 import dev.rangefence.core.Key;
 import dev.rangefence.linked.SimLinked;
 import dev.rangefence.testkit.SimProcess;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Applications inside the cache servers' processes, which read as linked mode does. */
@@ -29,36 +27,6 @@ final class LinkedReaders {
     long delayNanos = workload.random.nextInt(1 << workload.random.nextInt(10, 24));
     SimCache asked = workload.random.nextInt(4) == 0 ? any : server;
     asked.process().loop().schedule(delayNanos, () -> read(asked, written));
-    if (workload.random.nextBoolean()) {
-      asked.process().loop().execute(() -> readInSteps(asked, written));
-    }
-  }
-
-  /** The write falls between the steps, of which the later ones mostly need other servers. */
-  private void readInSteps(SimCache server, Key first) {
-    int start = workload.timeline.now();
-    List<Key> later =
-        Stream.generate(workload::pickKey).limit(workload.random.nextInt(1, 4)).toList();
-    long pauseNanos = workload.random.nextInt(1 << workload.random.nextInt(16, 27));
-    workload.checked(
-        readers
-            .computeIfAbsent(server, this::link)
-            .snapshot(view -> {
-              CompletableFuture<Observation> run =
-                  step(view, first, new Observation(workload.timeline, start));
-              for (Key key : later) {
-                run =
-                    run.thenComposeAsync(
-                        seen -> step(view, key, seen),
-                        task -> server.process().loop().schedule(pauseNanos, task));
-              }
-              return run;
-            }),
-        seen -> seen.require(Violation.Check.ONE_INSTANT));
-  }
-
-  private static CompletableFuture<Observation> step(Snapshot view, Key key, Observation seen) {
-    return view.getAllAsync(List.of(key)).thenApply(answers -> seen.read(List.of(key), answers));
   }
 
   private void read(SimCache server, Key first) {

@@ -27,7 +27,7 @@ record SimCache(SimProcess process, ClusterMember member) {
     return !process.crashed()
         && tenure != null
         && tenure.isUnbroken(key.position())
-        && tenure.isLeasedAt(key.position());
+        && tenure.lease().isValid();
   }
 
   /** The version that a hit would give at this instant, if there would be one. */

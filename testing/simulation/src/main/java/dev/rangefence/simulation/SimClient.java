@@ -65,10 +65,7 @@ final class SimClient {
         });
   }
 
-  /**
-   * Each run of the function must keep to one instant, also one that is given up. Some steps
-   * overlap.
-   */
+  /** Each run of the function must keep to one instant, also one that is given up. */
   CompletableFuture<Void> readInSteps(Key first) {
     int start = timeline.now();
     long startNanos = recorded.recorder().nanos();
@@ -79,15 +76,7 @@ final class SimClient {
           Observation seen = new Observation(timeline, start);
           CompletableFuture<?> run = get(view, keysFrom(first), record, seen);
           for (int i = 1; i < steps; i++) {
-            CompletableFuture<?> next =
-                run.thenCompose(_ -> think()).thenCompose(_ -> step(view, record, seen));
-            if (random.nextInt(4) == 0) {
-              next =
-                  CompletableFuture.allOf(
-                      next,
-                      run.thenCompose(_ -> think()).thenCompose(_ -> step(view, record, seen)));
-            }
-            run = next;
+            run = run.thenCompose(_ -> think()).thenCompose(_ -> step(view, record, seen));
           }
           return run.whenComplete((_, _) -> record.finish()).thenRun(() -> {});
         });
@@ -106,34 +95,6 @@ final class SimClient {
               recorded.newBatch().checkUnchanged(pages, workload.keysUnder(prefix)),
               observe().held(prefix, pages.stream().flatMap(it -> it.items().stream()).toList()));
         });
-  }
-
-  /** Lists some prefixes together, again and again, which is what makes a client lease them. */
-  CompletableFuture<?> poll(List<ListCursor> cursors, int times) {
-    Observation seen = observe();
-    RecordedRead record =
-        recorded.recorder().startRead(recorded.name(), recorded.recorder().nanos());
-    CompletableFuture<?> listed =
-        workload.checked(
-            api.listAllAsync(cursors),
-            pages -> {
-              for (int i = 0; i < pages.size(); i++) {
-                note(cursors.get(i), pages.get(i), record, seen);
-              }
-              record.finish();
-              seen.require(ONE_INSTANT);
-            });
-    return times == 1
-        ? listed
-        : listed.thenCompose(_ -> think()).thenCompose(_ -> poll(cursors, times - 1));
-  }
-
-  private void note(ListCursor cursor, Listing page, RecordedRead record, Observation seen) {
-    record.listed(cursor, page, workload.keysUnder(cursor.prefix()));
-    seen.listed(cursor, page);
-    if (cursor.bringsValues()) {
-      seen.read(page.keys(), page.values());
-    }
   }
 
   /** Writes a few keys of the tag, on condition of an empty prefix or of some of its keys. */
@@ -222,15 +183,12 @@ final class SimClient {
     if (random.nextInt(3) != 0) {
       return get(view, keysFrom(workload.pickKey()), record, seen);
     }
-    ListCursor cursor =
-        workload.polls && random.nextBoolean()
-            ? workload.pickPolledPage()
-            : ListCursor.of(workload.pickPrefix()).limit(random.nextInt(1, 5));
+    ListCursor cursor = ListCursor.of(workload.pickPrefix()).limit(random.nextInt(1, 5));
     return workload.checked(
         view.listAsync(cursor),
         page -> {
-          note(cursor, page, record, seen);
-          seen.require(ONE_INSTANT);
+          record.listed(cursor, page, workload.keysUnder(cursor.prefix()));
+          seen.listed(cursor, page).require(ONE_INSTANT);
         });
   }
 

@@ -11,7 +11,6 @@ import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
@@ -29,7 +28,6 @@ import dev.rangefence.simulation.Violation.Check;
 import dev.rangefence.storage.StorageServer;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.GroupContext;
-import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
@@ -64,13 +62,11 @@ final class SimCluster {
   final SimProcess observer;
 
   final Store observerStore;
-  final StoragePace pace;
 
   private final Path disk;
   private final Tally tally;
   private final ControllerSettings controllerSettings;
   private final CacheSettings cacheSettings;
-  private final Mix mix;
   private final double echoChance;
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
   private final Map<String, Controller> runningControllers = new LinkedHashMap<>();
@@ -81,31 +77,17 @@ final class SimCluster {
 
   private final Map<String, SimCache> runningCaches = new LinkedHashMap<>();
 
-  private @Nullable Interval silenced;
-
   /** A number of cache servers and their settings, for a test that cannot leave them to a seed. */
   record Shape(int caches, ControllerSettings controller, CacheSettings cache) {}
-
-  /**
-   * @param linked whether applications read inside the cache servers
-   * @param upgrading whether the first process of each role reads no compressed value
-   */
-  record Mix(boolean linked, boolean upgrading) {}
 
   SimCluster(SimWorld world, Path disk, Tally tally) {
     this(world, disk, tally, null);
   }
 
   SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape) {
-    this(world, disk, tally, shape, new Mix(false, false));
-  }
-
-  SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape, Mix mix) {
-    this.mix = mix;
     RandomGenerator random = world.random();
     this.world = world;
     this.disk = disk;
-    this.pace = new StoragePace(world);
     this.tally = tally;
     storage = names("storage", random.nextInt(3, 5));
     caches = names("cache", shape == null ? random.nextInt(2, 5) : shape.caches());
@@ -117,8 +99,7 @@ final class SimCluster {
             .withMaxDelay(Duration.ofMillis(1L << random.nextInt(5)))
             .withSnapshotEvery(random.nextInt(100, 1000));
     controllerSettings = shape == null ? drawControllerSettings(random) : shape.controller();
-    cacheSettings =
-        shape == null ? drawCacheSettings(random).withLinked(mix.linked()) : shape.cache();
+    cacheSettings = shape == null ? drawCacheSettings(random) : shape.cache();
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);
   }
@@ -153,10 +134,6 @@ final class SimCluster {
   /** Starts a process whose clock is off by as much as the protocol allows, or by less. */
   SimProcess newProcess(String name, Role role) {
     SimProcess process = world.process(name, role);
-    if (mix.upgrading() && name.endsWith("-1")) {
-      process.withoutCompression();
-      raft.withoutCompression(name);
-    }
     RandomGenerator random = world.random();
     process.clock().drift(Math.clamp(random.nextDouble(-2, 2), -1, 1) * MAX_DRIFT);
     processes.put(name, process);
@@ -182,17 +159,6 @@ final class SimCluster {
     if (!caches.contains(name)) {
       raft.crash(name);
     }
-  }
-
-  /** No controller hears the tokens of the groups that have positions in {@code interval}. */
-  void silenceGroupsOf(@Nullable Interval interval) {
-    silenced = interval;
-  }
-
-  private boolean isSilenced(HighestToken answer) {
-    Interval interval = silenced;
-    return interval != null
-        && answer.tablets().stream().anyMatch(tablet -> tablet.intersection(interval) != null);
   }
 
   /** Empties the folder of a node that is down, but for what {@link #raft} keeps. */
@@ -283,8 +249,7 @@ final class SimCluster {
             process,
             process.affiliation(),
             process.loop(),
-            new Controller.Storage(
-                new SilencedStore(stores(process).open(process.loop()), this::isSilenced), survey),
+            new Controller.Storage(stores(process).open(process.loop()), survey),
             controllerSettings,
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);
@@ -354,20 +319,13 @@ final class SimCluster {
             stores.open(process.loop()));
     Cache cache =
         Cache.start(
-            cacheSettings,
-            agent,
-            stores,
-            loops,
-            process.loop(),
-            process,
-            process,
-            new CompositeMeterRegistry());
+            cacheSettings, agent, stores, loops, process, process, new CompositeMeterRegistry());
     return new ClusterMember.Life(agent, cache);
   }
 
   private Store.Opener stores(SimProcess process) {
     Store.Opener real = ReplicatedStore.opener(process, controllerAddresses());
-    return loop -> new EchoingStore(pace.wrap(real.open(loop), loop), this::echo);
+    return loop -> new EchoingStore(real.open(loop), this::echo);
   }
 
   private void echo(Consumer<Store> call) {

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One seed: a cluster starts, suffers faults under load, is healed, and must recover. Under a
  * negative seed, most faults interrupt a move. Every fourth seed also has shared copies and linked
- * reads, and every third has processes of a release without compression.
+ * reads.
  */
 public final class Simulation {
   private static final Duration FAULTS = Duration.ofSeconds(20);
@@ -53,9 +53,7 @@ public final class Simulation {
   private Simulation(
       SimWorld world, long seed, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
-    cluster =
-        new SimCluster(
-            world, disk, tally, null, new SimCluster.Mix(hasEveryWayIn(seed), seed % 3 == 0));
+    cluster = new SimCluster(world, disk, tally);
     recorder = new Recorder(cluster.observer.clock(), 1);
     workload = new Workload(cluster, hasEveryWayIn(seed), recorder, tally, wrongAnswers);
     nemesis = new Nemesis(cluster, workload, tally, seed < 0);

@@ -4,12 +4,10 @@ import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Copies;
-import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
@@ -20,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,8 +25,7 @@ import java.util.stream.Stream;
 /**
  * Clients that fight over a few keys, in bursts, so that operations on one key overlap. Half of the
  * keys are seldom written, which is what makes clients lease them. Five keys share a tag, under two
- * prefixes, and also take batches and listings. In a third of the seeds, clients also poll those
- * prefixes.
+ * prefixes, and also take batches and listings.
  *
  * <p>With {@code everyWayIn}, each client process has two clients that share their copies, and
  * applications inside the cache servers read the keys that are being written.
@@ -38,8 +34,6 @@ final class Workload {
   private static final int MAX_OPEN_PER_CLIENT = 12;
   private static final Duration MAX_PAUSE = Duration.ofMillis(250);
   private static final int MAX_BURST = 6;
-  private static final int MAX_POLLS = 16;
-  private static final int SMALL_BYTES = 64;
 
   final List<Key> keys;
   final List<Key> tagged;
@@ -47,7 +41,6 @@ final class Workload {
   final RandomGenerator random;
   final Timeline timeline;
   final Tally tally;
-  final boolean polls;
 
   private final Consumer<Throwable> wrongAnswers;
   private final SimCluster cluster;
@@ -59,7 +52,6 @@ final class Workload {
   private final double writeChance;
   private final double tagChance;
   private final int maxValueBytes;
-  private final int polledLimit;
   private int focus;
   private boolean stopped;
 
@@ -88,9 +80,7 @@ final class Workload {
     keys = Stream.concat(plain, tagged.stream()).toList();
     writeChance = random.nextDouble(0.1, 0.5);
     tagChance = random.nextInt(4) == 0 ? 0 : random.nextDouble(0.5);
-    polls = salt % 3 == 0;
-    polledLimit = 1 + (int) (salt / 3 % tagged.size());
-    maxValueBytes = bulky ? 240_000 : SMALL_BYTES;
+    maxValueBytes = bulky ? 240_000 : 64;
     clientNames = SimCluster.names("client", random.nextInt(2, 5));
     clients =
         clientNames.stream()
@@ -113,8 +103,6 @@ final class Workload {
       tally.add("read whole", stats.sentWhole());
       tally.add("read through a backup", stats.throughBackup());
       tally.add("read in a second round", stats.secondRounds());
-      tally.add("listed locally", stats.listings().local());
-      tally.add("listed by revalidation", stats.listings().revalidated());
       tally.add("read run again", stats.reruns());
     }
   }
@@ -143,19 +131,12 @@ final class Workload {
     return prefixes.get(random.nextInt(prefixes.size()));
   }
 
-  ListCursor pickPolledPage() {
-    ListCursor page = ListCursor.of(pickPrefix()).limit(polledLimit);
-    return random.nextInt(4) == 0 ? page.withValues() : page;
-  }
-
   List<Key> keysUnder(Prefix prefix) {
     return tagged.stream().filter(prefix::matches).toList();
   }
 
-  /** Half of the small values are made just long enough to be compressed. */
   int valueBytes() {
-    int bytes = random.nextInt(maxValueBytes);
-    return bytes < SMALL_BYTES && bytes % 2 == 0 ? Compression.MIN_BYTES + bytes : bytes;
+    return random.nextInt(maxValueBytes);
   }
 
   /** A future would swallow a violation, so that is handed on. */
@@ -181,10 +162,6 @@ final class Workload {
 
   private List<RangefenceClient> connect(SimProcess process) {
     ClientBuilder builder = builderFor(process);
-    if (everyWayIn && process.name().equals(clientNames.getLast())) {
-      // The caller's own loop is not among them, or it would keep all its reads.
-      return List.of(builder.loops(List.of(process.newLoop(), process.newLoop())).build());
-    }
     return everyWayIn
         ? builder.buildOnEach(List.of(process.loop(), process.newLoop()))
         : List.of(builder.build());
@@ -200,25 +177,16 @@ final class Workload {
   private void burst(SimClient client) {
     for (int i = random.nextInt(MAX_BURST); i >= 0; i--) {
       long delayNanos = random.nextInt(1 << random.nextInt(10, 24));
-      client.process.loop().schedule(delayNanos, () -> operate(client, this::call));
-    }
-    if (polls && random.nextInt(3) == 0) {
-      operate(client, this::poll);
+      client.process.loop().schedule(delayNanos, () -> operate(client));
     }
     pause(client);
   }
 
-  private CompletableFuture<?> poll(SimClient client) {
-    return client.poll(
-        Stream.generate(this::pickPolledPage).limit(random.nextInt(1, 3)).toList(),
-        random.nextInt(1, MAX_POLLS));
-  }
-
-  private void operate(SimClient client, Function<SimClient, CompletableFuture<?>> call) {
+  private void operate(SimClient client) {
     String name = client.process.name();
     if (openCalls.getOrDefault(name, 0) < MAX_OPEN_PER_CLIENT && !stopped) {
       openCalls.merge(name, 1, Integer::sum);
-      call.apply(client).whenComplete((_, _) -> openCalls.merge(name, -1, Integer::sum));
+      call(client).whenComplete((_, _) -> openCalls.merge(name, -1, Integer::sum));
     }
   }
 

@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.simulation.Fleet.Figures;
-import dev.rangefence.simulation.Fleet.Scale;
 import dev.rangefence.simulation.Fleet.Shape;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -19,8 +18,6 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class FanOutTest {
   /** What a cache server of two small cores handled, with a network in software. */
   private static final int MESSAGES_PER_SECOND = 17_600;
-
-  private static final int ROUND_TRIP_MILLIS = 2;
 
   @Test
   void quietLinksKeepTheirLeasesWithNoMessagesOfTheirOwn() throws IOException {
@@ -83,30 +80,6 @@ class FanOutTest {
         if (step > 0) {
           softly.assertThat(figures.p99Millis()).isLessThan(100);
         }
-      }
-    }
-  }
-
-  /** The same with real sizes and fewer keys, and then with a crowd on a new key of 80 KB. */
-  @Test
-  @EnabledIfSystemProperty(named = "fleet.sized.seed", matches = "[0-9]+")
-  @Timeout(value = 60, unit = TimeUnit.MINUTES)
-  void aQueryTakesThreeRoundTripsAndTheHotKeysTimeOnTheWire() throws IOException {
-    int messages = Integer.getInteger("fleet.messages", MESSAGES_PER_SECOND);
-    Shape shape = new Shape(600, 100, 10_000, 100, 50, messages, ofMillis(500));
-    try (Fleet fleet = new Fleet(shape, Scale.TARGET, Long.getLong("fleet.sized.seed"));
-        AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
-      double limitMillis = 3 * ROUND_TRIP_MILLIS + fleet.soughtKeysMillisOnTheWire();
-      System.out.println(fleet.runFor(ofSeconds(5)));
-      System.out.println(fleet.runFor(ofSeconds(5)));
-      for (int step = 0; step < 3; step++) {
-        if (step == 2) {
-          fleet.turnToOneKey(10);
-        }
-        Figures figures = fleet.runFor(ofSeconds(3));
-        System.out.println(figures);
-
-        softly.assertThat(figures.p99Millis()).isLessThan(limitMillis);
       }
     }
   }

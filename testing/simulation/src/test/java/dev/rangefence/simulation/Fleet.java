@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -33,23 +32,12 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 /**
  * Many clients that read from many servers as in the {@code catalog} workload, so that each link is
  * quiet and each key travels alone. Round trips take 2 ms, and a server handles a limited number of
- * messages a second. At {@link Scale#TARGET} their bytes take time too. Nothing else does.
+ * messages a second, whatever their size. Nothing else takes any time.
  */
 final class Fleet implements AutoCloseable {
   private static final Bytes VALUE = Bytes.utf8("v".repeat(1000));
   private static final Key SOUGHT = Key.of("sought");
   private static final int KEYS_PER_QUERY = 8;
-  private static final int SOUGHT_BYTES = 80_000;
-
-  private static final long BYTES_PER_SECOND = 25_000_000_000L / 8;
-  private static final int MEAN_BYTES = 20_000;
-
-  enum Scale {
-    /** Values of 1 KB, and 40 ranges a server. */
-    SMALL,
-    /** The sizes of {@code catalog}, links of 25 Gbit/s, 640 ranges a server, and the sharder. */
-    TARGET
-  }
 
   /**
    * @param queriesPerSecond of each client
@@ -71,13 +59,11 @@ final class Fleet implements AutoCloseable {
       double messagesPerQuery,
       double p50Millis,
       double p99Millis,
-      double secondRoundShare,
       double writeP99Millis) {}
 
   private final SimWorld world;
   private final SimCluster cluster;
   private final Shape shape;
-  private final boolean sized;
   private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
   private final RandomGenerator random;
   private final RejectionInversionZipfSampler ranks;
@@ -87,13 +73,8 @@ final class Fleet implements AutoCloseable {
   private final List<Double> writeMillis = new ArrayList<>();
 
   Fleet(Shape shape, long seed) {
-    this(shape, Scale.SMALL, seed);
-  }
-
-  Fleet(Shape shape, Scale scale, long seed) {
     Simulate.silenceLogs();
     this.shape = shape;
-    sized = scale == Scale.TARGET;
     world = new SimWorld(seed);
     random = world.random();
     ranks = new RejectionInversionZipfSampler(random::nextLong, shape.keys(), 0.99);
@@ -104,37 +85,21 @@ final class Fleet implements AutoCloseable {
             new Tally(),
             new SimCluster.Shape(
                 shape.servers(),
-                sized
-                    ? ControllerSettings.defaults()
-                        .withRanges(640 * shape.servers())
-                        .withInitialServers(shape.servers())
-                    : ControllerSettings.defaults()
-                        .withRanges(40 * shape.servers())
-                        .withSharder(false),
+                ControllerSettings.defaults().withRanges(40 * shape.servers()).withSharder(false),
                 CacheSettings.defaults().withLoops(1).withMemoryBytes(256 << 20)));
     world.runFor(ofSeconds(10));
     SimProcess operator = world.process("operator", Role.CLIENT);
     admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
-    if (!sized) {
-      spreadRanges();
-    }
+    spreadRanges();
     clients = SimCluster.names("client", shape.clients()).stream().map(this::client).toList();
     load();
     world.wires().delay("client-*", "cache-*", ofMillis(2));
     world.wires().delay("cache-*", "client-*", ofMillis(2));
     cluster.caches.forEach(name -> world.wires().limit(name, shape.messagesPerSecond()));
-    if (sized) {
-      cluster.caches.forEach(name -> world.wires().limitBytes(name, BYTES_PER_SECOND));
-    }
     double queries = (double) shape.clients() * shape.queriesPerSecond();
     atRandom(queries, this::query);
     atRandom(queries * KEYS_PER_QUERY / 100, this::write);
     atRandom(shape.servers() / 12.0, () -> admin.move(random.nextLong(), any(cluster.caches)));
-  }
-
-  /** What its owner's link needs to send every client the key that they all turn to. */
-  double soughtKeysMillisOnTheWire() {
-    return 1e3 * shape.clients() * SOUGHT_BYTES / BYTES_PER_SECOND;
   }
 
   private void spreadRanges() {
@@ -151,8 +116,7 @@ final class Fleet implements AutoCloseable {
         RangefenceClient.builder(List.of(SimWorld.addressOf(any(cluster.caches))))
             .loop(process.loop())
             .network(process)
-            .copyMemoryBytes(
-                shape.copiesPerClient() * ((sized ? MEAN_BYTES : VALUE.length()) + 300L))
+            .copyMemoryBytes(shape.copiesPerClient() * (VALUE.length() + 300L))
             .build();
     world.await(client.ready());
     return client;
@@ -163,24 +127,9 @@ final class Fleet implements AutoCloseable {
       world.await(
           CompletableFuture.allOf(
               IntStream.range(first, Math.min(shape.keys(), first + 1000))
-                  .mapToObj(number -> put(clients.getFirst(), key(number)))
+                  .mapToObj(number -> clients.getFirst().putAsync(key(number), VALUE))
                   .toArray(CompletableFuture[]::new)));
     }
-  }
-
-  private CompletableFuture<?> put(RangefenceClient client, Key key) {
-    if (!sized) {
-      return client.putAsync(key, VALUE);
-    }
-    // Log-normal, and the same for all of a key's versions.
-    double normal = new SplittableRandom(key.position()).nextGaussian();
-    return client.putAsync(key, noise((int) (MEAN_BYTES * Math.exp(normal - 0.5))));
-  }
-
-  private Bytes noise(int length) {
-    byte[] bytes = new byte[length];
-    random.nextBytes(bytes);
-    return Bytes.wrap(bytes);
   }
 
   private <T> T any(List<T> all) {
@@ -198,7 +147,7 @@ final class Fleet implements AutoCloseable {
 
   /** From now on each client also reads, so often, a key that none has read before. */
   void turnToOneKey(int readsPerSecond) {
-    world.await(any(clients).putAsync(SOUGHT, sized ? noise(SOUGHT_BYTES) : VALUE));
+    world.await(any(clients).putAsync(SOUGHT, VALUE));
     world.runFor(ofSeconds(1));
     atRandom(
         (double) shape.clients() * readsPerSecond,
@@ -233,7 +182,7 @@ final class Fleet implements AutoCloseable {
 
   /** Writes have a ranking of their own. */
   private void write() {
-    time(put(any(clients), key(ranks.sample() * 2_654_435_761L)), writeMillis);
+    time(any(clients).putAsync(key(ranks.sample() * 2_654_435_761L), VALUE), writeMillis);
   }
 
   private void time(CompletableFuture<?> operation, List<Double> millis) {
@@ -248,19 +197,16 @@ final class Fleet implements AutoCloseable {
     ToLongFunction<ClientStats> remoteKeys = stats -> stats.revalidated() + stats.sentWhole();
     long local = -sum(ClientStats::local);
     long remote = -sum(remoteKeys);
-    long secondRounds = -sum(ClientStats::secondRounds);
     long messages = -world.wires().limitedMessages();
     world.runFor(time);
     local += sum(ClientStats::local);
     remote += sum(remoteKeys);
-    secondRounds += sum(ClientStats::secondRounds);
     messages += world.wires().limitedMessages();
     return new Figures(
         (double) local / (local + remote),
         (double) messages / queryMillis.size(),
         percentile(queryMillis, 50),
         percentile(queryMillis, 99),
-        (double) secondRounds / queryMillis.size(),
         percentile(writeMillis, 99));
   }
 

@@ -16,10 +16,13 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** Takes one rule out of the shipped classes at a time, and requires the checks to notice. */
+@Execution(ExecutionMode.CONCURRENT)
 class PlantedBugsTest {
-  static final int MAX_SEEDS = 1000;
+  private static final int MAX_SEEDS = 1000;
 
   @BeforeAll
   static void quiet() {
@@ -44,13 +47,6 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() {
-    assertCaught(
-        "had ended undid",
-        new Mutant("cache.keys.AcceptedWrite", "hasExpired", Mutant::returnFalse));
-  }
-
-  @Test
   void withLeaseExpiryIgnoredTwoServersOwnAKey() {
     Consumer<CodeBuilder> forEver = code -> code.loadConstant(1_000_000_000L).lreturn();
     assertCaught("SINGLE_OWNER", new Mutant("cache.owner.HeldLease", "nanosLeft", forEver));
@@ -65,6 +61,12 @@ class PlantedBugsTest {
   @Test
   void withAnyGuardTakenForItsOwnAServerKeepsALeaseThatHasEnded() {
     assertCaught("SINGLE_OWNER", new Mutant("storage.tablet.Guards", "areFor", Mutant::returnTrue));
+  }
+
+  @Test
+  void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
+    assertCaughtInMoves(
+        "SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
   }
 
   @Test
@@ -182,30 +184,9 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withItsHitsNotLookedUpAgainALinkedSnapshotIsTorn() {
-    assertCaught(
-        "ONE_INSTANT",
-        new Mutant("linked.LocalReads", "areHits", Mutant::returnTrue),
-        LongStream.rangeClosed(1, MAX_SEEDS).filter(Simulation::hasEveryWayIn));
-  }
-
-  @Test
   void withMarksIgnoredAListingIsStale() {
     assertCaught(
         "ONE_INSTANT", new Mutant("cache.keys.Listings", "hasMarkedKey", Mutant::returnFalse));
-  }
-
-  @Test
-  void withNoRecallOfItsPrefixesAWriteLeavesAStaleListing() {
-    assertCaught(
-        "ONE_INSTANT",
-        new Mutant("cache.leases.ReadLeases", "recallPrefixesOf", CodeBuilder::return_));
-  }
-
-  @Test
-  void withAPrefixLeasedWhileAWriteClaimsAKeyUnderItAListingIsStale() {
-    assertCaught(
-        "ONE_INSTANT", new Mutant("cache.keys.Claims", "anyChangesUnder", Mutant::returnFalse));
   }
 
   @Test

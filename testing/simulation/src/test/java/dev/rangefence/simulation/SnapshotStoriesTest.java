@@ -8,9 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
-import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Copies;
-import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
@@ -48,7 +46,6 @@ class SnapshotStoriesTest {
   private static final Key ADA = Key.of("{group}ada");
   private static final Key SECRET = Key.of("{secret}shared");
   private static final List<Key> BOTH = List.of(ADA, SECRET);
-  private static final ListCursor MEMBERS = ListCursor.of(Prefix.of("{group}member/"));
 
   /** Far too short for a lease to end, or for a read to time out. */
   private static final Duration SOON = ofMillis(500);
@@ -363,125 +360,5 @@ class SnapshotStoriesTest {
                 .thenApply(Listing::keys));
     assertThat(soon(listed)).containsExactly(SECRET);
     assertThat(reader.stats().throughBackup()).isPositive();
-  }
-
-  private RangefenceClient leaseMembers() {
-    RangefenceClient holder = client("holder", Copies.BOTH);
-    for (int read = 0; read < 3; read++) {
-      world.await(holder.listAsync(MEMBERS));
-    }
-    assertThat(holder.stats().listings()).isEqualTo(new ClientStats.Listings(1, 1, 1));
-    return holder;
-  }
-
-  @Test
-  void aLeasedListingOutlastsOtherWritesOfItsTagButNoneUnderItsPrefix() {
-    RangefenceClient holder = leaseMembers();
-    Key bob = Key.of("{group}member/bob");
-
-    put(ADA, "removed");
-    assertThat(holder.listAsync(MEMBERS)).isDone();
-    put(bob, "v");
-
-    assertThat(soon(holder.listAsync(MEMBERS)).keys()).containsExactly(bob);
-    assertThat(holder.stats().local()).isZero();
-  }
-
-  @Test
-  void aListingThatIsLeasedAgainSaysNothingOfTheTimeBetween() {
-    // The secret is shared only while Bob is a member, so it never goes with an empty page.
-    RangefenceClient holder = leaseMembers();
-    Key bob = Key.of("{group}member/bob");
-    CompletableFuture<Void> meanwhile = new CompletableFuture<>();
-    put(bob, "v");
-    put(SECRET, "shared");
-    CompletableFuture<String> seen =
-        holder.snapshotAsync(view ->
-            view.getAsync(SECRET)
-                .thenCompose(secret ->
-                    meanwhile
-                        .thenCompose(_ -> view.listAsync(MEMBERS))
-                        .thenApply(page -> text(secret) + " " + page.keys())));
-    world.runFor(ofMillis(10));
-    put(SECRET, "private");
-    world.await(writer.deleteAsync(bob));
-    while (holder.stats().listings().local() == 1) {
-      world.await(holder.listAsync(MEMBERS));
-    }
-
-    meanwhile.complete(null);
-
-    assertThat(soon(seen)).isEqualTo("private []");
-  }
-
-  @Test
-  void aColdCheckTakesARoundTripForEachLevelOfNesting() {
-    // Each of 1 + 3 + 9 groups is in three more, so there are 40 in four levels.
-    for (int group = 0; group < 13; group++) {
-      for (int parent = 1; parent <= 3; parent++) {
-        put(Key.of("{g" + group + "}in/" + (3 * group + parent)), "");
-      }
-    }
-    world.runFor(ofSeconds(2));
-    soon(reader.snapshotAsync(view -> countGroups(view, "0")));
-    cluster.caches.forEach(cache -> world.wires().hold(cache, "reader"));
-
-    CompletableFuture<Integer> groups = reader.snapshotAsync(view -> countGroups(view, "0"));
-    for (int level = 0; level < 4; level++) {
-      assertThat(groups).isNotDone();
-      allowOneRoundTrip();
-    }
-
-    assertThat(groups).isCompletedWithValue(40);
-  }
-
-  private void allowOneRoundTrip() {
-    world.runFor(ofMillis(3));
-    cluster.caches.forEach(cache -> world.wires().hold("reader", cache));
-    cluster.caches.forEach(cache -> world.wires().release(cache, "reader"));
-    world.runFor(ofMillis(3));
-    cluster.caches.forEach(cache -> world.wires().hold(cache, "reader"));
-    cluster.caches.forEach(cache -> world.wires().release("reader", cache));
-  }
-
-  private static CompletableFuture<Integer> countGroups(Snapshot view, String group) {
-    return view.listAsync(Prefix.of("{g" + group + "}in/"))
-        .thenCompose(page ->
-            page.keys().stream()
-                .map(key -> countGroups(view, key.toUtf8().split("/", -1)[1]))
-                .reduce(
-                    CompletableFuture.completedFuture(1),
-                    (some, more) -> some.thenCombine(more, Integer::sum)));
-  }
-
-  @Test
-  void stepsSideBySideNeverShowTheOldMembershipWithTheNewGrant() {
-    List<Versioned> answers =
-        race(() ->
-            reader.snapshotAsync(
-                view -> view.getAsync(ADA).thenCombine(view.getAsync(SECRET), List::of)));
-
-    assertThat(texts(answers)).containsExactly("removed", "shared");
-    assertThat(reader.stats().reruns()).as("neither was shown before both were proven").isZero();
-  }
-
-  @Test
-  void copiesOfListingsKeepWithinTheMemoryForCopies() {
-    SimProcess process = cluster.newProcess("small", Role.CLIENT);
-    RangefenceClient small =
-        RangefenceClient.builder(List.of(SimWorld.addressOf(NEAR)))
-            .loop(process.loop())
-            .network(process)
-            .copyMemoryBytes(64 << 10)
-            .build();
-    String name = "{group}" + "x".repeat(400);
-    put(Key.of(name + "y".repeat(2000)), "v");
-
-    for (int length = 8; length < name.length(); length++) {
-      assertThat(world.await(small.listAsync(Prefix.of(name.substring(0, length)))).keys())
-          .hasSize(1);
-    }
-
-    assertThat(small.stats().copyBytes()).isBetween(32L << 10, 64L << 10);
   }
 }

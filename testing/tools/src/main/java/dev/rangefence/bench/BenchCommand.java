@@ -1,29 +1,27 @@
 package dev.rangefence.bench;
 
 import static dev.rangefence.bench.report.TextReport.number;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.rangefence.bench.SystemOptions.Interface;
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.Fault;
+import dev.rangefence.bench.deploy.GeneratorProcess;
 import dev.rangefence.bench.deploy.RemotePeer;
 import dev.rangefence.bench.deploy.RunningCluster;
 import dev.rangefence.bench.driver.Endpoint;
-import dev.rangefence.bench.groups.GroupsCommand;
+import dev.rangefence.bench.driver.GeneratorMain.Setup;
 import dev.rangefence.bench.linked.LinkedCommand;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.storage.StorageBenchCommand;
 import dev.rangefence.bench.workload.TrafficSpec;
 import dev.rangefence.bench.workload.Workload;
 import dev.rangefence.cluster.ConnectOptions;
-import dev.rangefence.node.security.TlsFolder;
+import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,15 +43,9 @@ import picocli.CommandLine.Spec;
     description =
         "Measures a workload, with every answer checked, beside other systems if you like.",
     sortOptions = false,
-    subcommands = {
-      ScoreboardCommand.class,
-      RooflineCommand.class,
-      MergeCommand.class,
-      StorageBenchCommand.class,
-      GroupsCommand.class,
-      LinkedCommand.class
-    })
+    subcommands = {MergeCommand.class, StorageBenchCommand.class, LinkedCommand.class})
 public final class BenchCommand implements Callable<Integer> {
+  private static final double COMMON_SHARE = 0.7;
   private static final int RUNS_WITH_PEERS = 3;
 
   @Parameters(
@@ -68,12 +60,8 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "SYSTEM",
       converter = Contender.Converter.class,
       description =
-          "valkey, memcached, postgres, valkey-lettuce or valkey-lettuce-tracking, each in its"
-              + " best form; valkey-alike or"
-              + " memcached-alike, with Rangefence's callers and number of processes; valkey-lz4"
-              + " or memcached-lz4, whose clients compress. valkey brings"
-              + " valkey-tracking, its client-side cache, along, and --interface blocking brings"
-              + " the forms that are alike.")
+          "valkey, memcached, postgres, valkey-lettuce. valkey brings valkey-tracking, its"
+              + " client-side cache, along.")
   List<Contender> against = new ArrayList<>();
 
   @Option(
@@ -87,7 +75,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--runs",
       paramLabel = "N",
-      description = "Runs of each system. Default: 3 with peers and no --turns, else 1.")
+      description = "Runs of each system. Default: 3 with peers, else 1.")
   @Nullable Integer runs;
 
   @Option(
@@ -95,7 +83,7 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "SYSTEM",
       converter = Contender.Converter.class,
       description =
-          "What runs at --connect: rangefence (the default), or a form of valkey or memcached.")
+          "What runs at --connect: rangefence (the default), valkey, valkey-tracking or memcached.")
   Contender connectTo = Contender.RANGEFENCE;
 
   @Mixin Output output;
@@ -110,26 +98,18 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     TrafficSpec traffic = validate();
-    Dataset data = Dataset.of(traffic, trafficOptions);
-    cores(data).keepThisProcessAside();
-    int rounds =
-        requireNonNullElse(
-            runs, against.isEmpty() || runOptions.turns != null ? 1 : RUNS_WITH_PEERS);
+    Dataset data = Dataset.of(traffic);
+    cores().keepThisProcessAside();
+    int rounds = requireNonNullElse(runs, against.isEmpty() ? 1 : RUNS_WITH_PEERS);
     commonLoad = runOptions.commonLoad;
     Map<String, List<RunResult>> results = new LinkedHashMap<>();
     if (contenders().contains(Contender.RANGEFENCE)) {
       results.put(Contender.RANGEFENCE.toString(), new ArrayList<>());
     }
     for (int round = 1; round <= rounds; round++) {
-      long seed = requireNonNullElse(runOptions.seed, ThreadLocalRandom.current().nextLong());
-      progress().printf("run %d of %d, seed %d%n", round, rounds, seed);
-      if (runOptions.turns != null) {
-        for (RunResult run : runInTurns(traffic.withSeed(seed), data, runOptions.turns)) {
-          results.computeIfAbsent(run.contender().toString(), _ -> new ArrayList<>()).add(run);
-        }
-        continue;
-      }
       for (Contender contender : contenders()) {
+        progress().printf("%s, run %d of %d%n", contender, round, rounds);
+        long seed = requireNonNullElse(runOptions.seed, ThreadLocalRandom.current().nextLong());
         List<RunResult> steps = run(contender, traffic.withSeed(seed), data);
         for (int i = 0; i < steps.size(); i++) {
           String column = contender + (i == 0 ? "" : " step " + (i + 1));
@@ -149,8 +129,24 @@ public final class BenchCommand implements Callable<Integer> {
 
   private List<RunResult> run(Contender contender, TrafficSpec traffic, Dataset data)
       throws IOException {
-    try (Stage stage = stage(traffic, data)) {
-      Run run = stage.enter(contender, systemOptions.reachedBy, trafficOptions.copies, runOptions);
+    long copyBytes = (long) (trafficOptions.copyShare * data.bytes());
+    try (Deployment system = deploy(contender, data, copyBytes);
+        var generator =
+            new GeneratorProcess(
+                new Setup(
+                    system
+                        .endpoint()
+                        .evicting(
+                            contender != Contender.RANGEFENCE && systemOptions.cacheShare != null),
+                    traffic,
+                    trafficOptions.copies,
+                    copyBytes,
+                    systemOptions.caller(),
+                    systemOptions.linkedServers,
+                    systemOptions.memoryBytes(data, systemOptions.linkedServers)),
+                cores(),
+                systemOptions.jvmOptions(Role.CLIENT))) {
+      var run = new Run(contender, system, generator, runOptions, progress());
       if (!runOptions.noLoad) {
         run.loadData();
       }
@@ -165,40 +161,11 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private List<RunResult> runInTurns(TrafficSpec traffic, Dataset data, int turns)
-      throws IOException {
-    double rate = requireNonNull(runOptions.rate);
-    try (Stage stage = stage(traffic, data)) {
-      List<Run> all = new ArrayList<>();
-      for (Contender contender : contenders()) {
-        Run run =
-            stage.enter(contender, systemOptions.reachedBy, trafficOptions.copies, runOptions);
-        run.loadData();
-        run.warmUpAndRest(rate);
-        all.add(run);
-      }
-      return Run.inTurns(all, rate, turns, runOptions.burst);
-    }
-  }
-
-  private Stage stage(TrafficSpec traffic, Dataset data) {
-    return new Stage(
-        traffic,
-        data,
-        cores(data),
-        systemOptions,
-        contender -> deploy(contender, data),
-        progress());
-  }
-
-  private Deployment deploy(Contender contender, Dataset data) throws IOException {
+  private Deployment deploy(Contender contender, Dataset data, long copyBytes) throws IOException {
     if (!remote.isGiven()) {
-      return systemOptions.start(
-          contender, data, trafficOptions.copies, systemOptions.reachedBy == Interface.GATEWAY);
+      return systemOptions.start(contender, data, trafficOptions.copies, copyBytes);
     } else if (contender != Contender.RANGEFENCE) {
-      TlsFolder login = remote.credentials();
-      return new RemotePeer(
-          new Endpoint(contender.library, remote.addresses(), login == null ? null : login.path()));
+      return new RemotePeer(new Endpoint(contender.library, remote.addresses(), null));
     }
     return new RunningCluster(
         remote.open(),
@@ -207,13 +174,13 @@ public final class BenchCommand implements Callable<Integer> {
         systemOptions.movesPerMinute);
   }
 
-  private Cores cores(Dataset data) {
-    return remote.isGiven() ? Cores.unpinned(0) : systemOptions.cores(data);
+  private Cores cores() {
+    return remote.isGiven() ? Cores.unpinned(0) : systemOptions.cores();
   }
 
   private double commonLoad(double highestSustained) {
     if (commonLoad == null) {
-      commonLoad = Math.rint(Run.COMMON_SHARE * highestSustained);
+      commonLoad = Math.rint(COMMON_SHARE * highestSustained);
     }
     return commonLoad;
   }
@@ -225,16 +192,6 @@ public final class BenchCommand implements Callable<Integer> {
     Set<Contender> all = EnumSet.of(Contender.RANGEFENCE, against.toArray(Contender[]::new));
     if (all.contains(Contender.VALKEY)) {
       all.add(Contender.VALKEY_TRACKING);
-    }
-    if (systemOptions.reachedBy == Interface.BLOCKING) {
-      Map.of(
-              Contender.VALKEY, Contender.VALKEY_ALIKE,
-              Contender.MEMCACHED, Contender.MEMCACHED_ALIKE)
-          .forEach((best, alike) -> {
-            if (all.contains(best)) {
-              all.add(alike);
-            }
-          });
     }
     without.forEach(all::remove);
     return all;
@@ -248,20 +205,14 @@ public final class BenchCommand implements Callable<Integer> {
     require(
         !remote.isGiven() || against.isEmpty(),
         "--against starts peers on this machine: name one that runs elsewhere with --connect-to");
-    require(
-        !remote.isGiven() || systemOptions.serverMbit == null,
-        "--server-mbit limits only the servers that the benchmark starts");
     require(remote.isGiven() || connectTo == Contender.RANGEFENCE, "--connect-to needs --connect");
     require(
-        systemOptions.cacheShare == null
-            || Collections.disjoint(
-                contenders(), Set.of(Contender.VALKEY_LETTUCE, Contender.VALKEY_LETTUCE_TRACKING)),
+        systemOptions.cacheShare == null || !contenders().contains(Contender.VALKEY_LETTUCE),
         "--cache-share is measured through Jedis, not Lettuce");
-    require(
-        !systemOptions.tls || !contenders().contains(Contender.POSTGRES),
-        "--tls is for every system or none, and postgres is run without");
-    if (!remote.isGiven()) {
-      contenders().forEach(BenchCommand::requireInstalled);
+    for (Contender peer : contenders()) {
+      require(
+          remote.isGiven() || peer.installed.getAsBoolean(),
+          peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
     }
     runOptions.validate(remote.isGiven());
     systemOptions.validate();
@@ -270,13 +221,7 @@ public final class BenchCommand implements Callable<Integer> {
             || (!remote.isGiven()
                 && (runOptions.fault == null || runOptions.fault == Fault.KILL_CACHE)),
         "--interface linked excludes --connect, and every --fault but kill-cache");
-    return trafficOptions.resolve(workload, runOptions.share(), 1);
-  }
-
-  static void requireInstalled(Contender peer) {
-    require(
-        peer.installed.getAsBoolean(),
-        peer + " is not installed, or not on the PATH; docs/benchmarks.md says how to get it");
+    return trafficOptions.resolve(workload, runOptions.share());
   }
 
   static void require(boolean condition, String problem) {
@@ -291,7 +236,7 @@ public final class BenchCommand implements Callable<Integer> {
             workload,
             number((double) data.bytes()),
             data.clients(),
-            cores(data),
+            cores(),
             runOptions.duration.toSeconds(),
             rounds == 1 ? "one run" : "median (lowest to highest) of " + rounds + " runs");
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.bench;
 
+import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.report.JsonReport;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.report.TextReport;
@@ -21,7 +22,10 @@ final class Output {
     PrintWriter out = command.commandLine().getOut();
     out.println(json ? JsonReport.of(title, results) : TextReport.of(title, results));
     boolean wrong =
-        results.values().stream().flatMap(List::stream).anyMatch(RunResult::breaksPromises);
+        results.values().stream()
+            .flatMap(List::stream)
+            .filter(run -> run.contender() == Contender.RANGEFENCE)
+            .anyMatch(run -> run.staleReads() + run.wrongReads() > 0);
     return wrong ? 1 : 0;
   }
 }

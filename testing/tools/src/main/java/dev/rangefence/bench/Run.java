@@ -6,9 +6,8 @@ import static dev.rangefence.bench.report.TextReport.number;
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Deployment;
 import dev.rangefence.bench.deploy.Fault;
-import dev.rangefence.bench.deploy.Generators;
+import dev.rangefence.bench.deploy.GeneratorProcess;
 import dev.rangefence.bench.deploy.OwnCluster;
-import dev.rangefence.bench.deploy.Usage;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.bench.load.Measurement;
@@ -17,14 +16,11 @@ import dev.rangefence.bench.load.Step.Mode;
 import dev.rangefence.bench.load.Tally;
 import dev.rangefence.bench.report.RunResult;
 import dev.rangefence.bench.report.RunResult.Faulted;
-import dev.rangefence.bench.workload.Bursts;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,42 +36,27 @@ final class Run {
 
   private static final double SECONDS_BEFORE_FAULT = 12;
 
-  /** Of what the first system sustains. */
-  static final double COMMON_SHARE = 0.7;
-
-  /** After a rest, copies are out of date and leases have ended. */
-  private static final double LEAD_IN_SECONDS = 1;
-
-  /** Timed steps keep a clock of their own, so that all systems meet the same surges in them. */
-  private static final int FIRST_TIMED_SECOND = 250;
-
   private final Contender contender;
   private final Deployment system;
-  private final Generators generator;
+  private final GeneratorProcess generator;
   private final RunOptions options;
   private final PrintWriter progress;
   private final double seconds;
   private final List<Measurement> curve = new ArrayList<>();
   private final Tally allSteps = new Tally();
-  private final Latencies loading = new Latencies();
-  private final Bursts bursts;
   private long setUpFailures;
-  private int untimedSecond;
-  private int timedSecond = FIRST_TIMED_SECOND;
 
   Run(
       Contender contender,
       Deployment system,
-      Generators generator,
+      GeneratorProcess generator,
       RunOptions options,
-      long seed,
       PrintWriter progress) {
     this.contender = contender;
     this.system = system;
     this.generator = generator;
     this.options = options;
     this.progress = progress;
-    bursts = new Bursts(seed);
     seconds = options.duration.toMillis() / 1000.0;
   }
 
@@ -85,7 +66,6 @@ final class Run {
       Measurement load = generator.run(new Step("loading", Mode.LOAD, 0, LOAD_LIMIT_SECONDS));
       Latencies writes = load.tally().writes;
       progress.printf("    loaded %,d keys in %.0f s%n", writes.answered(), load.seconds());
-      loading.add(writes);
       setUpFailures += writes.failed();
       if (writes.failed() == 0) {
         return;
@@ -108,71 +88,24 @@ final class Run {
       search.sample(share * highest.offeredPerSecond());
     }
     double rate = commonLoad.applyAsDouble(highest.offeredPerSecond());
-    Measurement common = timed(new Step("common load", Mode.FULL, rate, seconds), options.burst);
-    curve.add(common);
-    return result(highest, common, rate);
-  }
-
-  /** The common load as this system sets it, by a few short trials. */
-  double quickCommonLoad() throws IOException {
-    var search = new LoadSearch(this::step, Duration.ofSeconds(1));
-    return Math.rint(COMMON_SHARE * search.bestTrial(search.warmUp(options.warmUp)));
+    return result(highest, plottedStep(new Step("common load", Mode.FULL, rate, seconds)), rate);
   }
 
   private RunResult measureAt(double rate) throws IOException {
-    warmUp(rate);
-    Step step = new Step("measuring", options.flood ? Mode.FLOOD : Mode.FULL, rate, seconds);
-    return result(timed(step, options.burst), null, rate);
-  }
-
-  private void warmUp(double rate) throws IOException {
     // A generator takes its first order only once it has connected, which can take many seconds.
     generator.run(new Step("connecting", Mode.FULL, rate, 0));
     step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, options.warmUpLeft().toMillis() / 1000.0));
-  }
-
-  /** Makes ready for {@link #inTurns}. */
-  void warmUpAndRest(double rate) throws IOException {
-    system.startMoves();
-    warmUp(rate);
-    system.stopMoves();
-  }
-
-  /** Times systems that are all up and warm, one after another and again, while the others rest. */
-  static List<RunResult> inTurns(List<Run> runs, double rate, int turns, boolean withBursts)
-      throws IOException {
-    Measurement[] sums = new Measurement[runs.size()];
-    for (int turn = 0; turn < turns; turn++) {
-      for (int i = 0; i < sums.length; i++) {
-        Measurement latest = runs.get(i).takeTurn(rate, turns, withBursts);
-        sums[i] = turn == 0 ? latest : sums[i].then(latest);
-      }
-    }
-    List<RunResult> results = new ArrayList<>();
-    for (int i = 0; i < sums.length; i++) {
-      results.add(runs.get(i).result(sums[i], null, rate));
-    }
-    return results;
-  }
-
-  boolean brokePromises() {
-    return contender == Contender.RANGEFENCE
-        && allSteps.get(Count.STALE_READS) + allSteps.get(Count.WRONG_READS) > 0;
-  }
-
-  Measurement takeTurn(double rate, int turns, boolean withBursts) throws IOException {
-    system.startMoves();
-    step(new Step(LoadSearch.WARM_UP, Mode.FLOOD, rate, LEAD_IN_SECONDS));
-    Measurement turn = timed(new Step("turn", Mode.FULL, rate, seconds / turns), withBursts);
-    system.stopMoves();
-    return turn;
+    return result(
+        step(new Step("measuring", options.flood ? Mode.FLOOD : Mode.FULL, rate, seconds)),
+        null,
+        rate);
   }
 
   /**
    * A further load, on a system that is warm. It counts only its own wrong answers and failures.
    */
   RunResult measureFurther(double rate) throws IOException {
-    Measurement step = timed(new Step("measuring", Mode.FULL, rate, seconds), options.burst);
+    Measurement step = step(new Step("measuring", Mode.FULL, rate, seconds));
     Tally tally = step.tally();
     return new RunResult(
         contender,
@@ -182,7 +115,6 @@ final class Run {
         tally.get(Count.STALE_READS),
         tally.get(Count.WRONG_READS),
         0,
-        new Latencies(),
         system.peakResidentBytes(),
         null);
   }
@@ -202,7 +134,6 @@ final class Run {
         allSteps.get(Count.STALE_READS),
         allSteps.get(Count.WRONG_READS),
         setUpFailures,
-        loading,
         residentBytes,
         faulted);
   }
@@ -234,38 +165,19 @@ final class Run {
     return result;
   }
 
-  private Measurement timed(Step step, boolean withBursts) throws IOException {
-    int from = timedSecond;
-    timedSecond += (int) Math.ceil(step.seconds());
-    return perform(step.from(from, withBursts ? bursts : null));
-  }
-
   private Measurement step(Step step) throws IOException {
-    int from = untimedSecond;
-    untimedSecond += (int) Math.ceil(step.seconds());
-    return perform(step.from(from, null));
-  }
-
-  private Map<Count, Long> totals() {
-    Map<Count, Long> totals = new HashMap<>(system.totals());
-    totals.putAll(Usage.machineTicks());
-    return totals;
-  }
-
-  private Measurement perform(Step step) throws IOException {
-    Map<Count, Long> before = totals();
+    Map<Count, Long> before = system.totals();
     system.takeMoves(new Latencies());
     Measurement result = generator.run(step.withFloodDepth(options.floodDepth));
     Tally tally = result.tally();
     system.takeMoves(tally.moves);
-    tally.addRise(before, totals());
+    tally.addRise(before, system.totals());
     allSteps.add(tally);
     if (step.label().equals(LoadSearch.WARM_UP)) {
       setUpFailures += tally.errors() - tally.get(Count.WRONG_READS);
     }
     progress.printf(
-        "    %s, %s: %s; %d stale, %d errors; cores: %.2f client, %.2f server%n",
-        contender,
+        "    %s: %s; %d stale, %d errors; cores: %.2f client, %.2f server%n",
         step.label(),
         step.mode() == Mode.FLOOD
             ? number(result.answeredPerSecond()) + " queries/s answered"

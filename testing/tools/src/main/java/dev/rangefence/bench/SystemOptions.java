@@ -1,12 +1,10 @@
 package dev.rangefence.bench;
 
 import static dev.rangefence.bench.BenchCommand.require;
-import static java.util.Objects.requireNonNullElse;
 
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.bench.deploy.Deployment;
-import dev.rangefence.bench.deploy.LimitedPeer;
 import dev.rangefence.bench.deploy.OwnCluster;
 import dev.rangefence.bench.deploy.Peers;
 import dev.rangefence.bench.driver.GeneratorMain.Caller;
@@ -17,7 +15,6 @@ import dev.rangefence.gateway.GatewaySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,30 +26,15 @@ import picocli.CommandLine.Option;
 final class SystemOptions {
   private static final long SPARE_MEMORY_BYTES = 256L << 20;
   private static final int ENTRY_OVERHEAD_BYTES = 200;
-  private static final int CROWD = 200;
-  private static final int PROCESSES_FOR_A_CROWD = 4;
 
   enum Interface {
-    CLIENT(Caller.ASYNC),
-    PLAIN(Caller.PLAIN),
-    IN_PLACE(Caller.IN_PLACE),
-    BLOCKING(Caller.BLOCKING),
-    SERIAL(Caller.SERIAL),
-    BATCHED(Caller.BATCHED),
-    VIRTUAL(Caller.VIRTUAL),
-    GATEWAY(Caller.BATCHED),
-    LINKED(Caller.IN_PLACE);
-
-    final Caller caller;
-
-    Interface(Caller caller) {
-      this.caller = caller;
-    }
-
-    @Override
-    public String toString() {
-      return name().toLowerCase(Locale.ROOT).replace('_', '-');
-    }
+    CLIENT,
+    BLOCKING,
+    SERIAL,
+    BATCHED,
+    VIRTUAL,
+    GATEWAY,
+    LINKED
   }
 
   @Option(
@@ -66,24 +48,14 @@ final class SystemOptions {
   @Option(
       names = "--client-cores",
       paramLabel = "N",
-      description = "Cores for the clients. Default: 2, or one for each of their processes.")
-  @Nullable Integer clientCores;
-
-  @Option(
-      names = "--client-processes",
-      paramLabel = "N",
-      description =
-          "Processes that the clients are spread over. Default: 1, or 4 from 200 clients on.")
-  @Nullable Integer clientProcesses;
+      description = "Cores for the clients. Default: ${DEFAULT-VALUE}.")
+  int clientCores = 2;
 
   @Option(names = "--no-pin", description = "Let every process use every core.")
   boolean unpinned;
 
-  @Option(
-      names = "--ranges",
-      paramLabel = "N",
-      description = "Default: 1024, or 64000 for flash and revoke.")
-  @Nullable Integer ranges;
+  @Option(names = "--ranges", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int ranges = 1024;
 
   @Option(
       names = "--moves-per-minute",
@@ -98,20 +70,10 @@ final class SystemOptions {
   @Nullable Double cacheShare;
 
   @Option(
-      names = "--server-mbit",
-      paramLabel = "N",
-      description =
-          "Limit each cache server to N Mbit/s each way, and a peer to as much for each server"
-              + " core. Default: no limit.")
-  @Nullable Integer serverMbit;
-
-  @Option(
       names = "--interface",
       paramLabel = "KIND",
       description =
-          "How the application reaches Rangefence: client (the default: getAllAsync on its"
-              + " loop), plain (the same from a thread of the application, on a client with"
-              + " threads of its own), in-place (readEach on its loop),"
+          "How the application reaches Rangefence: client (the default: readEach on its loop),"
               + " blocking (getAll on a pool of threads), serial (on one thread for each client),"
               + " batched (one getAll for all queries that are due,"
               + " as the peers are read), virtual (getAll on a virtual thread for each query),"
@@ -124,7 +86,7 @@ final class SystemOptions {
       description = "How many servers --interface linked embeds. Default: ${DEFAULT-VALUE}.")
   int linkedServers = 8;
 
-  @Option(names = "--tls", description = "Run every system with TLS on every link.")
+  @Option(names = "--tls", description = "Run Rangefence with TLS on every link.")
   boolean tls;
 
   @Option(
@@ -151,17 +113,12 @@ final class SystemOptions {
       description = "Keep the logs of Rangefence's nodes here.")
   @Nullable Path logFolder;
 
-  private final Map<Integer, Cores> coresByClients = new HashMap<>();
+  private @Nullable Cores cores;
 
   void validate() {
-    require(
-        serverCores >= 1 && requireNonNullElse(clientCores, 1) >= 1,
-        "servers and clients need a core each");
-    require(
-        clientProcesses == null || clientProcesses == 1 || (clientProcesses > 1 && !linked()),
-        "--client-processes must be at least 1, and with --interface linked just 1");
+    require(serverCores >= 1 && clientCores >= 1, "servers and clients need a core each");
     require(linkedServers >= 2, "--linked-servers must be at least 2");
-    require(ranges == null || ranges >= 1, "--ranges must be at least 1");
+    require(ranges >= 1, "--ranges must be at least 1");
     require(movesPerMinute >= 0, "--moves-per-minute cannot be negative");
     require(
         movesPerMinute == 0 || serverCores >= 2,
@@ -170,25 +127,15 @@ final class SystemOptions {
     require(
         !tls || !(linked() || reachedBy == Interface.GATEWAY),
         "--tls is measured through the Java client only");
-    require(
-        serverMbit == null || (serverMbit >= 1 && !linked()),
-        "--server-mbit must be at least 1, and excludes --interface linked");
     settings.keySet().forEach(name -> role(name, '.'));
     jvmOptions.forEach(option -> role(option, '='));
   }
 
-  /** In one process, a pause of its collector would stop hundreds of clients at once. */
-  int clientProcesses(Dataset data) {
-    int usual = data.clients() >= CROWD && !linked() ? PROCESSES_FOR_A_CROWD : 1;
-    return Math.min(data.clients(), requireNonNullElse(clientProcesses, usual));
-  }
-
-  Cores cores(Dataset data) {
-    return unpinned
-        ? Cores.unpinned(serverCores)
-        : coresByClients.computeIfAbsent(
-            requireNonNullElse(clientCores, Math.max(2, clientProcesses(data))),
-            forClients -> Cores.divide(serverCores, forClients));
+  Cores cores() {
+    if (cores == null) {
+      cores = unpinned ? Cores.unpinned(serverCores) : Cores.divide(serverCores, clientCores);
+    }
+    return cores;
   }
 
   List<String> jvmOptions(Role role) {
@@ -198,48 +145,35 @@ final class SystemOptions {
         .toList();
   }
 
-  /** Rangefence gets a gateway if {@code hasGateway}, which keeps these kinds of {@code copies}. */
-  Deployment start(Contender contender, Dataset data, Copies copies, boolean hasGateway)
+  /** Takes the kinds of copies that each client may keep, and its room for them. */
+  Deployment start(Contender contender, Dataset data, Copies copies, long copyBytes)
       throws IOException {
-    Deployment system = startUnlimited(contender, data, copies, hasGateway);
-    if (serverMbit == null) {
-      return system;
-    }
-    long bytesPerSecond = serverMbit * 1_000_000L / Byte.SIZE;
-    if (system instanceof OwnCluster own) {
-      own.limitServers(bytesPerSecond);
-      return own;
-    }
-    return new LimitedPeer(system, bytesPerSecond * serverCores);
-  }
-
-  private Deployment startUnlimited(
-      Contender contender, Dataset data, Copies copies, boolean hasGateway) throws IOException {
-    Cores cores = cores(data);
     long valkeyBytes = cacheShare == null ? 0 : memoryBytes(data, serverCores);
-    int memcacheds = contender.isAlike() ? serverCores : 1;
-    long memcachedBytes =
-        cacheShare == null
-            ? memcacheds * (512L << 20) + 2 * footprintBytes(data)
-            : memoryBytes(data, 1);
     return switch (contender) {
       case RANGEFENCE ->
-          new OwnCluster(clusterSpec(data, copies, hasGateway), cores, movesPerMinute, logFolder);
-      case VALKEY,
-          VALKEY_TRACKING,
-          VALKEY_ALIKE,
-          VALKEY_LETTUCE,
-          VALKEY_LETTUCE_TRACKING,
-          VALKEY_LZ4 ->
-          Peers.valkey(cores, contender.library, valkeyBytes, tls);
-      case MEMCACHED, MEMCACHED_ALIKE, MEMCACHED_LZ4 ->
-          Peers.memcached(cores, memcacheds, memcachedBytes, tls);
-      case POSTGRES -> Peers.postgres(cores, footprintBytes(data), data.clients());
+          new OwnCluster(clusterSpec(data, copies, copyBytes), cores(), movesPerMinute, logFolder);
+      case VALKEY, VALKEY_TRACKING, VALKEY_LETTUCE ->
+          Peers.valkey(cores(), contender.library, valkeyBytes);
+      case MEMCACHED ->
+          Peers.memcached(
+              cores(),
+              cacheShare == null ? (512L << 20) + 2 * footprintBytes(data) : memoryBytes(data, 1));
+      case POSTGRES -> Peers.postgres(cores(), footprintBytes(data), data.clients());
     };
   }
 
   private static long footprintBytes(Dataset data) {
     return data.bytes() + (long) ENTRY_OVERHEAD_BYTES * data.keys();
+  }
+
+  Caller caller() {
+    return switch (reachedBy) {
+      case BLOCKING -> Caller.BLOCKING;
+      case SERIAL -> Caller.SERIAL;
+      case BATCHED -> Caller.BATCHED;
+      case VIRTUAL -> Caller.VIRTUAL;
+      case CLIENT, GATEWAY, LINKED -> Caller.ON_LOOP;
+    };
   }
 
   boolean linked() {
@@ -253,21 +187,20 @@ final class SystemOptions {
         : (long) (cacheShare * data.bytes() / servers);
   }
 
-  ClusterSpec clusterSpec(Dataset data, Copies copies, boolean hasGateway) {
+  private ClusterSpec clusterSpec(Dataset data, Copies copies, long copyBytes) {
     long gatewayCopyBytes =
-        Math.min(data.copyBytes() * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
+        Math.min(copyBytes * data.clients(), GatewaySettings.DEFAULT_COPY_MEMORY_BYTES);
     ClusterSpec spec =
         ClusterSpec.defaults()
             .withCount(Role.CACHE, linked() ? 0 : serverCores)
-            .withCount(Role.GATEWAY, hasGateway ? 1 : 0)
+            .withCount(Role.GATEWAY, reachedBy == Interface.GATEWAY ? 1 : 0)
             .withSetting(Role.GATEWAY, "copies", copies.name().toLowerCase(Locale.ROOT))
             .withSetting(Role.GATEWAY, "copy-memory", gatewayCopyBytes)
             .withSetting(Role.CACHE, "memory", memoryBytes(data, serverCores))
             .withSetting(Role.CACHE, "threads", 1)
-            .withSetting(Role.CONTROLLER, "ranges", requireNonNullElse(ranges, data.ranges()));
+            .withSetting(Role.CONTROLLER, "ranges", ranges);
     // As in a server that has run for a while. A small cache fills its memory by itself.
     spec = cacheShare == null ? spec.withJvmOptions(Role.CACHE, "-XX:+AlwaysPreTouch") : spec;
-    spec = serverMbit == null ? spec : spec.withFaults();
     spec = tls ? spec.withTls() : spec;
     spec = storeUrl == null ? spec : spec.withStore(storeUrl);
     for (Map.Entry<String, String> setting : settings.entrySet()) {

@@ -1,13 +1,9 @@
 package dev.rangefence.cluster;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.rangefence.core.link.Role;
-import dev.rangefence.net.internal.Pem;
 import dev.rangefence.node.PrivateFiles;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -19,8 +15,6 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
-import java.security.interfaces.EdECKey;
-import java.security.interfaces.RSAKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
@@ -39,7 +33,6 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -69,19 +62,12 @@ final class CertificateAuthority {
     if (!Files.exists(certificateFile)) {
       create(certificateFile, keyFile);
     }
-    return new CertificateAuthority(Pem.certificate(certificateFile), readKey(keyFile));
-  }
-
-  /** OpenSSL may write a curve's parameters before the key. */
-  private static PrivateKey readKey(Path file) throws IOException {
-    try (PEMParser pem = new PEMParser(new InputStreamReader(Pem.open(file), UTF_8))) {
-      for (Object block = pem.readObject(); block != null; block = pem.readObject()) {
-        Object key = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
-        if (key instanceof PrivateKeyInfo info) {
-          return new JcaPEMKeyConverter().getPrivateKey(info);
-        }
+    try (PEMParser pem = new PEMParser(Files.newBufferedReader(keyFile))) {
+      if (!(pem.readObject() instanceof PrivateKeyInfo key)) {
+        throw new IOException(keyFile + " is not a private key in PKCS #8");
       }
-      throw new IOException(file + " is not a PEM key with no passphrase");
+      return new CertificateAuthority(
+          TlsFolder.readCertificate(certificateFile), new JcaPEMKeyConverter().getPrivateKey(key));
     }
   }
 
@@ -152,14 +138,8 @@ final class CertificateAuthority {
 
   private static Object sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws GeneralSecurityException {
-    String algorithm =
-        switch (key) {
-          case EdECKey edwards -> edwards.getParams().getName();
-          case RSAKey _ -> "SHA256withRSA";
-          default -> "SHA256withECDSA";
-        };
     try {
-      return draft.build(new JcaContentSignerBuilder(algorithm).build(key));
+      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

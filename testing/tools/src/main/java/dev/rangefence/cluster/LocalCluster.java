@@ -5,16 +5,12 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.ClusterId;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Faults;
 import dev.rangefence.net.Security;
 import dev.rangefence.node.DataFolder;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.PostgresAdmin;
-import dev.rangefence.postgres.PostgresStorage;
-import dev.rangefence.store.Store;
-import dev.rangefence.store.replicated.ReplicatedStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -55,7 +51,7 @@ public final class LocalCluster implements AutoCloseable {
   private volatile Layout layout;
   private @Nullable ClusterAccess access;
 
-  private record Temporary(PortClaim ports, Process reaper, @Nullable Release oldRelease) {}
+  private record Temporary(PortClaim ports, Process reaper) {}
 
   private LocalCluster(Path folder, Layout layout, @Nullable Temporary temporary) {
     this.folder = folder;
@@ -74,20 +70,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Like {@link #temporary(ClusterSpec)}, under a name that another cluster may have too. */
   public static LocalCluster temporary(String name, ClusterSpec spec) {
-    return temporary(name, spec, null);
-  }
-
-  /** With an {@code oldRelease}, each node runs that until its {@link LocalNode#upgrade}. */
-  public static LocalCluster temporary(ClusterSpec spec, @Nullable Release oldRelease) {
-    return temporary(Layout.newName(), spec, oldRelease);
-  }
-
-  private static LocalCluster temporary(
-      String name, ClusterSpec spec, @Nullable Release oldRelease) {
     PortClaim ports = PortClaim.any(Layout.portsFor(spec) + SPARE_PORTS);
     try {
       Path folder = Files.createTempDirectory("rangefence-").toRealPath();
-      Temporary temporary = new Temporary(ports, Reaper.watch(folder), oldRelease);
+      Temporary temporary = new Temporary(ports, Reaper.watch(folder));
       LocalCluster cluster =
           new LocalCluster(folder, Layout.plan(name, spec, ports.port(0)), temporary);
       try {
@@ -258,8 +244,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private LocalNode nodeAt(Layout.Slot slot) {
-    Release oldRelease = temporary == null ? null : temporary.oldRelease();
-    return nodes.computeIfAbsent(slot, _ -> new LocalNode(this, slot, oldRelease));
+    return nodes.computeIfAbsent(slot, _ -> new LocalNode(this, slot));
   }
 
   /** Finds a node such as {@code cache-1}, or throws {@link IllegalArgumentException}. */
@@ -318,14 +303,6 @@ public final class LocalCluster implements AutoCloseable {
   /** A client with default settings, which the caller closes. */
   public RangefenceClient newClient() {
     return clientBuilder().build();
-  }
-
-  /** Opens the cluster's store as a cache server would. */
-  public Store.Opener storeOpener(Network network) {
-    String url = spec().storeUrl();
-    return url == null
-        ? ReplicatedStore.opener(network, addresses(Role.CONTROLLER))
-        : PostgresStorage.connect(url, null, name());
   }
 
   /** Controls the faults on links. */

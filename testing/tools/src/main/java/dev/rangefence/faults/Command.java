@@ -40,15 +40,6 @@ sealed interface Command {
   @Tag(9)
   record Failed(String reason) implements Command {}
 
-  @Tag(10)
-  record Limit(String party, long bytesPerSecond) implements Command {
-    public Limit {
-      if (bytesPerSecond < 1) {
-        throw new IllegalArgumentException("a bandwidth must be above 0");
-      }
-    }
-  }
-
   default void sendOn(Socket socket) throws IOException {
     socket.getOutputStream().write(VERSION);
     socket.getOutputStream().write(Codec.of(Command.class).encode(this));

@@ -28,7 +28,7 @@ final class Connection implements AutoCloseable {
   }
 
   /** Relays {@code head} and all that follows, and returns when both sides have finished. */
-  void relay(Address target, byte[] head, BiConsumer<Pipe, byte[]> inspector, Bandwidths bandwidths)
+  void relay(Address target, byte[] head, BiConsumer<Pipe, byte[]> inspector)
       throws InterruptedException {
     try {
       near.setTcpNoDelay(true);
@@ -43,12 +43,12 @@ final class Connection implements AutoCloseable {
     Thread answers =
         Thread.startVirtualThread(() -> {
           try {
-            back.deliver(bandwidths);
+            back.deliver();
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           }
         });
-    forth.deliver(bandwidths);
+    forth.deliver();
     answers.join();
   }
 

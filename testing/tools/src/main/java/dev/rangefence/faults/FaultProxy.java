@@ -37,7 +37,6 @@ public final class FaultProxy implements AutoCloseable {
   }
 
   private final RulesInForce inForce = new RulesInForce();
-  private final Bandwidths bandwidths = new Bandwidths();
   private final Semaphore room = new Semaphore(MAX_KEPT_BYTES);
   private final Map<Address, Route> routes = new HashMap<>();
   private final List<ServerSocket> listeners = new ArrayList<>();
@@ -103,7 +102,6 @@ public final class FaultProxy implements AutoCloseable {
       case Command.Strand strand -> inForce.strand(strand.hold());
       case Command.Heal _ -> inForce.heal();
       case Command.Arm arm -> inForce.arm(arm.rule(), arm.marker());
-      case Command.Limit limit -> bandwidths.limit(limit.party(), limit.bytesPerSecond());
       case Command.ListRules _ -> {}
       case Command.InForce _, Command.Failed _ ->
           throw new IllegalArgumentException("it is a reply");
@@ -140,7 +138,7 @@ public final class FaultProxy implements AutoCloseable {
     Connection connection = new Connection(caller, socket, route.node(), room);
     try (connection) {
       inForce.attach(connection);
-      connection.relay(route.target(), ByteBufUtil.getBytes(head), inForce::inspect, bandwidths);
+      connection.relay(route.target(), ByteBufUtil.getBytes(head), inForce::inspect);
     } finally {
       inForce.detach(connection);
     }

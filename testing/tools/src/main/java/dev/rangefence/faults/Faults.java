@@ -38,11 +38,6 @@ public final class Faults {
     call(new Command.Arm(rule, marker));
   }
 
-  /** Limits what the party of this name sends, and what it receives. No heal lifts that. */
-  public void limit(String party, long bytesPerSecond) {
-    call(new Command.Limit(party, bytesPerSecond));
-  }
-
   /** Heals one fault, and leaves the others. */
   public void lift(Rule rule) {
     call(new Command.Lift(rule));

@@ -87,9 +87,8 @@ final class Pipe {
   }
 
   /** Delivers until the end of the stream has crossed. */
-  void deliver(Bandwidths bandwidths) throws InterruptedException {
+  void deliver() throws InterruptedException {
     for (byte[] bytes = dequeue(); bytes.length > 0; bytes = dequeue()) {
-      bandwidths.carry(sender, receiver, bytes.length);
       try {
         sink.getOutputStream().write(bytes);
       } catch (IOException _) {

@@ -5,6 +5,7 @@ import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.verify.history.History;
+import dev.rangefence.verify.history.HistoryFile;
 import dev.rangefence.verify.history.Recorder;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
@@ -69,7 +70,7 @@ final class RecordCommand implements Callable<Integer> {
     Traffic traffic = new Traffic(clients, keys, queries, writes, Traffic.USUAL.valueBytes());
     int id = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     Recorder recorder = new Recorder(SystemClock.INSTANCE, id);
-    recorder.save(file); // A bad path shows now, not after the run.
+    HistoryFile.write(recorder.history(), file); // A bad path shows now, not after the run.
     try (ClusterAccess cluster = connect.open();
         Load load =
             new Load(
@@ -84,7 +85,7 @@ final class RecordCommand implements Callable<Integer> {
       load.stop();
       Audit.by(load.clients().getFirst());
     } finally {
-      recorder.save(file);
+      HistoryFile.write(recorder.history(), file);
     }
     History history = recorder.history();
     spec.commandLine()

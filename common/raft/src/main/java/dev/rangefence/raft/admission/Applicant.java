@@ -37,9 +37,6 @@ final class Applicant {
   private static final Duration PAUSE = Duration.ofMillis(50);
   private static final Duration LONG_PAUSE = Duration.ofMillis(500);
 
-  /** A way in takes several looks, and each would otherwise wait out a silent peer's timeout. */
-  private static final Duration SILENT_PEER_WAIT = Duration.ofMillis(100);
-
   /** How long peers get to commit or to claim, before this replica makes a claim of its own. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -109,10 +106,8 @@ final class Applicant {
     if (stopped) {
       return;
     }
-    CompletableFuture<Void> soon = new CompletableFuture<>();
-    loop.schedule(SILENT_PEER_WAIT, () -> soon.complete(null));
     then(
-        inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete(), soon),
+        inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
         reports -> choose(rollOf(reports)));
   }
 

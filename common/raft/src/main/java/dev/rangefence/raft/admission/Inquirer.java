@@ -4,10 +4,8 @@ import dev.rangefence.core.Address;
 import dev.rangefence.raft.admission.Inquiry.Prove;
 import dev.rangefence.raft.admission.Inquiry.Purpose;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -16,9 +14,6 @@ import java.util.function.Predicate;
 public final class Inquirer {
   private final Roster roster;
   private final Peers peers;
-
-  /** Those whose last inquiry to end had no answer. */
-  private final Set<Address> silent = new HashSet<>();
 
   public Inquirer(Roster roster, Peers peers) {
     this.roster = roster;
@@ -37,18 +32,6 @@ public final class Inquirer {
   /** Completes once the reports are {@code enough}, or each peer has answered or failed to. */
   CompletableFuture<List<Report>> askAll(
       List<Address> addresses, Purpose purpose, Predicate<List<Report>> enough) {
-    return askAll(addresses, purpose, enough, new CompletableFuture<>());
-  }
-
-  /**
-   * The same, but a peer that did not answer last time is waited for only until {@code soon}. If it
-   * answers after that, the next call waits for it in full.
-   */
-  CompletableFuture<List<Report>> askAll(
-      List<Address> addresses,
-      Purpose purpose,
-      Predicate<List<Report>> enough,
-      CompletableFuture<Void> soon) {
     CompletableFuture<List<Report>> result = new CompletableFuture<>();
     List<Report> reports = new ArrayList<>();
     Consumer<Report> take =
@@ -60,11 +43,7 @@ public final class Inquirer {
         };
     CompletableFuture.allOf(
             addresses.stream()
-                .map(address -> {
-                  CompletableFuture<Void> taken =
-                      ask(address, purpose, false).thenAccept(it -> it.ifPresent(take));
-                  return silent.contains(address) ? CompletableFuture.anyOf(taken, soon) : taken;
-                })
+                .map(address -> ask(address, purpose, false).thenAccept(it -> it.ifPresent(take)))
                 .toArray(CompletableFuture[]::new))
         .thenRun(() -> result.complete(List.copyOf(reports)));
     return result;
@@ -77,7 +56,6 @@ public final class Inquirer {
         .ask(address, inquiry)
         .thenApply(answer -> {
           roster.addresses().doubt(address);
-          answer.ifPresentOrElse(_ -> silent.remove(address), () -> silent.add(address));
           answer.filter(report -> !roster.isForeign(report.lineage())).ifPresent(this::learnFrom);
           return answer;
         });

@@ -38,7 +38,6 @@ final class Changes {
   private final VoterProgress progress;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
-  private volatile List<String> names = List.of();
   private volatile Membership membership = new Membership(List.of(), List.of());
 
   Changes(
@@ -67,21 +66,14 @@ final class Changes {
     return membership;
   }
 
-  /** Like {@link #membership}, but also those whose address is unknown. */
-  List<String> names() {
-    return names;
-  }
-
   void refresh() {
     List<String> voters = votersOf(node);
     progress.setVoters(voters);
-    List<String> others =
+    Stream<String> others =
         Stream.concat(Stream.ofNullable(learner).map(Member::name), log.storedMembers().stream())
             .filter(name -> !voters.contains(name))
-            .distinct()
-            .toList();
-    names = Stream.concat(voters.stream(), others.stream()).toList();
-    membership = new Membership(locate(voters.stream()), locate(others.stream()));
+            .distinct();
+    membership = new Membership(locate(voters.stream()), locate(others));
   }
 
   CompletableFuture<Boolean> add(Member member) {
@@ -121,10 +113,8 @@ final class Changes {
     return await(() -> followed.get().filter(name::equals).isPresent(), TRANSFER_PATIENCE);
   }
 
-  /** A voter that is far while another is near would only make way again. */
   boolean canLead(String name) {
-    return gossip.stateOf(name).filter(ReplicaState::fit).isPresent()
-        && !(gossip.isFar(name) && votersOf(node).stream().anyMatch(gossip::isNear));
+    return gossip.stateOf(name).filter(ReplicaState::fit).isPresent();
   }
 
   private List<Member> locate(Stream<String> names) {

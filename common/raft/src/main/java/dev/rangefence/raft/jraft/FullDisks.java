@@ -17,7 +17,6 @@ import java.util.Optional;
  */
 final class FullDisks {
   private static final long NUDGE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final long ROOMY_NUDGE_PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final DiskSpace disk;
   private final Gossip gossip;
@@ -57,14 +56,14 @@ final class FullDisks {
     peersHaveRoom = 2 * (peers.size() - full) > voters.size();
     if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
       changes.transfer(successors.getFirst());
-    } else if (leading) {
-      allowSnapshots(disk.tight() || full > 0 ? NUDGE_PAUSE_NANOS : ROOMY_NUDGE_PAUSE_NANOS);
+    } else if (leading && (disk.tight() || full > 0)) {
+      allowSnapshots();
     }
   }
 
   /** A snapshot keeps dead files on the disk, and only a new entry allows the next snapshot. */
-  private void allowSnapshots(long pauseNanos) {
-    if (clock.nanos() - nudgedNanos >= pauseNanos && !disk.brimful()) {
+  private void allowSnapshots() {
+    if (clock.nanos() - nudgedNanos >= NUDGE_PAUSE_NANOS && !disk.brimful()) {
       nudgedNanos = clock.nanos();
       nudge.run();
     }

@@ -49,7 +49,6 @@ final class Gate {
   private final ForkCheck forks;
   private final VoterProgress progress;
   private final ReadAhead readAhead;
-  private final CopySource source;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
@@ -64,7 +63,6 @@ final class Gate {
       ForkCheck forks,
       VoterProgress progress,
       ReadAhead readAhead,
-      CopySource source,
       NodeContext context) {
     this.group = group;
     this.node = node;
@@ -75,7 +73,6 @@ final class Gate {
     this.forks = forks;
     this.progress = progress;
     this.readAhead = readAhead;
-    this.source = source;
     this.context = context;
   }
 
@@ -165,10 +162,9 @@ final class Gate {
     return admission.mayFollow()
         && switch (request) {
           case AppendEntriesRequest _, InstallSnapshotRequest _ ->
-              admission.mayStand() && vitals.responsive() && !vitals.makingWay;
+              admission.mayStand() && vitals.responsive();
           case RequestVoteRequest vote ->
               admission.mayStand()
-                  && !vitals.makingWay
                   && maySupport(vote)
                   && (!vote.getPreVote() || pacer.precedence.mayAskForPreVotes());
           case TimeoutNowRequest _ -> true;
@@ -210,8 +206,7 @@ final class Gate {
         }
         yield answer;
       }
-      case InstallSnapshotRequest install ->
-          node.handleInstallSnapshot(source.choose(from, install), done);
+      case InstallSnapshotRequest install -> node.handleInstallSnapshot(install, done);
       default -> node.handleTimeoutNowRequest((TimeoutNowRequest) request, done);
     };
   }

@@ -4,6 +4,7 @@ import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
@@ -12,9 +13,9 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
 import dev.rangefence.raft.admission.RosterFile;
-import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
+import dev.rangefence.raft.snapshot.Throttle;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -39,6 +40,7 @@ public final class JRaftConsensus implements Consensus {
 
   private final Path folder;
   private final NodeContext context;
+  private final Timer diskCheck;
   private final Map<String, Supervisor<?, ?>> open = new ConcurrentHashMap<>();
   private final Map<String, CompletableFuture<Void>> destroying = new HashMap<>();
   private final Set<String> stored;
@@ -47,7 +49,7 @@ public final class JRaftConsensus implements Consensus {
     this.folder = folder;
     this.stored = stored;
     this.context = context;
-    context.ticks().every(DISK_CHECK_PAUSE, context.disk()::measure);
+    this.diskCheck = context.loop().every(DISK_CHECK_PAUSE, context.disk()::measure);
   }
 
   /**
@@ -91,13 +93,11 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
-            new Metronome(loop),
             Executors.newCachedThreadPool(
                 Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
-            new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
-            new DiskShare(),
+            new Throttle(settings.snapshotBytesPerSecond()),
             disk);
     JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
     new Switchboard(consensus.open, context).serveOn(server);
@@ -153,10 +153,9 @@ public final class JRaftConsensus implements Consensus {
       ends = List.copyOf(destroying.values());
     }
     ends.forEach(end -> end.exceptionally(failure -> null).join());
-    context.ticks().stop();
+    diskCheck.cancel();
     context.peers().close();
     context.snapshotPeers().close();
-    context.successors().close();
   }
 
   private CompletableFuture<Void> folderFree(String name) {

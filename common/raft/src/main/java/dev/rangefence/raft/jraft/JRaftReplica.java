@@ -38,12 +38,11 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   public CompletableFuture<Outcome<R>> submit(C command) {
     Run<C, R> run = supervisor.run();
     if (run == null) {
-      return MachineLeadership.later(
-          group.loop(), new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
+      return LeaderTerm.later(group.loop(), new Outcome.Refused<>(Outcome.Reason.NOT_LEADER));
     }
     Optional<Outcome.Reason> refusal = run.refusal(group.machine().needsRoom(command));
     return refusal.isPresent()
-        ? MachineLeadership.later(group.loop(), new Outcome.Refused<>(refusal.get()))
+        ? LeaderTerm.later(group.loop(), new Outcome.Refused<>(refusal.get()))
         : run.leaderTerm.submit(command);
   }
 
@@ -52,7 +51,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
     Run<C, R> run = supervisor.run();
     return run != null && run.leaderTerm.leading() && run.vitals.responsive()
         ? run.leaderTerm.barrier()
-        : MachineLeadership.later(group.loop(), false);
+        : LeaderTerm.later(group.loop(), false);
   }
 
   @Override
@@ -92,21 +91,6 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
-  public boolean membersReadCompressed() {
-    NodeContext context = group.context();
-    List<String> names = run().map(run -> run.changes.names()).orElse(List.of());
-    return !names.isEmpty()
-        && names.stream()
-            .filter(name -> !name.equals(context.self().name()))
-            .allMatch(name ->
-                supervisor
-                    .find(name)
-                    .map(Member::address)
-                    .filter(context.peers()::readsCompressed)
-                    .isPresent());
-  }
-
-  @Override
   public CompletableFuture<Boolean> add(Member member) {
     return change(changes -> changes.add(member));
   }
@@ -138,7 +122,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   private CompletableFuture<Boolean> change(Function<Changes, CompletableFuture<Boolean>> change) {
     Run<C, R> run = supervisor.run();
     if (run == null || !run.leaderTerm.leading()) {
-      return MachineLeadership.later(group.loop(), false);
+      return LeaderTerm.later(group.loop(), false);
     }
     return CompletableFuture.supplyAsync(() -> change.apply(run.changes), group.context().loop())
         .thenCompose(Function.identity())

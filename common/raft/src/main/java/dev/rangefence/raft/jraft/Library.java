@@ -14,7 +14,7 @@ final class Library {
   /** To each follower. */
   static final int APPENDS_IN_FLIGHT = 16;
 
-  /** Room in each of JRaft's queues: more than {@link MachineLeadership} ever lets in. */
+  /** Room in each of JRaft's queues: more than {@link LeaderTerm} ever lets in. */
   private static final int QUEUE_SLOTS = 8192;
 
   private static final AtomicLong NODES = new AtomicLong();
@@ -49,6 +49,8 @@ final class Library {
     options.setCatchupMargin(256);
     // A copy takes as long as it takes. It fails when its connection does.
     options.setRpcInstallSnapshotTimeout(Integer.MAX_VALUE);
+    options.setSharedTimerPool(true);
+    options.setTimerPoolSize(1);
 
     RaftOptions raft = options.getRaftOptions();
     raft.setMaxElectionDelayMs(ElectionPacer.NARROW_SPREAD_MS);
@@ -57,7 +59,7 @@ final class Library {
     raft.setMaxBodySize(RaftMessage.APPEND_BYTES);
     raft.setMaxAppendBufferSize(4 * RaftMessage.APPEND_BYTES);
     raft.setMaxReplicatorInflightMsgs(APPENDS_IN_FLIGHT);
-    raft.setMaxLogsInMemoryBytes(3 * MachineLeadership.MAX_PENDING_BYTES);
+    raft.setMaxLogsInMemoryBytes(3 * LeaderTerm.MAX_PENDING_BYTES);
     return options;
   }
 }

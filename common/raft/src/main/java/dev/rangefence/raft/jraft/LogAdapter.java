@@ -26,14 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows a {@link SegmentLog} to JRaft. It keeps the newest entries in memory, because JRaft reads a
- * whole entry whenever it wants its term: for each append, heartbeat and barrier. The page cache
- * does not have them, since the log is written round it.
+ * whole entry whenever it wants its term: for each append, heartbeat and barrier.
  */
 final class LogAdapter implements LogStorage, ReadAhead.Source {
-  /** More than a follower that keeps up is behind by. */
-  private static final long RECENT_BYTES = 6 << 20;
+  private static final long RECENT_BYTES = 2 << 20;
+  private static final int RECENT_ENTRIES = 1024;
 
-  private static final int RECENT_ENTRIES = 2048;
+  /** More than a follower that keeps up is behind by, and little enough to read without harm. */
+  private static final int WARM_BYTES = 4 << 20;
 
   private interface Change {
     void run() throws IOException;
@@ -108,8 +108,8 @@ final class LogAdapter implements LogStorage, ReadAhead.Source {
   }
 
   @Override
-  public synchronized boolean mayBeCold(long index) {
-    return index < (recent.isEmpty() ? log.lastIndex() + 1 : recent.firstKey());
+  public boolean mayBeCold(long index) {
+    return log.isFollowedBy(index, WARM_BYTES);
   }
 
   @Override

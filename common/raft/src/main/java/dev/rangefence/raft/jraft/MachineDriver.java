@@ -54,7 +54,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
 
   private final StateMachine<C, R> machine;
   private final Loop loop;
-  private final MachineLeadership<C, R> leaderTerm;
+  private final LeaderTerm<C, R> leaderTerm;
   private final Shelf shelf;
   private final Executor workers;
   private final Consumer<Throwable> faults;
@@ -71,7 +71,7 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   MachineDriver(
       StateMachine<C, R> machine,
       Loop loop,
-      MachineLeadership<C, R> leaderTerm,
+      LeaderTerm<C, R> leaderTerm,
       Shelf shelf,
       Executor workers,
       Stopwatch applying,
@@ -130,10 +130,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
     }
   }
 
-  @SuppressWarnings("unchecked") // Only this driver's MachineLeadership submits to its node.
+  @SuppressWarnings("unchecked") // Only this driver's LeaderTerm submits to its node.
   private void applyBatch(Iterator log) {
     List<Entry<C>> entries = new ArrayList<>();
-    List<MachineLeadership<C, R>.@Nullable Submission> submissions = new ArrayList<>();
+    List<LeaderTerm<C, R>.@Nullable Submission> submissions = new ArrayList<>();
     List<Runnable> markers = new ArrayList<>(0);
     long bytes = 0;
     LogPosition last = LogPosition.START;
@@ -143,10 +143,10 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
       bytes += data.remaining() + ENTRY_OVERHEAD_BYTES;
       LogPosition here = new LogPosition(log.getTerm(), log.getIndex());
       last = here;
-      if (log.done() instanceof MachineLeadership<?, ?>.Marker marker) {
+      if (log.done() instanceof LeaderTerm<?, ?>.Marker marker) {
         markers.add(() -> marker.applied.accept(Optional.of(here)));
       } else if (!Commands.isMarker(data) && log.getIndex() > appliedIndex) {
-        MachineLeadership<C, R>.Submission own = (MachineLeadership<C, R>.Submission) log.done();
+        LeaderTerm<C, R>.Submission own = (LeaderTerm<C, R>.Submission) log.done();
         C command = own == null ? Commands.decode(machine.codec(), data) : own.command;
         entries.add(new Entry<>(log.getIndex(), command));
         submissions.add(own);
@@ -168,13 +168,13 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
   }
 
   private void apply(
-      List<Entry<C>> entries, List<MachineLeadership<C, R>.@Nullable Submission> submissions)
+      List<Entry<C>> entries, List<LeaderTerm<C, R>.@Nullable Submission> submissions)
       throws IOException {
     List<R> results = machine.apply(entries);
     Invariant.check(results.size() == entries.size(), "a machine gives a result for each entry");
     appliedIndex = entries.getLast().index();
     for (int i = 0; i < results.size(); i++) {
-      MachineLeadership<C, R>.Submission submission = submissions.get(i);
+      LeaderTerm<C, R>.Submission submission = submissions.get(i);
       if (submission != null) {
         submission.settle(new Outcome.Applied<>(results.get(i)));
       }

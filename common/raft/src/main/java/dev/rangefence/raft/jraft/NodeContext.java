@@ -6,11 +6,11 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.admission.Inquiry;
 import dev.rangefence.raft.admission.Peers;
 import dev.rangefence.raft.admission.Report;
-import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
 import dev.rangefence.raft.jraft.RaftMessage.Reported;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
+import dev.rangefence.raft.snapshot.Throttle;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -19,20 +19,16 @@ import java.util.concurrent.Executor;
  * What all the replicas of one node share.
  *
  * @param loop the <i>peer loop</i>, which carries their traffic and makes their decisions
- * @param ticks the same loop, for timers that repeat
  * @param workers for whatever waits on a disk
- * @param copies paces the snapshots that the node sends and receives
  */
 record NodeContext(
     Member self,
     RaftSettings settings,
     Loop loop,
-    Metronome ticks,
     Executor workers,
     Caller<RaftMessage> peers,
     Caller<SnapshotMessage> snapshotPeers,
-    Caller<SuccessionMessage> successors,
-    DiskShare copies,
+    Throttle throttle,
     DiskSpace disk) {
 
   /** For an answer that must first be stored, perhaps on a very slow disk. */

@@ -27,7 +27,7 @@ final class NodeView implements LocalReplica {
   private final SegmentLog log;
   private final Shelf shelf;
   private final Vitals vitals;
-  private final MachineLeadership<?, ?> leaderTerm;
+  private final LeaderTerm<?, ?> leaderTerm;
   private final ElectionPacer pacer;
   private final Path data;
   private final Loop machineLoop;
@@ -39,7 +39,7 @@ final class NodeView implements LocalReplica {
       SegmentLog log,
       Shelf shelf,
       Vitals vitals,
-      MachineLeadership<?, ?> leaderTerm,
+      LeaderTerm<?, ?> leaderTerm,
       ElectionPacer pacer,
       Roster roster) {
     this.node = node;
@@ -53,7 +53,7 @@ final class NodeView implements LocalReplica {
     this.context = group.context();
     this.admission =
         new Admission(
-            context.ticks(),
+            context.loop(),
             roster,
             this,
             context.peersOf(group.name()),
@@ -64,10 +64,12 @@ final class NodeView implements LocalReplica {
 
   @Override
   public ReplicaState state() {
+    LogPosition last = log.last();
+    LogPosition snapshot = shelf.latest().map(Manifest::position).orElse(LogPosition.START);
     PeerId leader = node.getLeaderId();
     return new ReplicaState(
         vitals.term(),
-        last(),
+        snapshot.index() >= last.index() ? snapshot : last,
         Changes.votersOf(node),
         leader == null ? null : leader.getIp(),
         admission.mayFollow(),
@@ -114,13 +116,6 @@ final class NodeView implements LocalReplica {
         .handleAsync(
             (done, failure) -> failure == null && vitals.voteIsDurable() && vitals.term() >= term,
             context.loop());
-  }
-
-  /** The last entry that the replica has, in its log or its snapshot. */
-  LogPosition last() {
-    LogPosition last = log.last();
-    LogPosition snapshot = shelf.latest().map(Manifest::position).orElse(LogPosition.START);
-    return snapshot.index() >= last.index() ? snapshot : last;
   }
 
   /** How far JRaft has handed entries on, its own included. */

@@ -21,7 +21,7 @@ final class ReadAhead {
 
   /** The log, as far as this needs it. */
   interface Source {
-    /** Whether reading the entry may have to wait for the disk. */
+    /** Whether the entry is old enough to have left the page cache. */
     boolean mayBeCold(long index);
 
     /** Reads about so many bytes from the entry at {@code index} on, and returns the next index. */

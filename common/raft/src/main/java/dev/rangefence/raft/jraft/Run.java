@@ -28,23 +28,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Run<C, R> {
   private static final Logger LOG = System.getLogger(Run.class.getName());
-  private static final Duration TICK = Metronome.BEAT;
-
-  /** A healthy replica that has had no news reviews its members, log and disk only this seldom. */
-  private static final int QUIET_TICKS = 10;
-
-  private record News(long term, boolean leading, long logged, long applied, long gossip) {}
+  private static final Duration TICK = Duration.ofMillis(50);
 
   final Shelf shelf;
   final Vitals vitals;
-  final MachineLeadership<C, R> leaderTerm;
+  final LeaderTerm<C, R> leaderTerm;
   final MachineDriver<C, R> driver;
   final ElectionPacer pacer;
   final Gate gate;
   final Admission admission;
   final Changes changes;
   final VoterProgress progress;
-  final SlowLinks slowLinks;
 
   private final Group<C, R> group;
   private final NodeContext context;
@@ -61,8 +55,6 @@ final class Run<C, R> {
   private final Scrubber scrubber;
   private final FullDisks fullDisks;
   private Timer ticker = Timer.NONE;
-  private @Nullable News news;
-  private long quietTicks;
   private boolean machineOpen;
   private String reported = "";
   private volatile @Nullable String obstacle = "starting";
@@ -90,13 +82,11 @@ final class Run<C, R> {
 
     progress = new VoterProgress(context.self().name());
     logStorage = new LogAdapter(log, vitals, progress);
-    CopySource source = new CopySource(group.name(), roster, context, this::lastIndex);
-    snapshotStorage = new SnapshotAdapter(group.name(), shelf, source, roster, context, faults);
+    snapshotStorage = new SnapshotAdapter(group.name(), shelf, roster, context, faults);
 
     node = Library.newNode(context.self().name());
     tasks = new TaskExecutor(node, context.loop());
-    leaderTerm =
-        new MachineLeadership<>(node, group.machine(), group.loop(), context.loop(), vitals);
+    leaderTerm = new LeaderTerm<>(node, group.machine(), group.loop(), context.loop(), vitals);
     driver =
         new MachineDriver<>(
             group.machine(),
@@ -110,7 +100,7 @@ final class Run<C, R> {
         new ElectionPacer(node, context.self().name(), TICK, context.settings().electionTimeout());
     replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
-    gossip = new Gossip(context.ticks(), roster, replica, context.peersOf(group.name()));
+    gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
     ForkCheck forks =
         new ForkCheck(
             log,
@@ -130,23 +120,13 @@ final class Run<C, R> {
             forks,
             progress,
             new ReadAhead(logStorage, context.loop(), context.workers()),
-            source,
             context);
-    snapshots =
-        new SnapshotPolicy(
-            group,
-            node,
-            shelf,
-            log,
-            driver,
-            vitals.logLimit,
-            new Stragglers(gossip, changes, progress, context.loop().clock()));
+    snapshots = new SnapshotPolicy(group, node, shelf, log, driver, vitals.logLimit);
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);
     fullDisks =
         new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
-    slowLinks = new SlowLinks(group.name(), gossip, changes, replica, vitals, context);
     options = Library.options(gate, roster.founders(), context.settings());
     options.setFsm(driver);
   }
@@ -165,7 +145,7 @@ final class Run<C, R> {
     admission.start();
     gossip.start();
     scrubber.start();
-    ticker = context.ticks().every(TICK, this::tick);
+    ticker = context.loop().every(TICK, this::tick);
     tick();
   }
 
@@ -188,7 +168,7 @@ final class Run<C, R> {
 
   /** Why a command would be refused now. */
   Optional<Reason> refusal(boolean needsRoom) {
-    if (!leaderTerm.leading() || vitals.makingWay) {
+    if (!leaderTerm.leading()) {
       return Optional.of(Reason.NOT_LEADER);
     }
     return vitals.responsive() ? fullDisks.refusal(needsRoom) : Optional.of(Reason.BUSY);
@@ -199,13 +179,6 @@ final class Run<C, R> {
     pacer.lostConnectionFrom(peer);
     gossip.forget(peer);
     fullDisks.tick(leaderTerm.leading());
-  }
-
-  /** See {@link CopySource}. Call it on the peer loop. */
-  Optional<Manifest> lendIfLevelIn(long term) {
-    return admission.mayStand() && vitals.responsive() && replica.last().term() == term
-        ? shelf.lendWhileAsked()
-        : Optional.empty();
   }
 
   @Nullable String trouble() {
@@ -220,41 +193,13 @@ final class Run<C, R> {
     obstacle =
         admission.mayStand() && !vitals.catchUp.done() ? "catching up" : admission.obstacle();
     report();
-    boolean reviewing = isReviewDue();
-    if (reviewing) {
-      changes.refresh();
-      snapshots.tick();
-    }
+    changes.refresh();
+    snapshots.tick();
     pacer.allowElections(admission.mayStand());
     if (admission.mayFollow()) {
       pacer.tick();
     }
-    if (reviewing) {
-      slowLinks.tick(leaderTerm.leading(), driver.followed().isPresent());
-      fullDisks.tick(leaderTerm.leading());
-    }
-  }
-
-  private boolean isReviewDue() {
-    News now =
-        new News(
-            vitals.term(),
-            leaderTerm.leading(),
-            log.lastIndex(),
-            replica.appliedIndex(),
-            gossip.answers());
-    boolean quiet =
-        now.equals(news)
-            && obstacle == null
-            && !context.disk().tight()
-            && !vitals.logLimit.isReached();
-    news = now;
-    quietTicks = quiet ? quietTicks + 1 : 0;
-    return quietTicks % QUIET_TICKS == 0;
-  }
-
-  private long lastIndex() {
-    return replica.last().index();
+    fullDisks.tick(leaderTerm.leading());
   }
 
   private void onFork(long term, boolean rebuilt) {
@@ -271,7 +216,7 @@ final class Run<C, R> {
 
   /** Logs each change of state that an operator would want to trace. */
   private void report() {
-    String state = vitals.makingWay ? "making way, as its links to its peers are slow" : trouble();
+    String state = trouble();
     if (state == null) {
       state =
           leaderTerm.leading()

@@ -36,36 +36,17 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   private final String group;
   private final Shelf shelf;
-  private final CopySource source;
   private final Roster roster;
   private final NodeContext context;
   private final Consumer<Throwable> faults;
 
   SnapshotAdapter(
-      String group,
-      Shelf shelf,
-      CopySource source,
-      Roster roster,
-      NodeContext context,
-      Consumer<Throwable> faults) {
+      String group, Shelf shelf, Roster roster, NodeContext context, Consumer<Throwable> faults) {
     this.faults = faults;
     this.group = group;
     this.shelf = shelf;
-    this.source = source;
     this.roster = roster;
     this.context = context;
-  }
-
-  static SnapshotMeta metaOf(Manifest snapshot) {
-    try {
-      return SnapshotMeta.parseFrom(Raw.array(snapshot.raftState()));
-    } catch (InvalidProtocolBufferException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  static String uriOf(String owner, Manifest snapshot) {
-    return owner + "/" + snapshot.index();
   }
 
   @Override
@@ -80,20 +61,20 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   @Override
   public @Nullable SnapshotCopier startToCopyFrom(String uri, SnapshotCopierOptions options) {
-    String[] peerAndIndex = uri.split("/", 2);
+    String[] leaderAndIndex = uri.split("/", 2);
     return roster
         .addresses()
-        .find(peerAndIndex[0])
-        .map(peer -> {
+        .find(leaderAndIndex[0])
+        .map(leader -> {
           Download download =
               new Download(
                   group,
-                  Long.parseLong(peerAndIndex[1]),
+                  Long.parseLong(leaderAndIndex[1]),
                   shelf,
-                  request -> context.snapshotPeers().call(peer.address(), request, CHUNK_TIMEOUT),
-                  context.copies(),
+                  request -> context.snapshotPeers().call(leader.address(), request, CHUNK_TIMEOUT),
+                  context.throttle(),
                   context.disk());
-          Copier copier = new Copier(peer.name(), download);
+          Copier copier = new Copier(download);
           copier.start();
           return copier;
         })
@@ -134,12 +115,16 @@ final class SnapshotAdapter implements SnapshotStorage {
 
     @Override
     public SnapshotMeta load() {
-      return metaOf(manifest);
+      try {
+        return SnapshotMeta.parseFrom(Raw.array(manifest.raftState()));
+      } catch (InvalidProtocolBufferException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override
     public String generateURIForCopy() {
-      return uriOf(context.self().name(), manifest);
+      return context.self().name() + "/" + manifest.index();
     }
 
     @Override
@@ -223,12 +208,10 @@ final class SnapshotAdapter implements SnapshotStorage {
 
   /** Its status is set by the download alone, so that it is good exactly if the shelf changed. */
   private final class Copier extends SnapshotCopier {
-    private final String peer;
     private final Download download;
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
 
-    Copier(String peer, Download download) {
-      this.peer = peer;
+    Copier(Download download) {
       this.download = download;
     }
 
@@ -238,15 +221,11 @@ final class SnapshotAdapter implements SnapshotStorage {
           .workers()
           .execute(() -> {
             try {
-              download.run(work -> source.fetched(peer, work));
-              source.forget();
-              LOG.log(Level.INFO, "group {0}: copied a snapshot from {1}", group, peer);
+              download.run();
+              LOG.log(Level.INFO, "group {0}: copied a snapshot from the leader", group);
             } catch (IOException | RuntimeException e) {
               LOG.log(Level.WARNING, "group {0}: copying a snapshot failed: {1}", group, e);
               setError(RaftError.EAGAIN, "%s", e);
-              if (!download.isCancelled()) {
-                source.failed();
-              }
               if (e instanceof NoRoomException) {
                 faults.accept(e);
               }

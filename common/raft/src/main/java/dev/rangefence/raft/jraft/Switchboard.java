@@ -10,7 +10,6 @@ import dev.rangefence.raft.jraft.RaftMessage.Call;
 import dev.rangefence.raft.jraft.RaftMessage.Declined;
 import dev.rangefence.raft.jraft.RaftMessage.Inquire;
 import dev.rangefence.raft.jraft.RaftMessage.Reported;
-import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import dev.rangefence.raft.snapshot.Upload;
 import java.util.List;
@@ -33,17 +32,6 @@ final class Switchboard {
   void serveOn(Server server) {
     server.serve(RaftMessage.PROTOCOL, List.of(context.loop()), this::accept);
     server.answer(SnapshotMessage.PROTOCOL, context.loop(), (peer, message) -> upload(message));
-    server.answer(SuccessionMessage.PROTOCOL, context.loop(), this::answerSlowLeader);
-  }
-
-  private CompletableFuture<SuccessionMessage> answerSlowLeader(
-      Peer leader, SuccessionMessage message) {
-    return CompletableFuture.completedFuture(
-        new SuccessionMessage.Answer(
-            message instanceof SuccessionMessage.CouldYouLead(String group)
-                && runOf(group)
-                    .filter(run -> run.slowLinks.couldSucceed(leader.name()))
-                    .isPresent()));
   }
 
   private Receiver<RaftMessage> accept(Link<RaftMessage> link) {
@@ -81,16 +69,12 @@ final class Switchboard {
   }
 
   private CompletableFuture<SnapshotMessage> upload(SnapshotMessage message) {
-    if (message instanceof SnapshotMessage.Borrow(String group, long term)) {
-      Optional<Manifest> loan = runOf(group).flatMap(run -> run.lendIfLevelIn(term));
-      if (loan.isPresent()) {
-        return CompletableFuture.completedFuture(new SnapshotMessage.Listing(loan.get()));
-      }
-    } else if (message instanceof SnapshotMessage.Request request) {
+    if (message instanceof SnapshotMessage.Request request) {
       Optional<Run<?, ?>> run = runOf(request.group());
       if (run.isPresent()) {
         return CompletableFuture.supplyAsync(
-            () -> Upload.answer(run.get().shelf, context.copies(), request, run.get().vitals::fail),
+            () ->
+                Upload.answer(run.get().shelf, context.throttle(), request, run.get().vitals::fail),
             context.workers());
       }
     }

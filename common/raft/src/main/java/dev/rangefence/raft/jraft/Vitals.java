@@ -11,9 +11,6 @@ final class Vitals {
   final LogLimit logLimit = new LogLimit();
   final FirstCatchUp catchUp;
 
-  /** While it is set, the replica neither acts as leader nor stands. See {@link SlowLinks}. */
-  volatile boolean makingWay;
-
   private final VoteFile votes;
   private final Duration stallLimit;
   private final Consumer<Throwable> faults;

@@ -6,6 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.log.Framing.Frame;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,14 +20,18 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** One file of the log. Its name is its place in the order of files, and its salt. */
 final class Segment implements Closeable {
   private static final Pattern NAME = Pattern.compile("(\\d{12})-(\\p{XDigit}{16})");
 
-  /** Zeros go out in steps of this size, so that no commit waits behind one large write. */
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
+  /**
+   * Small, as Linux caches a file in pieces as large as its writes, and a sync walks a whole one.
+   */
+  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(32 << 10).asReadOnlyBuffer();
+
+  /** Zeros are synced in steps, so that no commit waits behind one large flush. */
+  private static final int ZEROS_PER_SYNC = 1 << 20;
 
   private static final int PRELOAD_BYTES = 256 << 10;
 
@@ -33,7 +39,6 @@ final class Segment implements Closeable {
   final long number;
   private final Framing framing;
   private final FileChannel channel;
-  private @Nullable DurableWriter writer;
   private int end;
 
   /** Opens the file, or creates it. */
@@ -70,34 +75,27 @@ final class Segment implements Closeable {
   /** Makes the file about so long or longer, with blocks that are really written. */
   void preallocate(int bytes) throws IOException {
     channel.truncate(2L * bytes);
-    for (int size = Framing.roundUp((int) channel.size()); size < bytes; size += ZEROS.capacity()) {
-      int step = Math.min(ZEROS.capacity(), Framing.roundUp(bytes - size));
-      writer().write(size, step, blocks -> blocks.put(ZEROS.slice(0, step)));
+    for (long size = channel.size(); size < bytes; size += ZEROS.capacity()) {
+      writeFully(ZEROS.duplicate(), size);
+      if (size % ZEROS_PER_SYNC < ZEROS.capacity()) {
+        channel.force(false);
+      }
     }
     channel.force(false);
   }
 
-  /** Writes {@code batch} durably. */
+  /** Writes and syncs {@code batch}. */
   void append(List<LogRecord> batch) throws IOException {
     int size = Framing.sizeOf(batch);
+    ByteBuf memory = ByteBufAllocator.DEFAULT.directBuffer(size);
     try {
-      writer().write(end, size, blocks -> framing.write(batch, blocks, ZEROS));
-    } catch (IOException e) {
-      // After a failed sync Linux may still serve the data from memory, but never tries to write it
-      // again. So the batch is spoilt, or the next scan would take it for durable.
-      ByteBuffer zeros = ZEROS.slice(0, Framing.HEADER_BYTES);
-      while (zeros.hasRemaining()) {
-        channel.write(zeros, (long) end + zeros.position());
-      }
-      throw e;
-    }
-    end += size;
-  }
-
-  /** Says that nothing more will be appended. */
-  void seal() throws IOException {
-    if (writer != null) {
-      writer.close();
+      ByteBuffer bytes = memory.nioBuffer(0, size).slice();
+      framing.write(batch, bytes, ZEROS);
+      writeFully(bytes.flip(), end);
+      sync();
+      end += size;
+    } finally {
+      memory.release();
     }
   }
 
@@ -144,7 +142,6 @@ final class Segment implements Closeable {
   @Override
   public void close() throws IOException {
     channel.close();
-    seal();
   }
 
   /** Fewer than {@code size} if the file ends first. */
@@ -170,10 +167,22 @@ final class Segment implements Closeable {
     return List.of();
   }
 
-  private DurableWriter writer() throws IOException {
-    if (writer == null) {
-      writer = new DurableWriter(path);
+  /**
+   * After a failed sync Linux still serves the data from memory, but never tries to write it again.
+   * So the batch is spoilt, or the next scan would take it for durable.
+   */
+  private void sync() throws IOException {
+    try {
+      channel.force(false);
+    } catch (IOException e) {
+      writeFully(ZEROS.slice(0, Framing.HEADER_BYTES), end);
+      throw e;
     }
-    return writer;
+  }
+
+  private void writeFully(ByteBuffer bytes, long offset) throws IOException {
+    while (bytes.hasRemaining()) {
+      channel.write(bytes, offset + bytes.position());
+    }
   }
 }

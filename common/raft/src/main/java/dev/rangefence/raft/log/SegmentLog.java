@@ -20,9 +20,8 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Raft log whose commit is one {@linkplain DurableWriter durable write} to blocks that the file
- * already has, so it waits for no journal, flush or compaction. One thread changes it, and any may
- * read it.
+ * A Raft log whose commit is one write and one {@code fdatasync} to blocks that the file already
+ * has, so it waits for no journal, flush or compaction. One thread changes it, and any may read it.
  *
  * <p>The files form a ring. The next one is made ready in the background, from the oldest if its
  * entries are no longer needed, and otherwise from zeros. If it is late, the current one grows.
@@ -115,6 +114,18 @@ public final class SegmentLog implements Closeable {
       }
       throw e;
     }
+  }
+
+  /** Whether more than about {@code bytes} of entries follow the one at {@code index}. */
+  public boolean isFollowedBy(long index, int bytes) {
+    Place place = directory.find(index);
+    Place last = directory.find(lastIndex());
+    if (place == null || last == null) {
+      return false;
+    }
+    long filesApart = last.segment().number - place.segment().number;
+    return filesApart > 1
+        || filesApart * place.segment().end() + last.offset() - place.offset() > bytes;
   }
 
   /**
@@ -259,7 +270,6 @@ public final class SegmentLog implements Closeable {
       segments.add(active);
       Folders.sync(folder);
     } else if (active.end() + bytes > activeBytes && next != null && next.isDone()) {
-      active.seal();
       active = takeNext(next);
       activeBytes = nextBytes;
       segments.add(active);

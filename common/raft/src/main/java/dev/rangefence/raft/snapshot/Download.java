@@ -3,7 +3,6 @@ package dev.rangefence.raft.snapshot;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DamagedException;
-import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Manifest.Part;
@@ -26,13 +25,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * One attempt to copy a peer's snapshot. Files that an earlier attempt finished are not fetched
- * again, nor are those that the last snapshot from that peer shared with this one. So a copy that
+ * One attempt to copy a leader's snapshot. Files that an earlier attempt finished are not fetched
+ * again, nor are those that the last snapshot from that leader shared with this one. So a copy that
  * is interrupted, or outrun by new writes, still gets closer each time.
  */
 public final class Download {
@@ -50,8 +48,8 @@ public final class Download {
   private final String group;
   private final long index;
   private final Shelf shelf;
-  private final Function<Request, CompletableFuture<SnapshotMessage>> sender;
-  private final DiskShare share;
+  private final Function<Request, CompletableFuture<SnapshotMessage>> leader;
+  private final Throttle throttle;
   private final DiskSpace disk;
   private final CompletableFuture<SnapshotMessage> cancelled = new CompletableFuture<>();
   private volatile CompletableFuture<SnapshotMessage> awaited = cancelled;
@@ -60,26 +58,25 @@ public final class Download {
       String group,
       long index,
       Shelf shelf,
-      Function<Request, CompletableFuture<SnapshotMessage>> sender,
-      DiskShare share,
+      Function<Request, CompletableFuture<SnapshotMessage>> leader,
+      Throttle throttle,
       DiskSpace disk) {
     this.group = group;
     this.index = index;
     this.shelf = shelf;
-    this.sender = sender;
-    this.share = share;
+    this.leader = leader;
+    this.throttle = throttle;
     this.disk = disk;
   }
 
   /**
    * Blocks until the snapshot is the shelf's latest.
    *
-   * @param onFile is told how long each file took, as it arrives
    * @throws NoRoomException if only deleting the replica's outdated files would let it
    */
-  public void run(Consumer<Duration> onFile) throws IOException {
+  public void run() throws IOException {
     Manifest manifest =
-        await(sender.apply(new GetManifest(group, index)), Listing.class).manifest();
+        await(leader.apply(new GetManifest(group, index)), Listing.class).manifest();
     gatherWhatIsHere(manifest);
     long missingBytes =
         manifest.parts().stream()
@@ -92,9 +89,7 @@ public final class Download {
       for (int number = 0; number < manifest.parts().size(); number++) {
         Part part = manifest.parts().get(number);
         if (!Files.exists(waiting(part))) {
-          long startNanos = System.nanoTime();
           fetch(number, part);
-          onFile.accept(Duration.ofNanos(System.nanoTime() - startNanos));
           disk.release(part.bytes());
           claimedBytes -= part.bytes();
         }
@@ -110,10 +105,6 @@ public final class Download {
   public void cancel() {
     cancelled.complete(new SnapshotMessage.Unavailable("the copy was cancelled"));
     awaited.complete(cancelled.join());
-  }
-
-  public boolean isCancelled() {
-    return cancelled.isDone();
   }
 
   static int chunkBytes(Part part, long offset) {
@@ -171,21 +162,22 @@ public final class Download {
       long asked = 0;
       for (long written = 0; written < part.bytes(); written += SnapshotMessage.CHUNK_BYTES) {
         while (asked < part.bytes() && inFlight.size() < CHUNKS_IN_FLIGHT) {
-          inFlight.add(sender.apply(new GetChunk(group, index, number, asked)));
+          throttle.pass(chunkBytes(part, asked));
+          inFlight.add(leader.apply(new GetChunk(group, index, number, asked)));
           asked += SnapshotMessage.CHUNK_BYTES;
         }
         if (written > 0 && written % BYTES_PER_SYNC == 0) {
-          share.run(() -> out.getChannel().force(false));
+          out.getChannel().force(false);
         }
         out.write(Raw.array(await(inFlight.remove(), Chunk.class).bytes()));
       }
-      share.run(out.getFD()::sync);
+      out.getFD().sync();
     }
     try {
       Shelf.check(part, partial);
     } catch (DamagedException e) {
-      // Unless the peer finds out, it will offer the same bad file for ever.
-      await(sender.apply(new Recheck(group, index, number)), Listing.class);
+      // Unless the leader finds out, it will offer the same bad file for ever.
+      await(leader.apply(new Recheck(group, index, number)), Listing.class);
       throw e;
     }
     Files.move(partial, waiting(part));
@@ -198,7 +190,7 @@ public final class Download {
     try {
       reply = cancelled.isDone() ? cancelled.join() : call.join();
     } catch (CompletionException e) {
-      throw new IOException("the peer did not answer", e);
+      throw new IOException("the leader did not answer", e);
     }
     if (!expected.isInstance(reply)) {
       throw new IOException(reply.toString());

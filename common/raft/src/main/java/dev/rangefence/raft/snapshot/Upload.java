@@ -1,7 +1,6 @@
 package dev.rangefence.raft.snapshot;
 
 import dev.rangefence.core.Bytes;
-import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -16,14 +15,14 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** The sender's side of copying a snapshot. */
+/** The leader's side of copying a snapshot. */
 public final class Upload {
   private Upload() {}
 
-  /** Blocks for the disk. Only a snapshot that is lent can be read. */
+  /** Blocks for the disk and the throttle. Only a snapshot that is lent can be read. */
   public static SnapshotMessage answer(
-      Shelf shelf, DiskShare share, Request request, Consumer<Throwable> faults) {
-    Optional<Manifest> lent = shelf.renewLoan(request.index());
+      Shelf shelf, Throttle throttle, Request request, Consumer<Throwable> faults) {
+    Optional<Manifest> lent = shelf.findLent(request.index());
     if (lent.isEmpty()) {
       return new Unavailable("the snapshot is no longer on offer");
     }
@@ -38,9 +37,8 @@ public final class Upload {
         case GetChunk wanted -> {
           Part part = lent.get().parts().get(wanted.part());
           byte[] bytes = new byte[Download.chunkBytes(part, wanted.offset())];
-          Path file = shelf.filesOf(lent.get()).resolve(part.name());
-          share.run(() -> read(file, wanted.offset(), bytes));
-          yield new Chunk(Bytes.wrap(bytes));
+          throttle.pass(bytes.length);
+          yield read(shelf.filesOf(lent.get()).resolve(part.name()), wanted.offset(), bytes);
         }
       };
     } catch (IOException e) {
@@ -52,10 +50,11 @@ public final class Upload {
     }
   }
 
-  private static void read(Path path, long offset, byte[] bytes) throws IOException {
+  private static Chunk read(Path path, long offset, byte[] bytes) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       file.seek(offset);
       file.readFully(bytes);
     }
+    return new Chunk(Bytes.wrap(bytes));
   }
 }

@@ -26,7 +26,6 @@ public final class FakeRaft {
   private final Map<String, FakeNode> nodes = new TreeMap<>();
   private final Set<String> isolated = new TreeSet<>();
   private long maxDelayNanos = Duration.ofMillis(2).toNanos();
-  final Set<String> withoutCompression = new TreeSet<>();
   int snapshotEvery = Integer.MAX_VALUE;
 
   /**
@@ -48,11 +47,6 @@ public final class FakeRaft {
   public FakeRaft withSnapshotEvery(int entries) {
     snapshotEvery = entries;
     return this;
-  }
-
-  /** Has a node count as one of a release that reads no compressed value. */
-  public void withoutCompression(String name) {
-    withoutCompression.add(name);
   }
 
   /** Starts a node's process, with the disk that it had. Any earlier process of it crashes. */

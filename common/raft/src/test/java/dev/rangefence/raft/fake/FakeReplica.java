@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /** What one replica believes, and the calls that it makes to its machine. */
 final class FakeReplica<C, R> implements Replica<C, R> {
@@ -143,12 +142,6 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   @Override
   public Membership membership() {
     return group.membership();
-  }
-
-  @Override
-  public boolean membersReadCompressed() {
-    return Stream.concat(membership().voters().stream(), membership().learners().stream())
-        .noneMatch(member -> group.raft.withoutCompression.contains(member.name()));
   }
 
   @Override

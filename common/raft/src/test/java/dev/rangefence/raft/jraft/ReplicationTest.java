@@ -47,16 +47,6 @@ class ReplicationTest {
   }
 
   @Test
-  void aLeaderLearnsFromItsLinksThatTheMembersReadCompressedValues() throws IOException {
-    try (TestGroup group = new TestGroup(root)) {
-      group.write(1, 0);
-      group.awaitAgreement();
-
-      group.await("every link", () -> group.leader().replica.membersReadCompressed());
-    }
-  }
-
-  @Test
   void anEntryIsOnEveryVoterOnlyOnceTheLastOneHasIt() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       group.cutOff.add(group.others(group.leader()).getFirst().name);

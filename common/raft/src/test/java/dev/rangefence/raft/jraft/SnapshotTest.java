@@ -2,11 +2,9 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome;
-import dev.rangefence.raft.admission.Report;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import java.io.File;
 import java.io.IOException;
@@ -17,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -38,7 +35,6 @@ class SnapshotTest {
     private static final int TABLES = 4;
     private static final int TABLE_BYTES = SnapshotMessage.CHUNK_BYTES + 1000;
 
-    private final List<String> restoredFrom = new CopyOnWriteArrayList<>();
     private Path home;
     private long index;
 
@@ -75,7 +71,6 @@ class SnapshotTest {
       List<String> state = state();
       return folder -> {
         Files.write(folder.resolve("state"), state);
-        Files.writeString(folder.resolve("written-by"), home.toString());
         for (int i = 0; i < TABLES; i++) {
           Files.createLink(folder.resolve("table" + i), home.resolve("table" + i));
         }
@@ -89,7 +84,6 @@ class SnapshotTest {
       }
       load(folder);
       Files.write(home.resolve("state"), state());
-      restoredFrom.add(Files.readString(folder.resolve("written-by")));
       restores.incrementAndGet();
     }
 
@@ -183,61 +177,6 @@ class SnapshotTest {
   }
 
   @Test
-  void aCopyGoesOnFromTheSamePeerAfterAChangeOfLeader() throws IOException {
-    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
-      TestNode first = stickInACopy(group, late);
-      TestNode heir =
-          group.others(first).stream().filter(it -> !it.equals(late)).findAny().orElseThrow();
-      group.await("the handover", () -> first.on(it -> it.transferLeadership(heir.name)).join());
-      group.write(3, 10);
-
-      group.losing = (_, _) -> false;
-      group.awaitAgreement();
-
-      assertThat(((DurableDiary) late.diary).restoredFrom)
-          .startsWith(first.file("data/machine").toString());
-    }
-  }
-
-  @Test
-  void aCopyWhosePeerHasDiedIsMadeFromTheNewLeader() throws IOException {
-    try (TestGroup group = new TestGroup(root, 5, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
-      stickInACopy(group, late).kill();
-      group.write(3, 10);
-
-      group.losing = (_, _) -> false;
-
-      group.awaitAgreement();
-    }
-  }
-
-  /**
-   * Leaves {@code late} with some of the leader's files, and deaf to appends, so that no other
-   * leader makes it an offer yet. Returns the leader.
-   */
-  private static TestNode stickInACopy(TestGroup group, TestNode late) throws IOException {
-    late.wipe();
-    outrunTheLog(group);
-    AtomicInteger blocked = new AtomicInteger();
-    group.losing =
-        (_, message) ->
-            switch (message) {
-              case SnapshotMessage.GetChunk wanted ->
-                  wanted.part() >= 3 && blocked.incrementAndGet() > 0;
-              case RaftMessage.Call call ->
-                  blocked.get() > 0
-                      && call.to().equals(late.name)
-                      && call.request().message() instanceof AppendEntriesRequest;
-              default -> false;
-            };
-    late.start();
-    group.await("the copy to get stuck", () -> blocked.get() > 0);
-    return group.leader();
-  }
-
-  @Test
   void aLeaderWhoseSnapshotHasRottedDoesNotPassItOn() throws IOException {
     try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
       TestNode late = group.others(group.leader()).getFirst();
@@ -290,44 +229,6 @@ class SnapshotTest {
       }
       group.write(3, 10);
       group.awaitAgreement();
-    }
-  }
-
-  @Test
-  void aPeerThatIsCatchingUpIsKeptTheLogThatItLacksByTheNextLeaderToo() throws IOException {
-    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
-      TestNode late = group.others(group.leader()).getFirst();
-      outrunTheLog(group);
-      group.awaitAgreement();
-      int copies = late.diary.restores.get();
-      AtomicInteger reports = new AtomicInteger();
-      group.losing =
-          (_, message) ->
-              message instanceof RaftMessage.Call call
-                  ? call.to().equals(late.name)
-                      && call.request().message() instanceof AppendEntriesRequest append
-                      && append.getEntriesCount() > 0
-                  : message instanceof RaftMessage.Reported(Report report)
-                      && report.from().name().equals(late.name)
-                      && reports.incrementAndGet() < 0;
-
-      // Five times the usual distance between cuts, in steps too short to hold two of them.
-      for (int step = 0; step < 8; step++) {
-        group.write(7, 20_000);
-        int heard = reports.get();
-        group.await("word from the peer", () -> reports.get() >= heard + 4);
-      }
-      TestNode heir =
-          group.others(group.leader()).stream()
-              .filter(it -> !it.equals(late))
-              .findFirst()
-              .orElseThrow();
-      group.await(
-          "the handover", () -> group.leader().on(it -> it.transferLeadership(heir.name)).join());
-      group.losing = (_, _) -> false;
-
-      group.awaitAgreement();
-      assertThat(late.diary.restores).hasValue(copies);
     }
   }
 

@@ -91,14 +91,6 @@ final class TestGroup implements AutoCloseable {
         || losing.test(caller, message);
   }
 
-  Duration delay(TestNode caller, Address to) {
-    return nodes.stream()
-        .filter(it -> it.equals(caller) || it.member.address().equals(to))
-        .map(it -> it.delay)
-        .max(Duration::compareTo)
-        .orElse(Duration.ZERO);
-  }
-
   TestNode leader() {
     await("a leader", () -> findLeader().isPresent());
     return findLeader().orElseGet(this::leader);

@@ -19,7 +19,6 @@ import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -44,9 +43,6 @@ final class TestNode {
   /** Cuts off this process, and not another of its name. */
   volatile boolean frozen;
 
-  /** Is added to each round trip to or from this node. */
-  volatile Duration delay = Duration.ZERO;
-
   private final TestGroup group;
   private Loops loops;
   private NettyServer server;
@@ -69,8 +65,7 @@ final class TestNode {
     Wires wires =
         new Wires(
             new NettyNetwork(identity, Security.none()),
-            (to, message) -> group.loses(this, to, message),
-            to -> group.delay(this, to));
+            (to, message) -> group.loses(this, to, message));
     consensus =
         JRaftConsensus.start(
             member,

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.raft.LogPosition;
-import dev.rangefence.raft.disk.DiskShare;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.NoRoomException;
 import dev.rangefence.raft.snapshot.Manifest.Part;
@@ -23,7 +22,7 @@ class DownloadTest {
 
   @Test
   void anOldCopyIsNotGivenUpIfTheNewOneWouldNotFitEvenThen() throws IOException {
-    assertThatThrownBy(() -> downloadOf3000MoreBytes(1000).run(_ -> {}))
+    assertThatThrownBy(downloadOf3000MoreBytes(1000)::run)
         .isInstanceOf(IOException.class)
         .isNotInstanceOf(NoRoomException.class)
         .hasMessageContaining("no room");
@@ -31,8 +30,7 @@ class DownloadTest {
 
   @Test
   void anOldCopyIsGivenUpIfThatMakesRoom() throws IOException {
-    assertThatThrownBy(() -> downloadOf3000MoreBytes(4000).run(_ -> {}))
-        .isInstanceOf(NoRoomException.class);
+    assertThatThrownBy(downloadOf3000MoreBytes(4000)::run).isInstanceOf(NoRoomException.class);
   }
 
   /** The two snapshots share 9,000 bytes, and the disk has 1,000 to spare. */
@@ -51,7 +49,7 @@ class DownloadTest {
         2,
         shelf,
         _ -> completedFuture(new SnapshotMessage.Listing(newer)),
-        new DiskShare(),
+        new Throttle(Long.MAX_VALUE),
         new DiskSpace(() -> RESERVE_BYTES + 1000, RESERVE_BYTES));
   }
 }

@@ -1,7 +1,9 @@
 package dev.rangefence.node.security;
 
-import dev.rangefence.core.Bytes;
-import dev.rangefence.core.link.KeyScope;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
@@ -9,14 +11,14 @@ import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,27 +31,31 @@ public final class FileAccounts implements Accounts {
   /** Only the hash is looked up, so the time that it takes tells nothing of a secret. */
   private record Credentials(String user, String secretHash) {}
 
-  private static final class Account implements KeyScope {
+  private static final class Account {
     final Set<Right> liveRights = new CopyOnWriteArraySet<>();
-    private volatile List<Bytes> prefixes = List.of();
+    private volatile List<byte[]> prefixes = List.of();
 
     void follow(User user) {
       liveRights.retainAll(user.rights());
-      prefixes = user.reach().stream().map(Bytes::utf8).toList();
+      List<String> texts = user.prefixes().isEmpty() ? List.of("") : user.prefixes();
+      prefixes = texts.stream().map(text -> text.getBytes(UTF_8)).toList();
       liveRights.addAll(user.rights());
     }
 
-    @Override
-    public List<Bytes> prefixes() {
-      return prefixes;
+    boolean covers(Key key) {
+      for (byte[] prefix : prefixes) {
+        int length = prefix.length;
+        if (length <= key.length() && Arrays.equals(Raw.array(key), 0, length, prefix, 0, length)) {
+          return true;
+        }
+      }
+      return false;
     }
   }
 
   private final Path file;
   private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
-  private Map<String, User> present = Map.of();
-  private @Nullable String textInForce;
-  private volatile Optional<String> problem = Optional.empty();
+  private boolean unreadable;
 
   FileAccounts(Path file) throws IOException {
     this.file = file;
@@ -63,57 +69,29 @@ public final class FileAccounts implements Accounts {
   }
 
   @Override
-  public KeyScope keysOf(Login login) {
+  public Predicate<Key> keysOf(Login login) {
     Account account = accountOf(login);
-    return account == null ? List::of : account;
+    return account == null ? _ -> false : account::covers;
   }
 
   private @Nullable Account accountOf(Login login) {
     return accounts.get(new Credentials(login.user(), UsersFile.hash(login.secret())));
   }
 
-  /** Why the file is not in force as it stands. Any thread may ask. */
-  public Optional<String> problem() {
-    return problem;
-  }
-
-  /** Reads the file again. If it is not whole, as in the middle of a copy, nothing changes. */
+  /** Reads the file again. If that fails, as it may in the middle of a copy, nothing changes. */
   public synchronized void reload() {
     try {
-      String text = Files.readString(file);
-      if (!text.equals(textInForce)) {
-        follow(UsersFile.parse(file, text));
-        textInForce = text;
-      }
+      adopt(UsersFile.read(file));
+      unreadable = false;
     } catch (IOException e) {
-      textInForce = null;
-      report("keeping the present users, since the new list is unreadable: " + e);
+      if (!unreadable) {
+        LOG.log(Level.WARNING, "keeping the present users, since the new list is unreadable: " + e);
+      }
+      unreadable = true;
     }
-  }
-
-  /** To ignore a file for one mistake would be to ignore its revocations too. */
-  private void follow(UsersFile.Contents contents) {
-    Map<String, User> users = contents.users();
-    if (contents.mistakes().isEmpty()) {
-      problem = Optional.empty();
-    } else {
-      users.replaceAll((name, user) -> user.narrowedBy(present.getOrDefault(name, User.NOBODY)));
-      report(
-          "the list withdraws rights, but grants none, until this is mended: "
-              + contents.mistakes().getFirst());
-    }
-    adopt(users);
-  }
-
-  private void report(String text) {
-    if (!problem.equals(Optional.of(text))) {
-      LOG.log(Level.WARNING, text);
-    }
-    problem = Optional.of(text);
   }
 
   private void adopt(Map<String, User> users) {
-    present = users;
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
       if (now == null || !now.secretHashes().contains(credentials.secretHash())) {

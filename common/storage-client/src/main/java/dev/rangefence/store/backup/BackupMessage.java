@@ -2,17 +2,14 @@ package dev.rangefence.store.backup;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
-import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.directory.StorageAdminException;
-import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.List;
 
@@ -29,10 +26,6 @@ public sealed interface BackupMessage {
 
   /** The reads of one view that may be open at a time. */
   int MAX_OPEN_READS = 4;
-
-  /** The answer to a further read. */
-  Failed BUSY =
-      new Failed(StorageAdminException.Kind.UNAVAILABLE, "a backup has too many reads open");
 
   /** A step for one group, about the view that the backup calls {@code view}. */
   @Tag(0)
@@ -67,21 +60,6 @@ public sealed interface BackupMessage {
 
   @Tag(6)
   record ReadValues(@AtMost(Page.MAX_ENTRIES) List<Key> keys) implements Step {}
-
-  /** The steps that restore a lost tablet (G15). They use no view, and may be repeated. */
-  sealed interface Restore extends Step {}
-
-  /** Makes the tablet, empty and not serving, in place of what an earlier restore has left. */
-  @Tag(7)
-  record Found(TabletRoute tablet) implements Restore {}
-
-  @Tag(8)
-  record Fill(TabletRoute tablet, Version version, @AtMost(Page.MAX_ENTRIES) List<Change> records)
-      implements Restore {}
-
-  /** Lets the tablet serve, with no guards and under a fresh floor (G6). It takes no more fills. */
-  @Tag(9)
-  record Serve(TabletRoute tablet) implements Restore {}
 
   @Tag(1)
   record Done() implements BackupMessage {}

@@ -38,8 +38,6 @@ import java.util.function.IntFunction;
  * <p>Any thread may call it. Its futures fail with {@link StorageAdminException}.
  */
 public final class ClusterView {
-  private static final int LOST = -1;
-  private static final Duration BUSY_PAUSE = Duration.ofMillis(10);
   private static final Duration QUICK = Duration.ofSeconds(2);
   private static final Duration SLOW = Duration.ofSeconds(20);
 
@@ -51,31 +49,18 @@ public final class ClusterView {
   private Timer keeper = Timer.NONE;
   private long pauseNanos;
 
-  /** Positions that one group's view has. */
-  public record Tablet(int group, Interval bounds) {}
+  private record Tablet(int group, Interval bounds) {}
 
-  /** What another process needs to read the same view. Its {@code id} is never 0. */
-  public record Handle(long id, Map<Integer, Address> leaders, List<Tablet> tablets) {}
-
-  private ClusterView(Network network, Loop loop, long id, List<Tablet> known) {
-    known.forEach(tablet -> tablets.put(tablet.bounds(), tablet));
+  private ClusterView(Network network, Loop loop) {
     this.loop = loop;
     this.caller = new Caller<>(network, BackupMessage.PROTOCOL, loop);
-    this.id = id;
+    this.id = loop.random().nextLong();
   }
 
   /** Tries once. It fails if a leader changes or a tablet changes groups meanwhile. */
   public static CompletableFuture<ClusterView> open(
       Network network, Loop loop, StorageOverview overview) {
-    return open(network, loop, overview, List.of());
-  }
-
-  /** The same, but the view need not have the {@code lost} positions. */
-  public static CompletableFuture<ClusterView> open(
-      Network network, Loop loop, StorageOverview overview, List<Interval> lost) {
-    List<Tablet> holes = lost.stream().map(bounds -> new Tablet(LOST, bounds)).toList();
-    return CompletableFuture.supplyAsync(
-            () -> new ClusterView(network, loop, loop.random().nextLong() | 1, holes), loop)
+    return CompletableFuture.supplyAsync(() -> new ClusterView(network, loop), loop)
         .thenCompose(view ->
             CompletableFuture.runAsync(() -> view.findLeaders(overview), loop)
                 .thenCompose(_ -> view.tellAll(new BackupMessage.Probe()))
@@ -88,18 +73,6 @@ public final class ClusterView {
                 }));
   }
 
-  /** Reads a view that another process has opened, and keeps open. Do not close it. */
-  public static ClusterView join(Network network, Loop loop, Handle handle) {
-    ClusterView view = new ClusterView(network, loop, handle.id(), handle.tablets());
-    view.leaders.putAll(handle.leaders());
-    return view;
-  }
-
-  public Handle handle() {
-    return new Handle(
-        id, Map.copyOf(leaders), tablets.spans().stream().map(IntervalMap.Span::value).toList());
-  }
-
   /** No write waited longer than this for the view. */
   public Duration pause() {
     return Duration.ofNanos(pauseNanos);
@@ -109,18 +82,10 @@ public final class ClusterView {
     return tabletAt(position).group();
   }
 
-  /** Whether the view lacks any of {@code positions}. It lists no key there. */
-  public boolean hasLost(Interval positions) {
-    return tablets.spans(positions).stream().anyMatch(span -> span.value().group() == LOST);
-  }
-
   /** The next keys that have a value, all from one group. Their values are left empty. */
   public CompletableFuture<Page> keys(Cursor cursor) {
     Tablet tablet = tabletAt(cursor.interval().first());
     Interval here = requireNonNull(cursor.interval().intersection(tablet.bounds()));
-    if (tablet.group() == LOST) {
-      return CompletableFuture.completedFuture(new Page(List.of(), cursor.beyond(here.last())));
-    }
     Step step = new BackupMessage.ReadKeys(new Cursor(here, cursor.after()));
     return ask(tablet.group(), step, SLOW, BackupMessage.Keys.class)
         .thenApply(BackupMessage.Keys::page)
@@ -150,16 +115,16 @@ public final class ClusterView {
   private void findLeaders(StorageOverview overview) {
     for (TabletInfo tablet : overview.tablets()) {
       int group = tablet.route().group();
-      if (!tablets.gaps(tablet.route().bounds()).isEmpty()) {
-        leaders.computeIfAbsent(group, _ -> leaderOf(group, overview));
-      }
+      leaders.computeIfAbsent(
+          group,
+          _ ->
+              overview
+                  .leaderOf(tablet)
+                  .flatMap(name ->
+                      overview.nodes().stream().filter(node -> node.name().equals(name)).findAny())
+                  .orElseThrow(() -> unavailable("storage group " + group + " has no leader"))
+                  .address());
     }
-  }
-
-  static Address leaderOf(int group, StorageOverview overview) {
-    return overview
-        .addressOfLeader(group)
-        .orElseThrow(() -> unavailable("storage group " + group + " has no leader"));
   }
 
   private CompletableFuture<Void> openAndConfirm() {
@@ -203,31 +168,15 @@ public final class ClusterView {
   }
 
   private <T> CompletableFuture<T> ask(int group, Step step, Duration timeout, Class<T> answer) {
-    return answerOf(call(group, step, timeout), answer);
-  }
-
-  /** The processes that share a view take turns at each group. */
-  private CompletableFuture<BackupMessage> call(int group, Step step, Duration timeout) {
     return caller
         .call(
             requireNonNull(leaders.get(group)), new BackupMessage.ToGroup(group, id, step), timeout)
-        .thenCompose(reply -> {
-          if (!BackupMessage.BUSY.equals(reply)) {
-            return CompletableFuture.completedFuture(reply);
-          }
-          CompletableFuture<Void> turn = new CompletableFuture<>();
-          loop.run(() -> loop.schedule(BUSY_PAUSE, () -> turn.complete(null)));
-          return turn.thenCompose(_ -> call(group, step, timeout));
-        });
-  }
-
-  static <T> CompletableFuture<T> answerOf(CompletableFuture<BackupMessage> call, Class<T> answer) {
-    return call.handle((reply, failure) ->
-        switch (reply) {
-          case null -> throw StorageAdminException.in(failure);
-          case Failed(Kind kind, String why) -> throw new StorageAdminException(kind, why);
-          default -> answer.cast(reply);
-        });
+        .handle((reply, failure) ->
+            switch (reply) {
+              case null -> throw StorageAdminException.in(failure);
+              case Failed(Kind kind, String why) -> throw new StorageAdminException(kind, why);
+              default -> answer.cast(reply);
+            });
   }
 
   private static StorageAdminException unavailable(String why) {

@@ -20,15 +20,6 @@ public record GroupMark(int group, long term, long index, long promisedTerm) {
     return new GroupMark(group, 0, 0, term);
   }
 
-  /** The promise to act on nothing more from the group, whatever its term (G15). */
-  public static GroupMark writtenOff(int group) {
-    return promise(group, Long.MAX_VALUE);
-  }
-
-  public boolean isWrittenOff() {
-    return promisedTerm == Long.MAX_VALUE;
-  }
-
   /** Compares positions as Raft compares logs: by term, and then by index. */
   public boolean reaches(GroupMark other) {
     return term != other.term ? term > other.term : index >= other.index;

@@ -17,7 +17,7 @@ public record NodeReport(
     boolean stopping,
     List<ReplicaReport> replicas,
     StorageCounters counters) {
-  /** One replica. It is {@code healthy} if its group can count on it, and it knows of a leader. */
+  /** One replica. It is {@code healthy} if its group can count on it. */
   public record ReplicaReport(
       int group, long term, long appliedIndex, boolean healthy, @Nullable LeaderReport leader) {}
 

@@ -90,17 +90,6 @@ public sealed interface PlacementMessage {
   @Tag(15)
   record NoteBackup(long instantMillis) implements PlacementMessage {}
 
-  /** Asks what is lost, counting {@code named} groups among that if they have no leader. */
-  @Tag(16)
-  record GetLost(List<Integer> named) implements PlacementMessage {}
-
-  @Tag(17)
-  record Lost(LostStorage lost) implements PlacementMessage {}
-
-  /** Gives up exactly what was shown (G15). It is told the tablets that now await a restore. */
-  @Tag(18)
-  record WriteOff(LostStorage shown) implements PlacementMessage {}
-
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)
   record FindGroup(int group) implements PlacementMessage {}

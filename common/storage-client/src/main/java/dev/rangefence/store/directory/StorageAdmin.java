@@ -8,7 +8,6 @@ import dev.rangefence.store.directory.PlacementMessage.DropGuards;
 import dev.rangefence.store.directory.PlacementMessage.Failed;
 import dev.rangefence.store.directory.PlacementMessage.GetOverview;
 import dev.rangefence.store.directory.PlacementMessage.GetRefusals;
-import dev.rangefence.store.directory.PlacementMessage.Lost;
 import dev.rangefence.store.directory.PlacementMessage.MoveTablet;
 import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Overview;
@@ -74,19 +73,6 @@ public final class StorageAdmin implements AutoCloseable {
   public CompletableFuture<Void> noteBackup(Instant instant) {
     return ask(new PlacementMessage.NoteBackup(instant.toEpochMilli()), Done.class, true)
         .thenAccept(_ -> {});
-  }
-
-  /** The groups that have no data left, and those {@code named}, which must have no leader. */
-  public CompletableFuture<LostStorage> lost(List<Integer> named) {
-    return ask(new PlacementMessage.GetLost(named), Lost.class, true).thenApply(Lost::lost);
-  }
-
-  /**
-   * Ends the groups that {@link #lost} showed, for good, and yields all tablets that await their
-   * restore. It is refused if anything else is lost by now.
-   */
-  public CompletableFuture<LostStorage> writeOff(LostStorage shown) {
-    return ask(new PlacementMessage.WriteOff(shown), Lost.class, false).thenApply(Lost::lost);
   }
 
   /** The recent writes to {@code position} that were refused, by any node that can be reached. */

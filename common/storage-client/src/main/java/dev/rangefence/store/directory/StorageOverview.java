@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,9 +58,7 @@ public record StorageOverview(
    * A Raft group.
    *
    * @param whole whether every member is a healthy voter, and none is being replaced
-   * @param leader null unless its leader reports to the controllers
-   * @param hasSpare whether its healthy voters would still be a majority without one of them. With
-   *     no {@code leader}, whether there may be one that the controllers do not hear.
+   * @param hasSpare whether its healthy voters would still be a majority without one of them
    */
   public record Group(
       int id,
@@ -75,7 +72,7 @@ public record StorageOverview(
   public boolean ready() {
     IntervalMap<Boolean> served = new IntervalMap<>();
     for (TabletInfo tablet : tablets) {
-      if (leaderOf(tablet).isPresent() && !tablet.route().awaitsRestore()) {
+      if (leaderOf(tablet).isPresent()) {
         served.put(tablet.route().bounds(), true);
       }
     }
@@ -91,15 +88,6 @@ public record StorageOverview(
     return groupOf(tablet).map(Group::leader);
   }
 
-  /** Where the group's leader listens. */
-  public Optional<Address> addressOfLeader(int id) {
-    return groups.stream()
-        .filter(group -> group.id() == id)
-        .flatMap(group -> nodes.stream().filter(node -> node.name().equals(group.leader())))
-        .map(Node::address)
-        .findFirst();
-  }
-
   public Optional<Group> groupOf(TabletInfo tablet) {
     return groups.stream().filter(group -> group.id() == tablet.route().group()).findFirst();
   }
@@ -112,18 +100,9 @@ public record StorageOverview(
     return nodes.stream().map(Node::counters).reduce(StorageCounters.ZERO, StorageCounters::plus);
   }
 
-  /** The groups whose keys can be neither written nor fetched, by their own members' word. */
+  /** The groups whose keys can be neither written nor fetched. */
   public List<Group> leaderless() {
-    return withoutKnownLeader().filter(group -> !group.hasSpare()).toList();
-  }
-
-  /** The groups that are either down, or only cut off from the controllers. */
-  public List<Group> unheard() {
-    return withoutKnownLeader().filter(Group::hasSpare).toList();
-  }
-
-  private Stream<Group> withoutKnownLeader() {
-    return groups.stream().filter(group -> group.leader() == null && hasTablets(group));
+    return groups.stream().filter(group -> group.leader() == null && hasTablets(group)).toList();
   }
 
   /** The groups that were given a spare copy, but would now stop with the loss of one more node. */
@@ -137,14 +116,6 @@ public record StorageOverview(
   public List<String> problems(Instant now) {
     List<String> problems = new ArrayList<>();
     leaderless().forEach(it -> problems.add(describe(it, "has no leader, so its keys are out")));
-    unheard()
-        .forEach(it ->
-            problems.add(
-                describe(
-                    it, "does not report to the controllers: it is down, or cut off from them")));
-    if (tablets.stream().anyMatch(tablet -> tablet.route().awaitsRestore())) {
-      problems.add("lost tablets await their restore: run 'rangefence restore-lost' to its end");
-    }
     degraded().forEach(it -> problems.add(describe(it, "cannot lose another node")));
     Map<String, String> zones = nodes.stream().collect(toMap(Node::name, Node::zone));
     if (zones.values().stream().filter(zone -> !zone.isEmpty()).distinct().count() > 1) {

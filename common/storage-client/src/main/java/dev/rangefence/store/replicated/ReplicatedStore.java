@@ -13,7 +13,6 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Guard;
-import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
@@ -31,14 +30,13 @@ import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.replicated.StorageMessage.Highest;
+import dev.rangefence.store.replicated.StorageMessage.HighestToken;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
-import dev.rangefence.store.replicated.StorageMessage.ReadTabletsHighestToken;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -81,12 +79,6 @@ public final class ReplicatedStore implements Store {
    */
   public static Opener opener(Network network, List<Address> controllers) {
     return new ReplicatedOpener(network, controllers);
-  }
-
-  @Override
-  public Place placeOf(long position) {
-    TabletRoute route = router.routes.directory.at(position);
-    return route == null ? Place.ANYWHERE : new Place(route.group(), route.bounds());
   }
 
   @Override
@@ -158,7 +150,8 @@ public final class ReplicatedStore implements Store {
     List<List<Key>> parts = new ArrayList<>(1);
     Map<Integer, List<Key>> latest = new HashMap<>();
     for (Key key : keys) {
-      int group = placeOf(key.position()).group();
+      TabletRoute route = router.routes.directory.at(key.position());
+      int group = route == null ? -1 : route.group();
       List<Key> part = latest.get(group);
       if (part == null || part.size() == Limits.MAX_KEYS_PER_READ) {
         part = new ArrayList<>();
@@ -248,30 +241,14 @@ public final class ReplicatedStore implements Store {
     if (rest.isEmpty()) {
       return completedFuture(sofar);
     }
-    return highestTokenOfGroup(rest.getFirst().first())
-        .thenCompose(highest -> {
+    long position = rest.getFirst().first();
+    return router
+        .send(position, new ReadHighestToken(position))
+        .thenCompose(reply -> {
+          HighestToken highest = expect(HighestToken.class, reply);
           highest.tablets().forEach(tablet -> answered.put(tablet, true));
           return highestToken(answered, sofar.max(highest.token()));
         });
-  }
-
-  @Override
-  public CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
-    return router
-        .send(position, new ReadHighestToken(position))
-        .thenApply(reply -> expect(Highest.class, reply).found());
-  }
-
-  @Override
-  public CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
-    return router
-        .send(position, new ReadTabletsHighestToken(position))
-        .thenApply(reply -> expect(Highest.class, reply).found());
-  }
-
-  @Override
-  public List<List<Interval>> byGroup(List<Interval> intervals) {
-    return router.routes.directory.byGroup(intervals);
   }
 
   @Override

@@ -11,14 +11,11 @@ import java.time.Duration;
 final class WriteWindow {
   private static final long SLOW_NANOS = Duration.ofMillis(250).toNanos();
   private static final long QUICK_NANOS = SLOW_NANOS / 4;
-
-  /** A group that is cold or distant is slow at any load, and would get one write a round trip. */
-  private static final long MIN_BYTES = 256 << 10;
-
+  private static final long FIRST_BYTES = 256 << 10;
   private static final long MAX_BYTES = 2 << 20;
   private static final long STEP_BYTES = 16 << 10;
 
-  private long limitBytes = MIN_BYTES;
+  private long limitBytes = FIRST_BYTES;
   private long openBytes;
   private long shrunkNanos;
 
@@ -41,7 +38,7 @@ final class WriteWindow {
     if (tookNanos > SLOW_NANOS) {
       // Once a round: the writes that were sent before the last change say nothing about it.
       if (sentNanos - shrunkNanos >= 0) {
-        limitBytes = Math.max(MIN_BYTES, limitBytes / 2);
+        limitBytes = Math.max(STEP_BYTES, limitBytes / 2);
         shrunkNanos = nowNanos;
       }
     } else if (!hasRoom()) {

@@ -17,7 +17,6 @@ import java.util.function.Function;
  *   <li>numbers are big-endian and of fixed width; a boolean or an enum's ordinal is one byte;
  *   <li>{@code List}, {@code long[]}, {@code int[]}, {@code byte[]}, {@code String}, {@code Key},
  *       {@code Bytes} and {@code Payload} are a length, then the content;
- *   <li>a {@link Compressible} component is what {@link ValueCodec} writes;
  *   <li>a {@code @Nullable} value is a boolean, then the value if there is one;
  *   <li>a type with a static field named {@code CODEC} is whatever that codec writes.
  * </ul>

@@ -95,10 +95,6 @@ final class Derivation {
   static <T> Codec<List<T>> list(Codec<T> element, int limit) {
     return Codec.of(
         (list, out) -> {
-          if (list instanceof EncodedList<T> encoded) {
-            encoded.writeTo(out);
-            return;
-          }
           Lengths.write(list.size(), out);
           for (T value : list) {
             element.write(value, out);

@@ -41,10 +41,8 @@ final class RecordCodec implements Codec<Object> {
     AtMost limit = declared.getAnnotation(AtMost.class);
     return new Component(
         MethodHandles.lookup().unreflect(accessor).asType(methodType(Object.class, Object.class)),
-        declared.isAnnotationPresent(Compressible.class)
-            ? ValueCodec.ERASED
-            : derivation.derive(
-                declared.getAnnotatedType(), limit == null ? Integer.MAX_VALUE : limit.value()),
+        derivation.derive(
+            declared.getAnnotatedType(), limit == null ? Integer.MAX_VALUE : limit.value()),
         Derivation.isNullable(declared.getAnnotatedType()));
   }
 

@@ -28,7 +28,6 @@ final class CallLink<M> implements Receiver.Shedding<M> {
 
   private final Address address;
   private final Link<M> link;
-  private final Consumer<Link<M>> onOpen;
   private final Consumer<CallLink<M>> onEnd;
   private final Map<Long, Waiting<M>> waiting = new LinkedHashMap<>();
   private final Map<Long, Sent<M>> sent = new LinkedHashMap<>();
@@ -39,14 +38,8 @@ final class CallLink<M> implements Receiver.Shedding<M> {
   private long silentSinceNanos;
 
   CallLink(
-      Network network,
-      Protocol<M> protocol,
-      Loop loop,
-      Address to,
-      Consumer<Link<M>> onOpen,
-      Consumer<CallLink<M>> onEnd) {
+      Network network, Protocol<M> protocol, Loop loop, Address to, Consumer<CallLink<M>> onEnd) {
     this.address = to;
-    this.onOpen = onOpen;
     this.onEnd = onEnd;
     this.timeouts = new Timeouts(loop);
     this.link = network.connect(to, protocol, loop, this);
@@ -76,7 +69,6 @@ final class CallLink<M> implements Receiver.Shedding<M> {
   @Override
   public void onOpen() {
     open = true;
-    onOpen.accept(link);
     onWritable();
   }
 

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Makes calls of one protocol, over one link per address, which it opens when first needed and
@@ -18,7 +17,6 @@ public final class Caller<M> implements AutoCloseable {
   private final Protocol<M> protocol;
   private final Loop loop;
   private final Map<Address, CallLink<M>> links = new LinkedHashMap<>();
-  private final Map<Address, Boolean> readsCompressed = new ConcurrentHashMap<>();
   private boolean closed;
 
   public Caller(Network network, Protocol<M> protocol, Loop loop) {
@@ -44,11 +42,6 @@ public final class Caller<M> implements AutoCloseable {
     return reply;
   }
 
-  /** What the last link to {@code address} found out. False if none has opened. Any thread. */
-  public boolean readsCompressed(Address address) {
-    return readsCompressed.getOrDefault(address, false);
-  }
-
   /** Closes the link to {@code address}, if there is one, and fails its open calls. */
   public void disconnect(Address address) {
     loop.run(() -> {
@@ -62,14 +55,7 @@ public final class Caller<M> implements AutoCloseable {
   private CallLink<M> linkTo(Address to) {
     CallLink<M> link = links.get(to);
     if (link == null) {
-      link =
-          new CallLink<>(
-              network,
-              protocol,
-              loop,
-              to,
-              opened -> readsCompressed.put(to, opened.peerReadsCompressed()),
-              ended -> links.remove(to, ended));
+      link = new CallLink<>(network, protocol, loop, to, ended -> links.remove(to, ended));
       links.put(to, link);
     }
     return link;

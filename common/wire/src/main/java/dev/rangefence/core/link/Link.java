@@ -12,11 +12,6 @@ public interface Link<M> {
   /** Who is at the other end. Known from {@link Receiver#onOpen} on. */
   Peer peer();
 
-  /** Known from {@link Receiver#onOpen} on. If it does not, {@link #send} expands values for it. */
-  default boolean peerReadsCompressed() {
-    return false;
-  }
-
   /**
    * Encodes {@code message} now, and sends it together with whatever else the loop's current work
    * produces. Before the link opens it is kept back, and after it closes it is dropped.

@@ -7,4 +7,9 @@ public interface Clock {
 
   /** Time since 1970. It may step either way, but it runs on while the machine is suspended. */
   long wallMillis();
+
+  /** The processor time that the calling thread has used, or 0 where that is not kept. */
+  default long threadCpuNanos() {
+    return 0;
+  }
 }

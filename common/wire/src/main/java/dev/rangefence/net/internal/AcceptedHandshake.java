@@ -63,7 +63,7 @@ final class AcceptedHandshake extends FramedHandler {
           .eventLoop()
           .execute(() -> {
             if (!ended()) {
-              offer.adopt(channel, admit, access, call == Control.HELLO_READING_COMPRESSED);
+              offer.adopt(channel, admit, access);
             }
           });
     }

@@ -14,12 +14,6 @@ sealed interface Control {
   /** The call number of the frames that carry them. */
   long CALL = Long.MIN_VALUE;
 
-  /**
-   * The call number of a {@link Hello} whose sender reads compressed values. A hello has no room
-   * for optional fields, and earlier releases ignore its call number.
-   */
-  long HELLO_READING_COMPRESSED = CALL + 1;
-
   int MAX_FRAME_BYTES = 4 << 10;
 
   Codec<Control> CODEC = Codec.of(Control.class);
@@ -41,10 +35,6 @@ sealed interface Control {
 
   @Tag(2)
   record Welcome(Identity node, @Nullable ClusterId cluster) implements Control {}
-
-  /** In answer to {@link #HELLO_READING_COMPRESSED}: both ends may send compressed values. */
-  @Tag(4)
-  record WelcomeReadingCompressed(Welcome welcome) implements Control {}
 
   /** Says why the sender is about to close. */
   @Tag(3)

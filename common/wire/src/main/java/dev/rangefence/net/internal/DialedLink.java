@@ -104,7 +104,6 @@ public final class DialedLink<M> extends NettyLink<M> {
     claimed = affiliation.id();
     FrameWriter.sendControl(
         channel,
-        Control.HELLO_READING_COMPRESSED,
         new Control.Hello(
             identity.get(),
             claimed,
@@ -116,11 +115,6 @@ public final class DialedLink<M> extends NettyLink<M> {
 
   @Override
   void onControl(Control message) {
-    if (deadline != null && message instanceof Control.WelcomeReadingCompressed both) {
-      sendCompressed();
-      onControl(both.welcome());
-      return;
-    }
     if (deadline == null || !(message instanceof Control.Welcome welcome)) {
       throw new MalformedException("a handshake out of turn");
     }

@@ -27,8 +27,7 @@ final class Offer<M> {
   }
 
   /** Moves an admitted socket to its loop. The dialer is silent until it is welcomed from there. */
-  void adopt(
-      Channel channel, AccessCheck.Admitted caller, AccessCheck access, boolean readsCompressed) {
+  void adopt(Channel channel, AccessCheck.Admitted caller, AccessCheck access) {
     Loop loop = loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
     channel.config().setAutoRead(false);
     channel
@@ -36,27 +35,16 @@ final class Offer<M> {
         .addListener(left ->
             NettyLoop.unwrap(loop)
                 .register(channel)
-                .addListener(joined ->
-                    loop.execute(() -> open(channel, loop, caller, access, readsCompressed))));
+                .addListener(joined -> loop.execute(() -> open(channel, loop, caller, access))));
   }
 
-  private void open(
-      Channel channel,
-      Loop loop,
-      AccessCheck.Admitted caller,
-      AccessCheck access,
-      boolean readsCompressed) {
+  private void open(Channel channel, Loop loop, AccessCheck.Admitted caller, AccessCheck access) {
     if (!channel.isActive()) {
       return;
     }
     NettyLink<M> link = new NettyLink<>(channel, protocol, loop, access.affiliation(), true);
     channel.pipeline().replace(AcceptedHandshake.class, "link", link);
-    Control.Welcome welcome = new Control.Welcome(access.node(), caller.cluster());
-    if (readsCompressed) {
-      link.sendCompressed();
-    }
-    FrameWriter.sendControl(
-        channel, readsCompressed ? new Control.WelcomeReadingCompressed(welcome) : welcome);
+    FrameWriter.sendControl(channel, new Control.Welcome(access.node(), caller.cluster()));
     link.chargeTo(caller.budget());
     link.identify(caller.peer(), caller.cluster());
     link.deliverTo(accept.apply(link));

@@ -1,6 +1,7 @@
 package dev.rangefence.net.internal;
 
 import dev.rangefence.core.time.Clock;
+import java.lang.management.ManagementFactory;
 
 /** This machine's clocks. */
 public enum SystemClock implements Clock {
@@ -14,5 +15,11 @@ public enum SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis();
+  }
+
+  /** Only servers ask, so an application needs no {@code java.management}. */
+  @Override
+  public long threadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 }

@@ -1,7 +1,6 @@
 package dev.rangefence.protocol.map;
 
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.codec.EncodedList;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,8 +8,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RangeMap {
   /** Cuts the positions into 1,024 slices, each with one backup. */
-  private static final int BACKUP_SLICE_BITS = 10;
+  private static final long BACKUP_SLICE_MASK = -1L << (Long.SIZE - 10);
 
   /** Epoch 0: no servers, no owners. */
   public static final RangeMap EMPTY =
@@ -61,18 +58,26 @@ public final class RangeMap {
   /**
    * The one server that reads {@code position} from storage while its owner is silent (C2), or null
    * if there is no other server. It is chosen by rendezvous hashing, so that it seldom changes when
-   * servers come and go. Neighbouring positions share a backup, so that a dead server's range can
-   * go to the one that has its entries. It is in another zone than the owner, if any server is.
+   * servers come and go. That takes time in proportion to the number of servers. Neighbouring
+   * positions share a backup, so that a dead server's range can go to the one that has its entries.
+   * It is in another zone than the owner, if any server is.
    */
   public @Nullable CacheServer backupAt(long position) {
     CacheServer owner = ownerAt(position);
-    Ranking ranking = roster.rankingAt(position);
-    if (owner == null || ranking.first == null || !owner.zone().equals(ranking.first.zone())) {
-      return ranking.first;
-    } else if (ranking.firstElsewhere != null) {
-      return ranking.firstElsewhere;
+    CacheServer best = null;
+    long bestScore = Long.MIN_VALUE;
+    for (CacheServer server : roster.servers) {
+      long draw =
+          new SplittableRandom((position & BACKUP_SLICE_MASK) ^ server.name().hashCode())
+              .nextLong();
+      boolean besideOwner = owner != null && owner.zone().equals(server.zone());
+      long score = besideOwner ? draw | Long.MIN_VALUE : draw & Long.MAX_VALUE;
+      if (score >= bestScore && (owner == null || !owner.name().equals(server.name()))) {
+        best = server;
+        bestScore = score;
+      }
     }
-    return owner.name().equals(ranking.first.name()) ? ranking.second : ranking.first;
+    return best;
   }
 
   /**
@@ -107,8 +112,7 @@ public final class RangeMap {
   public MapUpdate whole() {
     List<MapUpdate.Span> spans = new ArrayList<>();
     owners.forEach(Interval.ALL, (run, owner) -> spans.add(new MapUpdate.Span(run, owner.id())));
-    return new MapUpdate(
-        0, epoch, roster.servers, new EncodedList<>(MapUpdate.Span.class, spans), List.of());
+    return new MapUpdate(0, epoch, roster.servers, spans, List.of());
   }
 
   @Override
@@ -116,25 +120,10 @@ public final class RangeMap {
     return "map " + epoch + " of " + roster.servers.size() + " servers";
   }
 
-  /**
-   * All that the choice of a backup needs of one slice's ranking, whoever the owner is.
-   *
-   * @param second the best that has another name than the first
-   * @param firstElsewhere the best in another zone than the first
-   */
-  private record Ranking(
-      @Nullable CacheServer first,
-      @Nullable CacheServer second,
-      @Nullable CacheServer firstElsewhere) {}
-
   /** The servers, in the order of their ids. Shared by all maps between two changes to it. */
   private static final class Roster {
     final List<CacheServer> servers;
     private final long[] ids;
-
-    /** By slice, each made at its first use, on any thread. */
-    private final AtomicReferenceArray<@Nullable Ranking> rankings =
-        new AtomicReferenceArray<>(1 << BACKUP_SLICE_BITS);
 
     Roster(List<CacheServer> servers) {
       this.servers = Collections.unmodifiableList(servers);
@@ -144,41 +133,6 @@ public final class RangeMap {
     @Nullable CacheServer find(long id) {
       int index = Arrays.binarySearch(ids, id);
       return index < 0 ? null : servers.get(index);
-    }
-
-    Ranking rankingAt(long position) {
-      int slice = (int) (position >>> (Long.SIZE - BACKUP_SLICE_BITS));
-      Ranking ranking = rankings.get(slice);
-      if (ranking == null) {
-        ranking = rank((long) slice << (Long.SIZE - BACKUP_SLICE_BITS));
-        rankings.set(slice, ranking);
-      }
-      return ranking;
-    }
-
-    private Ranking rank(long sliceStart) {
-      CacheServer first = best(sliceStart, any -> true);
-      if (first == null) {
-        return new Ranking(null, null, null);
-      }
-      return new Ranking(
-          first,
-          best(sliceStart, server -> !server.name().equals(first.name())),
-          best(sliceStart, server -> !server.zone().equals(first.zone())));
-    }
-
-    private @Nullable CacheServer best(long sliceStart, Predicate<CacheServer> eligible) {
-      CacheServer best = null;
-      long bestScore = 0;
-      for (CacheServer server : servers) {
-        long score =
-            new SplittableRandom(sliceStart ^ server.name().hashCode()).nextLong() & Long.MAX_VALUE;
-        if (score >= bestScore && eligible.test(server)) {
-          best = server;
-          bestScore = score;
-        }
-      }
-      return best;
     }
 
     Roster change(List<CacheServer> joined, List<Long> left) {

@@ -20,10 +20,8 @@ import dev.rangefence.control.admin.AdminMessage.Split;
 import dev.rangefence.control.admin.AdminMessage.Status;
 import dev.rangefence.control.admin.AdminMessage.TakeFloor;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Backoff;
-import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.CallFailure;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
@@ -32,7 +30,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +42,6 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration LONGEST_PAUSE = Duration.ofMillis(100);
-
-  private static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
   /** The controller says "not yet" after a second, so a longer silence means that it is stuck. */
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(2);
@@ -80,44 +75,6 @@ public final class AdminClient implements AutoCloseable {
 
   public CompletableFuture<ClusterStatus> status() {
     return ask(new GetStatus(), Status.class).thenApply(Status::status);
-  }
-
-  /**
-   * Completes with a later status than {@code known}, once a server has joined, restarted, left or
-   * changed its state, or a range has changed its owner. Changes that come close together are
-   * reported as one, and none is missed between two calls. The timeout applies to each period
-   * without a leader, not to the wait. Cancel the result to stop waiting.
-   */
-  public CompletableFuture<ClusterStatus> nextChange(ClusterStatus known) {
-    CompletableFuture<ClusterStatus> changed = new CompletableFuture<>();
-    pollForChange(known, changed);
-    return changed;
-  }
-
-  private void pollForChange(ClusterStatus known, CompletableFuture<ClusterStatus> changed) {
-    if (!changed.isDone()) {
-      status()
-          .whenComplete((now, failure) -> {
-            if (failure != null) {
-              changed.completeExceptionally(Causes.unwrap(failure));
-            } else if (now.epoch() != known.epoch() || !statesOf(now).equals(statesOf(known))) {
-              changed.complete(now);
-            } else {
-              loop.schedule(POLL_PAUSE, () -> pollForChange(known, changed));
-            }
-          });
-    }
-  }
-
-  /** The map's epoch covers the rest: it rises with each lease and each change of owners. */
-  private static List<ClusterStatus.State> statesOf(ClusterStatus status) {
-    return status.servers().stream().map(ClusterStatus.Server::state).toList();
-  }
-
-  /** The cache servers that {@link #status} no longer lists because their leases ran out. */
-  public CompletableFuture<List<ExpiredServer>> expiredServers() {
-    return ask(new AdminMessage.ListExpired(), AdminMessage.Expired.class)
-        .thenApply(AdminMessage.Expired::servers);
   }
 
   /** The range that holds {@code position}. */
@@ -189,35 +146,15 @@ public final class AdminClient implements AutoCloseable {
   }
 
   /**
-   * Has the owners of lost tablets' positions give them up, with all entries and read leases (G15).
-   * Take {@code since} from {@link #takeFloor} after storage has written those tablets off.
-   */
-  public CompletableFuture<Void> vacate(List<Interval> positions, Token since) {
-    return order(new AdminMessage.Vacate(positions, since));
-  }
-
-  /**
    * Goes on with a database that lacks acknowledged commits (H3), and returns how many of them were
    * given up, which is 0 if none was lacking.
    */
   public CompletableFuture<Long> acceptLoss() {
-    return loss()
-        .thenCompose(found ->
-            found
-                .map(loss -> acceptLoss(loss).thenApply(_ -> loss.commits()))
-                .orElse(CompletableFuture.completedFuture(0L)));
-  }
-
-  /** Gives up what {@link #loss} found. It is refused if the database has been replaced since. */
-  public CompletableFuture<Void> acceptLoss(AdminMessage.Loss loss) {
-    return order(new AdminMessage.AcceptLoss(loss.instance()));
-  }
-
-  /** Finds out whether the database lacks acknowledged commits, and changes nothing. */
-  public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
     return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)
-        .thenApply(reply ->
-            reply instanceof AdminMessage.Loss loss ? Optional.of(loss) : Optional.empty());
+        .thenCompose(reply ->
+            reply instanceof AdminMessage.Loss loss
+                ? order(new AdminMessage.AcceptLoss(loss.instance())).thenApply(_ -> loss.commits())
+                : CompletableFuture.completedFuture(0L));
   }
 
   /** Makes the running controller at {@code address} a voter, once it has caught up. */
@@ -300,8 +237,6 @@ public final class AdminClient implements AutoCloseable {
           retry(reason);
         }
         case Refused(String reason) -> fail(Kind.REFUSED, reason);
-        case AdminMessage.Loss _ when !replyType.isInstance(reply) ->
-            fail(Kind.REFUSED, "the database has changed since its loss was shown; look again");
         default -> {
           if (replyType.isInstance(reply)) {
             result.complete(replyType.cast(reply));

@@ -1,7 +1,6 @@
 package dev.rangefence.control.admin;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
@@ -24,10 +23,7 @@ public sealed interface AdminMessage {
 
   /** Whether this is a request that changes nothing. */
   default boolean onlyLooks() {
-    return this instanceof GetStatus
-        || this instanceof Locate
-        || this instanceof ListRanges
-        || this instanceof ListExpired;
+    return this instanceof GetStatus || this instanceof Locate || this instanceof ListRanges;
   }
 
   @Tag(1)
@@ -39,12 +35,6 @@ public sealed interface AdminMessage {
   /** Asks for the range at {@code from} and some of those after it. */
   @Tag(3)
   record ListRanges(long from) implements AdminMessage {}
-
-  @Tag(12)
-  record ListExpired() implements AdminMessage {}
-
-  @Tag(40)
-  record Expired(List<ExpiredServer> servers) implements AdminMessage {}
 
   @Tag(4)
   record Move(long position, @AtMost(MAX_NAME_BYTES) String to) implements AdminMessage {}
@@ -63,13 +53,6 @@ public sealed interface AdminMessage {
 
   @Tag(9)
   record TakeFloor() implements AdminMessage {}
-
-  /**
-   * Ends every tenure at {@code positions}, whose storage was written off before the token {@code
-   * since} was issued (G15).
-   */
-  @Tag(13)
-  record Vacate(List<Interval> positions, Token since) implements AdminMessage {}
 
   @Tag(10)
   record SetController(Address address, boolean member) implements AdminMessage {}

@@ -53,7 +53,7 @@ public sealed interface LeaseMessage {
   /**
    * Asks for another term. The reply repeats the call number.
    *
-   * @param warming the server is not yet ready for ranges (M3), which only those of 0.2.0 say
+   * @param warming the server is not yet ready for ranges (M3)
    * @param leaving the server wants to hand over its ranges and end its lease
    * @param storageTroubleAt a position for which storage has not answered it for a while (L8)
    */
@@ -84,13 +84,17 @@ public sealed interface LeaseMessage {
   @Tag(5)
   record WantTokens(List<Claim> claims, Token above) implements LeaseMessage {}
 
-  /** The server has just reached storage for {@code interval}, and is ready to be granted it. */
+  /** The server is alive, and ready to be granted {@code interval}. */
   @Tag(6)
   record Prefetched(Interval interval) implements LeaseMessage {}
 
   /** The tenures of these have begun to serve (M2). */
   @Tag(7)
   record Serving(List<Claim> claims) implements LeaseMessage {}
+
+  /** The guard that {@link FenceEarly} asked for is in. */
+  @Tag(8)
+  record FencedEarly(Claim claim) implements LeaseMessage {}
 
   /**
    * All that the server has acknowledged on the database, sent as it grows and in answer to each
@@ -117,8 +121,8 @@ public sealed interface LeaseMessage {
       implements LeaseMessage {}
 
   /**
-   * @param vouched whether storage has vouched for this leader at every position. If not, it may
-   *     have forgotten that the lease was ended, and the term revives no tenure by itself (L12).
+   * @param vouched whether storage has vouched for this leader. If not, it may have forgotten that
+   *     the lease was ended, and the term counts only for a lease that has not lapsed (I4).
    */
   @Tag(33)
   record Renewed(Duration term, List<Address> controllers, boolean vouched, LogEntry applied)
@@ -129,7 +133,7 @@ public sealed interface LeaseMessage {
   record Assigned(long number, List<Interval> revoked, List<Grant> grants)
       implements LeaseMessage {}
 
-  /** Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole. */
+  /** Asks for {@link Prefetched} within {@code patience}, finished or not. */
   @Tag(35)
   record Prefetch(Interval interval, CacheServer from, Duration patience) implements LeaseMessage {}
 
@@ -137,7 +141,7 @@ public sealed interface LeaseMessage {
   @Tag(36)
   record Release(Claim claim) implements LeaseMessage {}
 
-  /** Sent by a leader of the previous release, which goes on with its move when this is ignored. */
+  /** Asks the target of a move to install the reserved token. It grants nothing (M4). */
   @Tag(43)
   record FenceEarly(Grant intended) implements LeaseMessage {}
 

@@ -21,6 +21,6 @@ public record LoadReport(
 
   public record PositionLoad(long position, float load) {}
 
-  /** Work that came here because its clients could not reach {@code server} (L8). */
+  /** Reads that came here because their clients could not reach {@code server} (L8). */
   public record Complaint(long server, float load) {}
 }

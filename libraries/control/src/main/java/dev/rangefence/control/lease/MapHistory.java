@@ -19,7 +19,6 @@ public final class MapHistory {
   private final Deque<MapUpdate> recent = new ConcurrentLinkedDeque<>();
   private int recentChanges;
   private volatile RangeMap map = RangeMap.EMPTY;
-  private volatile MapUpdate whole = RangeMap.EMPTY.whole();
 
   public RangeMap map() {
     return map;
@@ -48,18 +47,7 @@ public final class MapHistory {
   /** What brings a map at {@code epoch} up to date. */
   public MapUpdate since(long epoch) {
     MapUpdate changes = changesSince(epoch, Integer.MAX_VALUE);
-    return changes == null ? whole() : changes;
-  }
-
-  /** Made once for each epoch, however many ask. */
-  private MapUpdate whole() {
-    RangeMap latest = map;
-    MapUpdate made = whole;
-    if (made.toEpoch() != latest.epoch()) {
-      made = latest.whole();
-      whole = made;
-    }
-    return made;
+    return changes == null ? map.whole() : changes;
   }
 
   /**

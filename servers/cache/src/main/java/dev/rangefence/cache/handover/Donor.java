@@ -6,14 +6,10 @@ import dev.rangefence.cache.keys.Hint;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteLog;
-import dev.rangefence.cache.memory.BySlice;
 import dev.rangefence.cache.memory.Entries;
-import dev.rangefence.cache.memory.Entry;
-import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
@@ -27,17 +23,11 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Gives a range's next owner whatever is cached for it, before the move or after, and then says
  * what has changed behind the copy (M1). Pages need neither lease nor tenure, because the receiver
- * takes them for hints (L9). On one loop that serves no hits, but for the methods that say
- * otherwise.
+ * takes them for hints (L9). On one loop, but for the methods that say otherwise.
  */
 public final class Donor {
-  /** Storing a page keeps the receiver's hits waiting for some tens of microseconds. */
-  static final int PAGE_BYTES = 64 << 10;
-
-  private static final int PAGE_ENTRIES = 256;
-
-  /** A slice holds other ranges too, and a pass wants only some entries, so a scan may find few. */
-  private static final int SCANS_PER_PAGE = 32;
+  /** A page keeps the hits behind it waiting for some tens of microseconds. */
+  private static final int PAGE_BYTES = 64 << 10;
 
   /** How long what is known of a range stays, once it has left and nobody copies it any more. */
   private static final Duration KEEP = Duration.ofSeconds(10);
@@ -51,7 +41,6 @@ public final class Donor {
     final Interval interval;
     final WriteLog log;
     boolean fetchedLately;
-    long cursor;
 
     Copy(Interval interval, WriteLog log) {
       this.interval = interval;
@@ -63,7 +52,6 @@ public final class Donor {
   private final Shards shards;
   private final Loop loop;
   private final Map<Long, Copy> copies = new HashMap<>();
-  private final BySlice<Copy> copiesBySlice = new BySlice<>();
   private final Map<Claim, List<Tenure.Run>> released = new HashMap<>();
   private final AtomicLong pagesSent = new AtomicLong();
 
@@ -104,8 +92,7 @@ public final class Donor {
   }
 
   private void purgeUnlessCopying(Interval interval) {
-    if (Slices.cut(interval).stream()
-        .flatMap(part -> copiesBySlice.near(part.first()).stream())
+    if (copies.values().stream()
         .anyMatch(copy -> copy.fetchedLately && copy.interval.intersection(interval) != null)) {
       ended(interval);
     } else {
@@ -117,7 +104,6 @@ public final class Donor {
     if (copies.size() < MAX_COPIES && !copies.containsKey(fetch.copy())) {
       Copy copy = new Copy(fetch.interval(), shared.transfers().logWrites(fetch.interval()));
       copies.put(fetch.copy(), copy);
-      copiesBySlice.add(copy.interval, copy);
       loop.schedule(KEEP.dividedBy(2), () -> forgetIfIdle(fetch.copy(), copy, false));
     }
     // A shard may be between passing the logs and dropping the key's entry, in one of its turns.
@@ -130,7 +116,6 @@ public final class Donor {
     if (idle && wasIdle) {
       copy.log.close();
       copies.remove(number);
-      copiesBySlice.remove(copy.interval, copy);
     } else {
       loop.schedule(KEEP.dividedBy(2), () -> forgetIfIdle(number, copy, idle));
     }
@@ -151,58 +136,39 @@ public final class Donor {
   private void sendPage(Link<HandoverMessage> link, long call, HandoverMessage.Fetch fetch) {
     pagesSent.incrementAndGet();
     Copy copy = copies.get(fetch.copy());
-    long cursor = fetch.cursor();
-    if (cursor == HandoverMessage.ONWARD) {
-      cursor = copy == null ? Entries.SCAN_OVER : copy.cursor;
+    if (copy != null) {
+      copy.fetchedLately = true;
     }
-    PageBuilder page = new PageBuilder(link, fetch, loop.clock().nanos());
+    List<Hint> hints = new ArrayList<>();
+    long nowNanos = loop.clock().nanos();
+    int[] bytes = {0};
     Entries entries = shared.entries();
     int pin = entries.pin();
     try {
-      // A link that is full gets an empty page, which its receiver sees only after the others.
-      for (int scans = link.writable() ? SCANS_PER_PAGE : 0;
-          scans > 0 && cursor != Entries.SCAN_OVER && page.hasRoom();
-          scans--) {
-        cursor = entries.scan(fetch.interval(), cursor, page::offer);
-      }
-      if (copy != null) {
-        copy.fetchedLately = true;
-        copy.cursor = cursor;
-        cursor = cursor == Entries.SCAN_OVER ? cursor : HandoverMessage.ONWARD;
-      }
-      link.send(call, new HandoverMessage.Page(page.hints, cursor));
+      long cursor =
+          entries.scan(
+              fetch.interval(),
+              fetch.cursor(),
+              entry -> {
+                int uses = entry.uses();
+                if (fetch.minUses() <= uses
+                    && uses <= fetch.maxUses()
+                    && link.hasRoomFor(entry.length())) {
+                  hints.add(
+                      new Hint(
+                          entry.copyKey(),
+                          entry.version(),
+                          entry,
+                          Ages.of(nowNanos, entry.sinceNanos()),
+                          (byte) uses,
+                          Math.max(0, entry.tenureId())));
+                  bytes[0] += hints.getLast().key().length() + entry.length();
+                }
+                return bytes[0] < PAGE_BYTES;
+              });
+      link.send(call, new HandoverMessage.Page(hints, cursor));
     } finally {
       entries.unpin(pin);
-    }
-  }
-
-  private static final class PageBuilder {
-    final List<Hint> hints = new ArrayList<>();
-    private final Link<HandoverMessage> link;
-    private final HandoverMessage.Fetch fetch;
-    private final long nowNanos;
-    private int bytes;
-
-    PageBuilder(Link<HandoverMessage> link, HandoverMessage.Fetch fetch, long nowNanos) {
-      this.link = link;
-      this.fetch = fetch;
-      this.nowNanos = nowNanos;
-    }
-
-    boolean hasRoom() {
-      return bytes < PAGE_BYTES && hints.size() < PAGE_ENTRIES;
-    }
-
-    boolean offer(Entry entry) {
-      int uses = entry.uses();
-      if (fetch.minUses() <= uses && uses <= fetch.maxUses() && link.hasRoomFor(entry.length())) {
-        Key key = entry.copyKey();
-        long ageNanos = Ages.of(nowNanos, entry.sinceNanos());
-        long tenureId = Math.max(0, entry.tenureId());
-        hints.add(new Hint(key, entry.version(), entry.toSend(), ageNanos, (byte) uses, tenureId));
-        bytes += key.length() + entry.length();
-      }
-      return hasRoom();
     }
   }
 }

@@ -16,12 +16,6 @@ public sealed interface HandoverMessage {
       Protocol.of("handover", 3, HandoverMessage.class, Role.CACHE);
 
   /**
-   * A cursor that stands for the one that the last owner keeps for the copy. So the next owner need
-   * not wait for one page before it asks for another.
-   */
-  long ONWARD = Long.MAX_VALUE;
-
-  /**
    * Asks for the next entries of {@code interval} whose count of uses lies in the given bounds.
    *
    * @param first whether this begins the copy, and so the log of what is written behind it

@@ -9,7 +9,6 @@ import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Caller;
@@ -17,8 +16,10 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,10 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Copies the entries of arriving ranges from their last owners, the most used first, and after the
  * install asks what has changed behind the copy (M1). A move waits for its copy as long as the
  * controller has patience, and the rest follows while the range is served. A copy that fails is
- * dropped, which costs only misses. On one loop that serves no hits, but where it says otherwise.
- *
- * <p>Several pages are in flight, so a copy's rate does not depend on the round trip. A page keeps
- * its place in that window until the shards have stored it, so none piles up on the heap.
+ * dropped, which costs only misses.
  */
 public final class Prefetcher {
   /**
@@ -47,8 +45,13 @@ public final class Prefetcher {
   /** Time for a move to end after its copy, and for the shards to adopt the hints. */
   private static final Duration KEEP_AFTER_COPY = Duration.ofSeconds(2);
 
-  /** 1 MiB in flight, which is 500 MB/s at a round trip of 2 ms. */
-  private static final int MAX_WINDOW_PAGES = 16;
+  /**
+   * Pages back to back take a third of both servers' loops, and hits then queue for milliseconds.
+   * So a lone copy pauses between its pages, until misses would cost more than that queue does.
+   */
+  private static final Duration PAGE_PAUSE = Duration.ofMillis(1);
+
+  private static final int PACED_PAGES = 48;
 
   /** The least count of uses that each pass over a range takes. */
   private static final int[] PASSES = {Entry.MAX_USES, 1, 0};
@@ -60,11 +63,7 @@ public final class Prefetcher {
   private final long memoryBytes;
   private final long budgetBytes;
   private final Map<Interval, Copy> awaitingInstall = new ConcurrentHashMap<>();
-  private final SequencedSet<Copy> queued = new LinkedHashSet<>();
-
-  /** Those of them whose range has arrived, so that what is still to copy is being missed. */
-  private final SequencedSet<Copy> late = new LinkedHashSet<>();
-
+  private final Queue<Copy> queued = new ArrayDeque<>();
   private final SequencedSet<Address> linked = new LinkedHashSet<>();
   private int running;
 
@@ -89,16 +88,15 @@ public final class Prefetcher {
   /** On the agent's loop. Completes when the copy has ended. */
   public CompletableFuture<Void> prefetch(Interval interval, Address from) {
     Copy copy = new Copy(interval, from);
-    boolean arrived = shared.ownership().tenureAt(interval.first()) != null;
-    if (arrived) {
-      copy.close();
-    } else {
+    if (shared.ownership().tenureAt(interval.first()) == null) {
       awaitingInstall.put(interval, copy);
+    } else {
+      copy.close();
     }
     loop.execute(() -> {
       if (queued.size() < MAX_COPIES) {
         queued.add(copy);
-        startQueued(arrived ? copy : null);
+        startQueued();
       } else {
         copy.ready.complete(null);
         copy.close();
@@ -113,7 +111,7 @@ public final class Prefetcher {
     Tenure tenure = shared.ownership().tenureAt(interval.first());
     if (copy != null && tenure != null) {
       copy.begun.thenRunAsync(() -> copy.askForChanges(replaced, tenure), loop);
-      loop.execute(() -> startQueued(copy));
+      loop.execute(this::startQueued);
     }
   }
 
@@ -121,12 +119,16 @@ public final class Prefetcher {
     caller.close();
   }
 
-  private void startQueued(@Nullable Copy arrived) {
-    if (arrived != null && queued.contains(arrived)) {
-      late.add(arrived);
-    }
-    while (!queued.isEmpty() && running < (late.isEmpty() ? COPIES_AHEAD : CONCURRENT_COPIES)) {
-      Copy next = late.isEmpty() ? queued.getFirst() : late.removeFirst();
+  private void startQueued() {
+    while (running < CONCURRENT_COPIES) {
+      Copy next =
+          queued.stream()
+              .filter(Copy::isLate)
+              .findFirst()
+              .orElse(running < COPIES_AHEAD ? queued.peek() : null);
+      if (next == null) {
+        return;
+      }
       queued.remove(next);
       running++;
       next.start();
@@ -142,16 +144,11 @@ public final class Prefetcher {
     private final Interval interval;
     private final Address from;
     private final Arrival arrival;
+    private CompletableFuture<Void> lastPageStored = CompletableFuture.completedFuture(null);
     private long number;
     private int pass;
     private long bytes;
-    private int window = 1;
-    private int inFlight;
-
-    /** What to ask for next. It is {@link Entries#SCAN_OVER} once the pass has ended. */
-    private long cursor = Entries.SCAN_START;
-
-    private boolean failed;
+    private int pages;
 
     Copy(Interval interval, Address from) {
       this.interval = interval;
@@ -165,59 +162,52 @@ public final class Prefetcher {
         caller.disconnect(linked.removeFirst());
       }
       number = loop.random().nextLong();
-      fetch();
+      fetch(Entries.SCAN_START);
       begun.complete(null);
     }
 
-    private void fetch() {
+    /** Whether its range has arrived, so that what is still to copy is being missed. */
+    boolean isLate() {
+      return shared.ownership().tenureAt(interval.first()) != null;
+    }
+
+    private void fetch(long cursor) {
       int maxUses = pass == 0 ? Entry.MAX_USES : PASSES[pass - 1] - 1;
       HandoverMessage request =
           new HandoverMessage.Fetch(
               number, !begun.isDone(), interval, PASSES[pass], maxUses, cursor);
-      long sentNanos = loop.clock().nanos();
-      inFlight++;
-      Futures.whenDone(
-          caller.call(from, request, TIMEOUT), loop, (reply, _) -> received(reply, sentNanos));
+      Futures.whenDone(caller.call(from, request, TIMEOUT), loop, (reply, _) -> received(reply));
     }
 
-    private void received(@Nullable HandoverMessage reply, long sentNanos) {
+    private void received(@Nullable HandoverMessage reply) {
       if (!(reply instanceof HandoverMessage.Page page)) {
-        failed = true;
-        pageEnded();
+        finish();
         return;
       }
       long pageBytes = 0;
       for (Hint hint : page.hints()) {
-        pageBytes += (long) hint.key().length() + shared.entries().bytesFor((Bytes) hint.value());
+        pageBytes += (long) hint.key().length() + hint.value().length();
       }
       bytes += pageBytes;
       shared.counters().add(Count.HANDOVER_BYTES, pageBytes);
-      cursor = cursor == Entries.SCAN_OVER || page.cursor() < 0 ? Entries.SCAN_OVER : page.cursor();
-      // On a narrow link, more pages in flight would only make each of them time out.
-      boolean quick = loop.clock().nanos() - sentNanos < TIMEOUT.toNanos() / 4;
-      window =
-          quick && cursor == HandoverMessage.ONWARD ? Math.min(2 * window, MAX_WINDOW_PAGES) : 1;
-      Futures.whenDone(shards.addHints(page.hints(), arrival), loop, (_, _) -> pageEnded());
-    }
-
-    private void pageEnded() {
-      if (--inFlight == 0 && cursor == Entries.SCAN_OVER) {
-        pass++;
-        cursor = Entries.SCAN_START;
-      }
-      while (inFlight < window && cursor != Entries.SCAN_OVER && wantsMore()) {
-        fetch();
-      }
-      if (inFlight == 0) {
+      // Staying only one page ahead of the shards keeps pages from piling up on the heap.
+      CompletableFuture<Void> pageBeforeStored = lastPageStored;
+      lastPageStored = shards.addHints(page.hints(), arrival);
+      pass += page.cursor() < 0 ? 1 : 0;
+      if (bytes >= budgetBytes || pass == PASSES.length || (PASSES[pass] == 0 && !hasRoom())) {
         finish();
+      } else {
+        long cursor = page.cursor() < 0 ? Entries.SCAN_START : page.cursor();
+        Futures.whenDone(pageBeforeStored, loop, (_, _) -> fetchInTime(cursor));
       }
     }
 
-    private boolean wantsMore() {
-      return !failed
-          && bytes + (long) inFlight * Donor.PAGE_BYTES < budgetBytes
-          && pass < PASSES.length
-          && (PASSES[pass] > 0 || hasRoom());
+    private void fetchInTime(long cursor) {
+      if (running == 1 && ++pages <= PACED_PAGES) {
+        loop.schedule(PAGE_PAUSE, () -> fetch(cursor));
+      } else {
+        fetch(cursor);
+      }
     }
 
     /** An entry that has not been read since it was made is not worth evicting another for. */
@@ -241,9 +231,9 @@ public final class Prefetcher {
 
     private void finish() {
       loop.schedule(KEEP_AFTER_COPY, this::close);
-      ready.complete(null);
+      lastPageStored.thenRun(() -> ready.complete(null));
       running--;
-      startQueued(null);
+      startQueued();
     }
 
     void close() {

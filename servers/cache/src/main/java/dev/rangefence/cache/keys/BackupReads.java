@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,11 +33,13 @@ final class BackupReads {
   private static final long CHECK_GAP_NANOS = 5_000_000;
 
   private final Shard shard;
+  private final ReadBudget values;
   private final VersionChecks versions;
   private final Map<Key, Rounds> byKey = new HashMap<>();
 
-  BackupReads(Shard shard) {
+  BackupReads(Shard shard, ReadBudget values) {
     this.shard = shard;
+    this.values = values;
     this.versions = new VersionChecks(shard, CONCURRENT_CHECKS, CHECK_GAP_NANOS);
   }
 
@@ -59,7 +60,7 @@ final class BackupReads {
    * A question for the version, then if need be one for the value. A version that comes late counts
    * only until the second question leaves, since further readers join then.
    */
-  private final class Round implements VersionChecks.Check, StorageQueues.Call<Stored> {
+  private final class Round implements VersionChecks.Check, ReadBudget.Read {
     private final Rounds rounds;
     private boolean valueQueued;
     private boolean answered;
@@ -74,11 +75,6 @@ final class BackupReads {
     }
 
     @Override
-    public List<Reader> waiters() {
-      return Stream.concat(rounds.sent.stream(), rounds.gathering.stream()).toList();
-    }
-
-    @Override
     public void sending() {
       valueQueued = false;
       rounds.sending();
@@ -88,7 +84,7 @@ final class BackupReads {
     public void checked(@Nullable Stamp stamp) {
       if (stamp == null || !rounds.confirm(stamp)) {
         valueQueued = true;
-        shard.queues().read(rounds.key, this);
+        values.read(rounds.key, this);
       }
     }
 
@@ -137,7 +133,7 @@ final class BackupReads {
           || !gathering.getFirst().held().isAbsent()) {
         versions.ask(new Round(this));
       } else {
-        shard.queues().read(key, new Round(this));
+        values.read(key, new Round(this));
       }
     }
 

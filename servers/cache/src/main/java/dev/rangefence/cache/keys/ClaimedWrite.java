@@ -5,7 +5,6 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
 import java.util.ArrayList;
@@ -23,34 +22,30 @@ import org.jspecify.annotations.Nullable;
  *   <li>it claims the keys that it changes or checks, and the prefixes that it checks (B2);
  *   <li>its {@link Checks} are decided (C7, B3);
  *   <li>new read leases on its keys are blocked and the existing ones recalled, while hits go on
- *       (R2), and so are those on the keys' prefixes (R7);
+ *       (R2);
  *   <li>it lets slow readers go first that have asked for a pause (S5);
- *   <li>it takes its turn in its storage group's {@link WriteQueue};
  *   <li>a {@link Commit} marks all its keys and takes it to storage (C4, B1).
  * </ol>
  *
  * <p>The claim lasts until the commit has ended, so this server changes nothing that was checked.
  * Nor does any other: storage applies the commit only while this tenure's token is the guard. A
- * write that has to leave before step 6 keeps nothing, and is checked again if it comes back.
+ * write that has to leave before step 5 keeps nothing, and is checked again if it comes back.
  */
-final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue.Waiter {
+final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private final Shard shard;
-  private final AcceptedWrite write;
+  private final PendingWrite write;
   private final Tenure tenure;
   private final Set<Key> changed;
   private final Claims.Claim claim;
   private final Checks checks;
-  private final WriteQueue queue;
-  private Timer placeInQueue = Timer.NONE;
   private boolean unsent = true;
   private boolean leasesBlocked;
 
-  ClaimedWrite(Shard shard, AcceptedWrite write, Tenure tenure) {
+  ClaimedWrite(Shard shard, PendingWrite write, Tenure tenure) {
     Transaction transaction = write.transaction();
     this.shard = shard;
     this.write = write;
     this.tenure = tenure;
-    this.queue = shard.writes().queueAt(write.position());
     this.changed = keysOf(transaction.changes());
     this.checks = new Checks(shard, transaction, this);
     this.claim =
@@ -81,7 +76,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
     return unsent;
   }
 
-  AcceptedWrite pending() {
+  PendingWrite pending() {
     return write;
   }
 
@@ -126,8 +121,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
   /** The check of C1. If it fails, or time is up, the write leaves. */
   private boolean mayGoOn() {
     if (unsent && write.isOverdue()) {
-      shard.writes().refuse(write, write.whyLate());
-      release();
+      refuse(Decline.UNAVAILABLE);
     } else if (unsent && !shard.mayAnswer(tenure, write.position())) {
       hold();
     }
@@ -143,7 +137,6 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
         recalls.add(recall);
       }
     }
-    shard.leases().recallPrefixesOf(write.position(), changed, shard.loop().clock(), recalls);
     if (recalls.isEmpty()) {
       awaitTurn();
     } else {
@@ -157,46 +150,13 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
   private void awaitTurn() {
     if (!shard
         .pauses()
-        .holds(write.transaction(), Stage.READY_FOR_STORAGE, shard.loop(), this::enterQueue)) {
-      enterQueue();
+        .holds(write.position(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
+      send();
     }
-  }
-
-  private void enterQueue() {
-    if (mayGoOn()) {
-      write.noteQueued();
-      placeInQueue = queue.enter(this);
-    }
-  }
-
-  @Override
-  public long othersBytes() {
-    return write.othersBytes();
-  }
-
-  @Override
-  public long bytes() {
-    return AcceptedWrite.bytesOf(write.transaction());
-  }
-
-  @Override
-  public long nanosToFinish() {
-    return write.nanosToFinish();
-  }
-
-  @Override
-  public void onSurplus() {
-    write.tell(shard.store(), Reply.Behind.Fate.SURPLUS);
-  }
-
-  @Override
-  public void onShed() {
-    refuse(Decline.OVERLOADED);
   }
 
   /** Sends this write, together with the unchecked writes of the same keys behind it (C5). */
-  @Override
-  public void onTurn() {
+  private void send() {
     if (!mayGoOn()) {
       return;
     }
@@ -216,7 +176,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
     if (members.isEmpty()) {
       hold();
     } else {
-      new Commit(shard, tenure, queue, members).start();
+      new Commit(shard, tenure, members).start();
     }
   }
 
@@ -256,7 +216,6 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener, WriteQueue
   /** Lets the writes behind it go ahead. They block leases first, so none is granted in between. */
   void release() {
     leaveUnsent();
-    placeInQueue.cancel();
     checks.cancel();
     claim.release();
     if (leasesBlocked) {

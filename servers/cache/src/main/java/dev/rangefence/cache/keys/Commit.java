@@ -52,8 +52,6 @@ final class Commit {
   private final Tenure tenure;
   private final List<Member> members;
   private final Write write;
-  private final WriteQueue queue;
-  private final CommitWindow.Sent sent;
 
   /** One for each of the write's changes, in their order. */
   private final List<KeyState> states = new ArrayList<>();
@@ -61,13 +59,11 @@ final class Commit {
   private final Backoff backoff = new Backoff(Duration.ofMillis(5), Duration.ofMillis(250));
   private boolean doubted;
 
-  Commit(Shard shard, Tenure tenure, WriteQueue queue, List<Member> members) {
+  Commit(Shard shard, Tenure tenure, List<Member> members) {
     Member last = members.getLast();
     this.shard = shard;
     this.tenure = tenure;
     this.members = members;
-    this.queue = queue;
-    this.sent = queue.send(last.write());
     this.write = new Write(last.version(), last.write().pending().transaction().changes());
   }
 
@@ -77,9 +73,6 @@ final class Commit {
       Bytes value = change.value();
       state.mark(value == null ? Stored.ABSENT : new Stored(write.version(), value));
       states.add(state);
-      if (value == null) {
-        shard.ownership().noteDelete(write.position());
-      }
     }
     shard.listings().willWrite(tenure, write);
     shard.counters().add(Count.STORAGE_WRITES);
@@ -87,7 +80,14 @@ final class Commit {
   }
 
   private void attempt() {
-    Futures.whenDone(shard.store().write(write), shard.loop(), (result, _) -> decide(result));
+    long sentNanos = shard.loop().clock().nanos();
+    Futures.whenDone(
+        shard.store().write(write),
+        shard.loop(),
+        (result, _) -> {
+          shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
+          decide(result);
+        });
   }
 
   private void decide(@Nullable WriteResult result) {
@@ -177,6 +177,5 @@ final class Commit {
     shard.listings().wrote(tenure, write, outcome);
     states.forEach(outcome == Outcome.APPLIED ? KeyState::committed : KeyState::commitFailed);
     members.forEach(member -> member.write().release());
-    queue.end(sent, outcome == Outcome.APPLIED && !doubted);
   }
 }

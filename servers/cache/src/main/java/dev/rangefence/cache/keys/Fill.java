@@ -15,11 +15,10 @@ import org.jspecify.annotations.Nullable;
  * write is sent, so what it returns was current when each of them arrived, or is newer. That is
  * enough to answer them, but not to make an entry.
  */
-final class Fill implements StorageQueues.Call<Stored> {
+final class Fill implements ReadBudget.Read {
   private final KeyState state;
   private final List<Reader> readers = new ArrayList<>(2);
   private boolean overlapped;
-  private boolean checked;
 
   Fill(KeyState state) {
     this.state = state;
@@ -27,11 +26,6 @@ final class Fill implements StorageQueues.Call<Stored> {
 
   void join(Reader reader) {
     readers.add(reader);
-  }
-
-  @Override
-  public List<Reader> waiters() {
-    return readers;
   }
 
   /** A write to the key is about to be sent. */
@@ -66,15 +60,8 @@ final class Fill implements StorageQueues.Call<Stored> {
     readers.forEach(reader -> reader.declined(why));
   }
 
-  /**
-   * Takes storage's word on the hint: the key's version, or null if there was no answer. Only the
-   * first word counts, since no write is noticed after it.
-   */
+  /** Takes storage's word on the hint: the key's version, or null if there was no answer. */
   void checked(@Nullable Version version) {
-    if (checked) {
-      return;
-    }
-    checked = true;
     if (version != null && mayEnterCache()) {
       state.settleHint(version);
     }

@@ -2,7 +2,6 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.Compressible;
 import dev.rangefence.core.internal.Payload;
 
 /**
@@ -13,9 +12,4 @@ import dev.rangefence.core.internal.Payload;
  * @param tenureId the tenure in which its sender knew it to be storage's latest (M1)
  */
 public record Hint(
-    Key key,
-    Version version,
-    @Compressible Payload value,
-    long ageNanos,
-    byte uses,
-    long tenureId) {}
+    Key key, Version version, Payload value, long ageNanos, byte uses, long tenureId) {}

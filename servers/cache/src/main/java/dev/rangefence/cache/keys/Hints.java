@@ -7,7 +7,6 @@ import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.CacheStats.Count;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -241,21 +240,10 @@ final class Hints {
       return;
     }
     shard.counters().add(Count.HANDOVER_CHECKS, keys.size());
-    // Readers that have joined a check which stalls read for themselves, through the queues.
-    Timer stall =
-        shard
-            .loop()
-            .every(
-                VersionChecks.STALLED,
-                () ->
-                    fills.stream()
-                        .filter(fill -> !fill.waiters().isEmpty())
-                        .forEach(fill -> fill.checked(null)));
     Futures.whenDone(
         shard.store().versions(keys),
         shard.loop(),
         (versions, _) -> {
-          stall.cancel();
           for (int i = 0; i < fills.size(); i++) {
             fills.get(i).checked(versions == null ? null : versions.get(i));
           }

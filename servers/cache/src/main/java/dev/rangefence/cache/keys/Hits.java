@@ -18,7 +18,7 @@ public final class Hits implements AutoCloseable {
   private final Entries entries;
   private final Lease lease;
   private final int pin;
-  private final HitLookups lookups = HitLookups.fresh();
+  private final Lookups lookups = Lookups.fresh();
 
   Hits(Shared shared) {
     this.shared = shared;

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeySet {
   private static final int MIN_SLOTS = 8;
-  private static final int SLOTS_COPIED_PER_KEY = 32;
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final Interval part;
@@ -22,11 +21,7 @@ final class KeySet {
   private volatile int[] hashes = new int[MIN_SLOTS];
   private volatile boolean complete;
   private int size;
-
-  /** Filled a few slots with each addition, so that no single one rehashes millions of keys. */
-  private int @Nullable [] larger;
-
-  private int copied;
+  private Runnable onNewTable = () -> {};
 
   KeySet(Interval part, Tenure tenure) {
     this.part = part;
@@ -45,12 +40,22 @@ final class KeySet {
     return tenure.id() == other.tenure.id() && part.contains(other.part);
   }
 
+  /** Tells {@code listener} whenever {@link #completeTable} has changed. */
+  void watch(Runnable listener) {
+    onNewTable = listener;
+  }
+
+  /** Null until the set is complete. The caller must not change it. */
+  int @Nullable [] completeTable() {
+    return complete ? hashes : null;
+  }
+
   /** Whether a key certainly has no value, given the id of its tenure. */
   boolean rulesOut(long position, int keyHash, long tenureId) {
     return complete && tenure.id() == tenureId && part.contains(position) && lacks(hashes, keyHash);
   }
 
-  private static boolean lacks(int[] table, int keyHash) {
+  static boolean lacks(int[] table, int keyHash) {
     int hash = hashOf(keyHash);
     int mask = table.length - 1;
     for (int at = hash & mask; ; at = (at + 1) & mask) {
@@ -61,6 +66,11 @@ final class KeySet {
     }
   }
 
+  /** Loads the slot at which the search for a key would start. */
+  static int touch(int[] table, int keyHash) {
+    return table[hashOf(keyHash) & (table.length - 1)];
+  }
+
   void add(Key key) {
     add(key.hashCode());
   }
@@ -68,33 +78,15 @@ final class KeySet {
   /** Takes a key's {@link Key#hashCode}. */
   void add(int keyHash) {
     int[] table = hashes;
-    if (!insert(table, hashOf(keyHash))) {
-      return;
-    }
-    int[] next = larger;
-    if (++size * 16L > table.length * 11L && next == null) {
-      next = new int[table.length * 2];
-      copied = 0;
-    }
-    if (next != null) {
-      insert(next, hashOf(keyHash));
-      growInto(next, table);
-    }
-  }
-
-  /**
-   * It ends by the time that {@code table} is three quarters full, which is all that may be sent.
-   */
-  private void growInto(int[] next, int[] table) {
-    int step = size * 4L >= table.length * 3L ? table.length : SLOTS_COPIED_PER_KEY;
-    for (int end = Math.min(table.length, copied + step); copied < end; copied++) {
-      if (table[copied] != 0) {
-        insert(next, table[copied]);
+    if (insert(table, hashOf(keyHash)) && ++size * 4L > table.length * 3L) {
+      int[] larger = new int[table.length * 2];
+      for (int hash : table) {
+        if (hash != 0) {
+          insert(larger, hash);
+        }
       }
-    }
-    larger = copied < table.length ? next : null;
-    if (larger == null) {
-      hashes = next;
+      hashes = larger;
+      onNewTable.run();
     }
   }
 
@@ -116,7 +108,6 @@ final class KeySet {
   void inherit(int[] table) {
     int[] own = hashes;
     hashes = table;
-    larger = null;
     size = sizeOf(table);
     for (int hash : own) {
       if (hash != 0) {
@@ -136,6 +127,7 @@ final class KeySet {
   /** The scan of storage has ended, or the last owner's set has been inherited. */
   void complete() {
     complete = true;
+    onNewTable.run();
   }
 
   boolean isComplete() {
@@ -144,7 +136,7 @@ final class KeySet {
 
   /** The heap that it takes beyond that of an empty set. */
   long bytes() {
-    return (long) Integer.BYTES * ((larger == null ? hashes : larger).length - MIN_SLOTS);
+    return (long) Integer.BYTES * (hashes.length - MIN_SLOTS);
   }
 
   private static boolean insert(int[] table, int hash) {

@@ -60,21 +60,12 @@ final class KeySetLoader {
       }
     }
     shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
-    fresh.forEach(set -> settle(set.part()));
-    startScans();
+    inheritOrScan();
   }
 
-  /** Call it for each slice's {@code part} of an {@link Arrival} that has been settled. */
-  void inheritOrScan(Interval part) {
-    settle(part);
-    startScans();
-  }
-
-  private void settle(Interval part) {
-    for (KeySet set : sets.at(part.first())) {
-      if (!part.contains(set.part().first()) || !awaitingLastOwner.contains(set)) {
-        continue;
-      }
+  /** Call it whenever an {@link Arrival} has been settled. */
+  void inheritOrScan() {
+    for (KeySet set : List.copyOf(awaitingLastOwner)) {
       Arrival arrival = shard.transfers().arrivalAt(set.part().first());
       if (arrival == null || arrival.isSettled()) {
         awaitingLastOwner.remove(set);
@@ -87,6 +78,7 @@ final class KeySetLoader {
         }
       }
     }
+    startScans();
   }
 
   /** Call it before a write to {@code key} is sent. */

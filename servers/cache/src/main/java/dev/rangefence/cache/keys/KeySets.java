@@ -11,7 +11,12 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A server's key sets, by slice. A slice's own loop changes them, and any thread asks. */
+/**
+ * A server's key sets, by slice. A slice's own loop changes them, and any thread asks.
+ *
+ * <p>Most slices have one set that counts, which is complete and covers the slice. Its table and
+ * its tenure are also kept in arrays by slice, which spares a lookup three waits for memory.
+ */
 public final class KeySets {
   private static final KeySet[] NONE = {};
 
@@ -19,15 +24,33 @@ public final class KeySets {
       new AtomicReferenceArray<>(Slices.COUNT);
 
   private final AtomicLongArray newestNanos = new AtomicLongArray(Slices.COUNT);
+  private final AtomicReferenceArray<int @Nullable []> wholeTables =
+      new AtomicReferenceArray<>(Slices.COUNT);
+
+  /** Each only rises, so a table that is read between two sightings of one id is that tenure's. */
+  private final AtomicLongArray wholeTenureIds = new AtomicLongArray(Slices.COUNT);
 
   /** Whether a key certainly has no value, given the id of the tenure that holds it (C9). */
   boolean ruleOut(long position, int hash, long tenureId) {
+    int slice = Slices.of(position);
+    int[] table = wholeTenureIds.get(slice) == tenureId ? wholeTables.get(slice) : null;
+    if (table != null && wholeTenureIds.get(slice) == tenureId) {
+      return KeySet.lacks(table, hash);
+    }
     for (KeySet set : at(position)) {
       if (set.rulesOut(position, hash, tenureId)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Loads what {@link #ruleOut} will most likely need. */
+  long touch(long position, int hash) {
+    int slice = Slices.of(position);
+    int[] table = wholeTables.getPlain(slice);
+    long touched = wholeTenureIds.getPlain(slice) + newestNanos.getPlain(slice);
+    return table == null ? touched : touched + KeySet.touch(table, hash);
   }
 
   /**
@@ -70,6 +93,8 @@ public final class KeySets {
     bySlice.set(
         Slices.of(position),
         Stream.concat(Arrays.stream(at(position)), Stream.of(set)).toArray(KeySet[]::new));
+    set.watch(() -> findWholeTable(position));
+    findWholeTable(position);
   }
 
   void remove(KeySet set) {
@@ -77,6 +102,20 @@ public final class KeySets {
     bySlice.set(
         Slices.of(position),
         Arrays.stream(at(position)).filter(other -> !other.equals(set)).toArray(KeySet[]::new));
+    findWholeTable(position);
+  }
+
+  private void findWholeTable(long position) {
+    int slice = Slices.of(position);
+    KeySet[] sets = at(position);
+    KeySet newest = sets.length == 0 ? null : sets[sets.length - 1];
+    wholeTables.set(slice, null);
+    if (newest != null
+        && newest.part().equals(Slices.bounds(slice))
+        && newest.tenure().id() >= wholeTenureIds.get(slice)) {
+      wholeTenureIds.set(slice, newest.tenure().id());
+      wholeTables.set(slice, newest.completeTable());
+    }
   }
 
   boolean contains(KeySet set) {

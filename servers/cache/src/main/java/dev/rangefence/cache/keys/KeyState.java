@@ -43,8 +43,12 @@ final class KeyState {
     return tenure.id() == other.id();
   }
 
+  boolean isMarked() {
+    return mark != null;
+  }
+
   boolean isLeaseValid() {
-    return tenure.isLeasedAt(key.position());
+    return tenure.lease().isValid();
   }
 
   boolean isTenureUnbroken() {
@@ -63,7 +67,7 @@ final class KeyState {
       fillIsCheck = false;
       reader.waitsFor(Trace.Wait.MISS);
       started.join(reader);
-      shard.queues().read(key, started);
+      shard.fills().read(key, started);
     }
   }
 
@@ -129,12 +133,10 @@ final class KeyState {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
     shard.hints().willWrite(key);
-    shard.leases().noteWrite(key, nowNanos());
     Entry entry = shard.entries().find(key);
     mark =
         new Mark(
             shard, this, entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null, next);
-    shard.marked().add(this);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();
@@ -158,7 +160,6 @@ final class KeyState {
   private List<Reader> unmark() {
     List<Reader> readers = requireNonNull(mark).end();
     mark = null;
-    shard.marked().remove(this);
     shard.recentWrites().ended(key.hashCode());
     forgetIfQuiet();
     return readers;

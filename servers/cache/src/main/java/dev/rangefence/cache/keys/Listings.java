@@ -59,36 +59,25 @@ final class Listings {
   }
 
   void list(PageRequest request, PageReader reader) {
-    long position = request.prefix().position();
     if (shard.isClosed()) {
       reader.declined(Decline.UNAVAILABLE);
       return;
     }
     Tenure tenure = shard.unbrokenTenureAt(request.prefix().position());
     KnownKeys.Found found = tenure == null ? null : known.find(tenure.id(), request);
-    boolean served = tenure != null && shard.mayAnswer(tenure, position);
-    if (tenure != null && served && found != null && !hasMarkedKey(tenure, request, found)) {
-      shard.counters().add(Count.LISTING_HITS);
-      if (isSettled(tenure, request.prefix())) {
-        reader.foundSettled(found.page(), found.sinceNanos());
-      } else {
-        reader.found(found.page(), found.sinceNanos());
-      }
-    } else if (shard.turnsAway(position)) {
-      reader.declined(Decline.UNAVAILABLE);
-    } else if (tenure == null || !served) {
+    long position = request.prefix().position();
+    if (tenure == null && !shard.misses().watchesUnowned(position)) {
       fetches.bypass(request, reader);
+    } else if (tenure == null || !shard.mayAnswer(tenure, position)) {
+      shard.misses().list(position, reader, miss -> fetches.bypass(request, miss));
     } else if (found == null) {
-      fetches.fill(request, reader);
+      shard.misses().list(position, reader, miss -> fetches.fill(request, miss));
+    } else if (hasMarkedKey(tenure, request, found)) {
+      shard.misses().list(position, reader, miss -> awaitLull(tenure, new Asked(request, miss)));
     } else {
-      awaitLull(tenure, new Asked(request, reader));
+      shard.counters().add(Count.LISTING_HITS);
+      reader.found(found.page(), found.sinceNanos());
     }
-  }
-
-  /** A write that has claimed its keys, and a range that is leaving, may be past their recalls. */
-  private boolean isSettled(Tenure tenure, Prefix prefix) {
-    return !shard.claims().anyChangesUnder(tenure.id(), prefix)
-        && shard.ownership().isServing(prefix.position());
   }
 
   /** The page as it is in memory, if that may be served now. */

@@ -112,7 +112,7 @@ final class Mark {
   }
 
   /** One question to storage. Its answer also serves the readers of the earlier ones. */
-  private final class Question implements VersionChecks.Check, StorageQueues.Call<Stored> {
+  private final class Question implements VersionChecks.Check, ReadBudget.Read {
     private final List<Reader> readers = new ArrayList<>(2);
     private boolean asked;
     private boolean sent;
@@ -124,7 +124,7 @@ final class Mark {
     void ask() {
       asked = true;
       if (previous == null) {
-        shard.queues().read(key(), this);
+        shard.fills().read(key(), this);
       } else {
         shard.overlaps().ask(this);
       }
@@ -133,11 +133,6 @@ final class Mark {
     @Override
     public Key key() {
       return state.key();
-    }
-
-    @Override
-    public List<Reader> waiters() {
-      return readers;
     }
 
     @Override
@@ -157,7 +152,7 @@ final class Mark {
       } else if (stamp != null && previous != null && stamp.version().equals(previous.version())) {
         found(previous);
       } else if (isWanted()) {
-        shard.queues().read(key(), this);
+        shard.fills().read(key(), this);
       }
     }
 

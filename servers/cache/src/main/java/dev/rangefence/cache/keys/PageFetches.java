@@ -9,12 +9,9 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.StampedPage;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +29,15 @@ import org.jspecify.annotations.Nullable;
  * still out keeps its keys marked, and is applied when it ends.
  */
 final class PageFetches {
+  private static final int MAX_FETCHES = 128;
+
   /** Keys that an owner fetches beyond a page, so that a few deletes leave the page known. */
   private static final int READ_AHEAD = 24;
 
   private final Shard shard;
   private final Listings listings;
   private final KnownKeys known;
-  private final Map<PageRequest, Fetch> out = new HashMap<>();
-  private final Set<Fetch> atStorage = new LinkedHashSet<>();
+  private final Map<PageRequest, Fetch> out = new LinkedHashMap<>();
 
   PageFetches(Shard shard, Listings listings, KnownKeys known) {
     this.shard = shard;
@@ -61,17 +59,21 @@ final class PageFetches {
 
   private void fetch(PageRequest request, PageReader reader, boolean needsStamp) {
     Fetch fetch = out.get(request);
+    if (fetch == null && out.size() >= MAX_FETCHES) {
+      reader.declined(Decline.OVERLOADED);
+      return;
+    }
     if (fetch == null) {
       fetch = new Fetch(request);
       out.put(request, fetch);
-      shard.loop().execute(fetch::submit); // Later, so that readers who start over share it.
+      shard.loop().execute(fetch::send); // Later, so that readers who start over share it.
     }
-    (atStorage.contains(fetch) ? fetch.lateReaders : fetch.readers).add(reader);
+    (fetch.sent ? fetch.lateReaders : fetch.readers).add(reader);
     fetch.needsStamp |= needsStamp;
   }
 
   void noteCommit(Tenure tenure, Key key, Version version) {
-    for (Fetch fetch : atStorage) {
+    for (Fetch fetch : out.values()) {
       Tenure filling = fetch.filling;
       if (filling != null && filling.id() == tenure.id() && fetch.request.prefix().matches(key)) {
         fetch.committed.put(key, version);
@@ -81,20 +83,20 @@ final class PageFetches {
 
   /** A write of {@code key} ended, and storage's answers may or may not have it. */
   void noteUnknown(Key key) {
-    for (Fetch fetch : atStorage) {
+    for (Fetch fetch : out.values()) {
       if (fetch.request.prefix().matches(key)) {
         fetch.filling = null;
       }
     }
   }
 
-  /** Storage's answer comes as what is to be done with it, which depends on the question. */
-  private final class Fetch implements StorageQueues.Call<Runnable> {
+  private final class Fetch {
     private final PageRequest request;
     private final List<PageReader> readers = new ArrayList<>(1);
     private final List<PageReader> lateReaders = new ArrayList<>(0);
     private final Map<Key, Version> committed = new LinkedHashMap<>();
     private boolean needsStamp;
+    private boolean sent;
 
     /** The tenure whose known keys the answer may join, if any. */
     private @Nullable Tenure filling;
@@ -103,40 +105,35 @@ final class PageFetches {
       this.request = request;
     }
 
-    void submit() {
+    void send() {
+      sent = true;
       if (shard.isClosed()) {
-        declined(Decline.UNAVAILABLE);
-      } else {
-        shard.queues().submit(request.prefix().position(), this, this::send);
+        decline(Decline.UNAVAILABLE);
+        return;
       }
-    }
-
-    private CompletableFuture<Runnable> send() {
-      atStorage.add(this);
       shard.counters().add(Count.STORAGE_LISTINGS);
       Key prefix = request.prefix().asKey();
       if (needsStamp) {
-        return shard
-            .store()
-            .listStamped(prefix, request.after(), request.limit() + 1)
-            .thenApply(page -> () -> stamped(page));
+        await(
+            shard.store().listStamped(prefix, request.after(), request.limit() + 1), this::stamped);
+      } else {
+        filling = shard.unbrokenTenureAt(prefix.position());
+        int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
+        await(shard.store().list(prefix, request.after(), limit), this::listed);
       }
-      filling = shard.unbrokenTenureAt(prefix.position());
-      int limit = request.limit() + (filling == null ? 0 : READ_AHEAD);
-      return shard
-          .store()
-          .list(prefix, request.after(), limit)
-          .thenApply(page -> () -> listed(page));
     }
 
-    @Override
-    public List<PageReader> waiters() {
-      return readers;
-    }
-
-    @Override
-    public void found(Runnable answer) {
-      answer.run();
+    private <T> void await(CompletableFuture<T> answer, Consumer<T> onAnswer) {
+      Futures.whenDone(
+          answer,
+          shard.loop(),
+          (result, failure) -> {
+            if (result == null) {
+              decline(shard.storageFailed(request.prefix().position(), failure));
+            } else {
+              onAnswer.accept(result);
+            }
+          });
     }
 
     /**
@@ -172,14 +169,12 @@ final class PageFetches {
       }
     }
 
-    @Override
-    public void declined(Decline why) {
+    private void decline(Decline why) {
       end(reader -> reader.declined(why));
     }
 
     private void end(Consumer<PageReader> answer) {
       out.remove(request);
-      atStorage.remove(this);
       readers.forEach(answer);
       lateReaders.forEach(reader -> listings.list(request, reader));
       listings.keepWithinLimit();

@@ -3,7 +3,7 @@ package dev.rangefence.cache.keys;
 import dev.rangefence.store.KeyPage;
 
 /** Waits for one page of a listing. It gets exactly one answer, on any thread. */
-public interface PageReader extends Waiter {
+public interface PageReader {
   /** Whether the page's age is worth more work for storage, if only storage can tell it. */
   default boolean wantsAge() {
     return false;
@@ -16,11 +16,5 @@ public interface PageReader extends Waiter {
    */
   void found(KeyPage page, long sinceNanos);
 
-  /**
-   * As {@link #found}, for a page that cannot change before the leases that were registered for its
-   * prefix by now have been recalled (R7).
-   */
-  default void foundSettled(KeyPage page, long sinceNanos) {
-    found(page, sinceNanos);
-  }
+  void declined(Decline why);
 }

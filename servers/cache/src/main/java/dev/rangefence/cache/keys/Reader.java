@@ -5,7 +5,7 @@ import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
 
 /** Waits for one key that was not a hit. It gets exactly one answer, on any thread. */
-public interface Reader extends Waiter {
+public interface Reader {
   /**
    * The version whose value this reader has. If that is the answer, its value may be left empty.
    */
@@ -20,4 +20,6 @@ public interface Reader extends Waiter {
    * @param sinceNanos a time by which this had become storage's latest (S1)
    */
   void found(Stored stored, long sinceNanos);
+
+  void declined(Decline why);
 }

@@ -11,14 +11,13 @@ import dev.rangefence.cache.stats.Counters;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
-import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +25,24 @@ import org.jspecify.annotations.Nullable;
  * the server is serving that key, and to storage if not (C2). On that loop only.
  */
 final class Shard {
+  private static final int CONCURRENT_FILLS = 128;
+
+  /** Few, so that the readers of a dead server's ranges don't slow storage for everyone else. */
+  private static final int CONCURRENT_BACKUP_READS = 32;
+
   private final Shared shared;
   private final Loop loop;
   private final Store store;
   private final Partition partition;
   private final KeySetLoader keySetLoader;
   private final RecentWrites recentWrites;
-  private final AbsenceAges sightings;
+  private final Sightings sightings;
   private final Hints hints = new Hints(this);
-  private final StorageQueues queues;
+  private final ReadBudget fills;
   private final BackupReads backupReads;
   private final Overlaps overlaps;
-  private final Map<Key, KeyState> states = new HashMap<>();
-
-  /** Apart, so that a move need not look at every miss that waits. */
-  private final Set<KeyState> marked = new LinkedHashSet<>();
-
+  private final StalledMisses misses;
+  private final Map<Key, KeyState> states = new LinkedHashMap<>();
   private final Claims claims = new Claims();
   private final Writes writes;
   private final Listings listings;
@@ -55,7 +56,8 @@ final class Shard {
       Partition partition,
       long keySetBytes,
       ListingMemory listingMemory,
-      WriteGate writeGate) {
+      WriteGate writeGate,
+      MissGate missGate) {
     this.writeGate = writeGate;
     this.shared = shared;
     this.loop = loop;
@@ -64,11 +66,19 @@ final class Shard {
     this.writes = new Writes(this, loop);
     this.keySetLoader = new KeySetLoader(this, shared.keySets(), keySetBytes);
     this.recentWrites = new RecentWrites(loop.clock());
-    this.sightings = new AbsenceAges(loop.clock());
-    this.queues = new StorageQueues(this, loop);
-    this.backupReads = new BackupReads(this);
+    this.sightings = new Sightings(loop.clock());
+    this.fills = budget(store::readByLease, CONCURRENT_FILLS, missGate);
+    this.backupReads =
+        new BackupReads(this, budget(store::readByLease, CONCURRENT_BACKUP_READS, missGate));
     this.overlaps = new Overlaps(this);
+    this.misses = new StalledMisses(loop, shared.ownership());
     this.listings = new Listings(this, listingMemory);
+  }
+
+  private ReadBudget budget(
+      Function<Key, CompletableFuture<Stored>> storage, int places, MissGate gate) {
+    return new ReadBudget(
+        loop, storage, places, gate, shared.counters(), shared.ownership()::storageFailed);
   }
 
   void read(Key key, Reader reader) {
@@ -79,40 +89,20 @@ final class Shard {
     Tenure tenure = unbrokenTenureAt(key.position());
     hints.adopt(key);
     Entry entry = find(key);
-    boolean served = tenure != null && mayAnswer(tenure, key.position());
-    if (tenure != null && served && entry != null) {
+    if (tenure == null && !misses.watchesUnowned(key.position())) {
+      backupReads.read(key, reader);
+    } else if (tenure == null || !mayAnswer(tenure, key.position())) {
+      misses.read(key.position(), reader, miss -> backupReads.read(key, miss));
+    } else if (entry != null) {
       entry.countUse();
       reader.found(
           new Stored(entry.version(), entry.copyValue()),
           entry.version().isAbsent()
               ? recentWrites.unchangedSinceNanos(key.hashCode(), tenure)
               : entry.sinceNanos());
-    } else if (turnsAway(key.position())) {
-      reader.declined(Decline.UNAVAILABLE);
-    } else if (tenure != null && served) {
-      stateOf(key, tenure).miss(reader);
     } else {
-      backupReads.read(key, reader);
+      misses.read(key.position(), reader, miss -> stateOf(key, tenure).miss(miss));
     }
-  }
-
-  /** A server that storage does not answer still answers pings, so it has to refuse (C2). */
-  boolean turnsAway(long position) {
-    return ((ownership().isCutOff() && isAskedFirst(position)) || queues.isSilentAt(position))
-        && hasBackup(position);
-  }
-
-  /** Clients still ask here first for a while after a release or a lease's end. */
-  boolean isAskedFirst(long position) {
-    CacheServer shown = ownership().map().ownerAt(position);
-    CacheServer self = ownership().self();
-    return self == null
-        || (shown != null && shown.name().equals(self.name()))
-        || unbrokenTenureAt(position) != null;
-  }
-
-  boolean hasBackup(long position) {
-    return ownership().map().backupAt(position) != null;
   }
 
   void tenureEnded(Interval interval) {
@@ -121,15 +111,10 @@ final class Shard {
   }
 
   List<Key> markedKeysIn(Interval interval) {
-    return marked.stream()
-        .filter(state -> interval.contains(state.key().position()))
-        .filter(state -> state.equals(states.get(state.key())))
+    return states.values().stream()
+        .filter(state -> state.isMarked() && interval.contains(state.key().position()))
         .map(KeyState::key)
         .toList();
-  }
-
-  Set<KeyState> marked() {
-    return marked;
   }
 
   /** A state of an earlier tenure is dropped from the table, and runs its course alone. */
@@ -165,7 +150,7 @@ final class Shard {
 
   /** The check of C1. Ask after the answer is in hand. */
   boolean mayAnswer(Tenure tenure, long position) {
-    return isUnbroken(tenure, position) && tenure.isLeasedAt(position);
+    return isUnbroken(tenure, position) && tenure.lease().isValid();
   }
 
   boolean isElsewhere(Key key, long routedEpoch) {
@@ -242,7 +227,7 @@ final class Shard {
     return recentWrites;
   }
 
-  AbsenceAges sightings() {
+  Sightings sightings() {
     return sightings;
   }
 
@@ -250,8 +235,8 @@ final class Shard {
     return hints;
   }
 
-  StorageQueues queues() {
-    return queues;
+  ReadBudget fills() {
+    return fills;
   }
 
   Overlaps overlaps() {
@@ -276,5 +261,9 @@ final class Shard {
 
   Counters counters() {
     return shared.counters();
+  }
+
+  StalledMisses misses() {
+    return misses;
   }
 }

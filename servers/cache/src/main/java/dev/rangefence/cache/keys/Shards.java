@@ -22,27 +22,30 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * The way in to the shards, from any thread. It takes each request to its key's loop, and sheds
  * those that would make the server hold too much. Replies come on any thread, perhaps in the call.
  */
 public final class Shards {
+  private static final int OVERHEAD_BYTES_PER_KEY = 1024;
+
   /** How much more a write or a page costs a server than a hit does, for the sharder. */
   private static final int WRITE_LOAD = 16;
 
   private static final int LISTING_LOAD = 16;
 
-  /** What a miss keeps on the heap besides its key: its reader, its key's state and its ticket. */
-  private static final int BYTES_PER_WAITER = 512;
-
+  private static final int PROBE_KEYS = 1024;
   private static final Duration DRAIN_PAUSE = Duration.ofMillis(1);
   private static final int MAX_DRAIN_PAUSES = 5;
 
   private final Shared shared;
   private final List<Shard> shards = new ArrayList<>();
+  private final MissGate gate;
+  private final AnswerFilter leavingGate = new LeavingGate();
   private final MemoryBudget lateValues = MemoryBudget.partOfHeap(16);
-  private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(16);
+  private final MemoryBudget waitingRequests = MemoryBudget.partOfHeap(32);
   private final WriteGate writeGate;
   private final Contention contention;
   private final List<WriteTurns> turns;
@@ -50,7 +53,8 @@ public final class Shards {
   public Shards(
       Shared shared, List<Loop> loops, Store.Opener stores, long keySetBytes, long listingBytes) {
     this.shared = shared;
-    this.writeGate = new WriteGate();
+    this.writeGate = new WriteGate(shared.clock().nanos());
+    this.gate = new MissGate(shared.clock());
     this.contention = new Contention(shared.clock(), loops.size());
     this.turns = loops.stream().map(loop -> new WriteTurns(loop, contention)).toList();
     ListingMemory listingMemory = new ListingMemory(listingBytes);
@@ -63,15 +67,17 @@ public final class Shards {
               shared.entries().partition(shards.size()),
               keySetBytes / loops.size(),
               listingMemory,
-              writeGate));
+              writeGate,
+              gate));
     }
   }
 
   /** Answers with a state of the key that is current at some moment after this call. */
   public void read(Key key, Reader reader) {
-    ChargedWaiter.OfKey counted =
-        new ChargedWaiter.OfKey(reader, waitingRequests, shared.counters());
-    if (counted.charge(key)) {
+    Reader counted = leavingGate.before(reader);
+    if (!gate.enter()) {
+      counted.declined(Decline.OVERLOADED);
+    } else {
       Shard shard = shards.get(numberOf(key.position()));
       shard.loop().execute(() -> shard.read(key, counted));
     }
@@ -79,22 +85,37 @@ public final class Shards {
 
   /** Answers with a page that is current at some moment after this call. */
   public void list(PageRequest request, PageReader reader) {
-    ChargedWaiter.OfPage counted =
-        new ChargedWaiter.OfPage(reader, waitingRequests, shared.counters());
+    PageReader counted = leavingGate.before(reader);
     long position = request.prefix().position();
     shared.ownership().recordLoad(position, LISTING_LOAD);
-    if (counted.charge(request.prefix().asKey())) {
+    if (!gate.enter()) {
+      counted.declined(Decline.OVERLOADED);
+    } else {
       Shard shard = shards.get(numberOf(position));
       shard.loop().execute(() -> shard.listings().list(request, counted));
     }
   }
 
-  /** What a reader of {@code key} takes of {@link #waitingRequests}. */
-  public static long bytesOfWaiter(Key key) {
-    return (long) BYTES_PER_WAITER + key.length();
+  /** Gives back a miss's place at the gate, and counts the misses that were shed. */
+  private final class LeavingGate implements AnswerFilter {
+    @Override
+    public boolean passesFound() {
+      gate.leave();
+      return true;
+    }
+
+    @Override
+    public boolean passesDecline(Decline why) {
+      gate.leave();
+      if (why.isOverload()) {
+        gate.shed();
+        shared.counters().add(Count.SHED);
+      }
+      return true;
+    }
   }
 
-  /** For the reads that are not answered at once, and their requests. */
+  /** For the keys of the reads that are not answered at once. */
   public MemoryBudget waitingRequests() {
     return waitingRequests;
   }
@@ -108,42 +129,32 @@ public final class Shards {
     return writeGate;
   }
 
-  /** What a write adds to its owner's load, in hits. */
-  public static int loadOf(Transaction transaction) {
-    return WRITE_LOAD + transaction.parts() - 1;
+  public MissGate gate() {
+    return gate;
   }
 
   public void write(Request.Write write, WriteGate.Sender sender, Consumer<Reply> onReply) {
     shared.counters().add(Count.WRITES);
     Transaction transaction = write.transaction();
     long position = transaction.anyKey().position();
-    long bytes = AcceptedWrite.bytesOf(transaction);
-    long othersBytes = writeGate.heldBytes(sender);
+    long bytes = (long) OVERHEAD_BYTES_PER_KEY * transaction.parts() + transaction.bytes();
     if (!writeGate.tryEnter(sender, bytes)) {
       shared.counters().add(Count.SHED);
       onReply.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
       return;
     }
-    if (!transaction.isIntact()) {
-      writeGate.leave(sender, bytes);
-      onReply.accept(new Reply.Refused(Refusal.DAMAGED, shared.ownership().map().epoch()));
-      return;
-    }
-    shared.ownership().recordLoad(position, loadOf(transaction));
+    shared.ownership().recordLoad(position, WRITE_LOAD + transaction.parts() - 1);
     long startNanos = shared.writeLatencies().start();
     Consumer<Reply> counted =
         reply -> {
-          if (!(reply instanceof Reply.Behind behind && behind.isInterim())) {
-            shared.writeLatencies().stop(startNanos);
-            writeGate.leave(sender, bytes);
-          }
+          shared.writeLatencies().stop(startNanos);
+          writeGate.leave(sender, bytes);
           onReply.accept(reply);
         };
     Shard shard = shards.get(numberOf(position));
     WriteTurns itsTurns = turns.get(numberOf(position));
-    Runnable accept =
-        () -> itsTurns.pass(position, () -> shard.writes().accept(write, othersBytes, counted));
-    if (!shared.pauses().holds(transaction, Stage.ARRIVED, shard.loop(), accept)) {
+    Runnable accept = () -> itsTurns.pass(position, () -> shard.writes().accept(write, counted));
+    if (!shared.pauses().holds(position, Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
   }
@@ -160,6 +171,12 @@ public final class Shards {
         .findFirst()
         .orElseThrow()
         .store();
+  }
+
+  /** Has each loop ask storage about keys all over the positions, and drops the answers. */
+  public void openLinksToStorage() {
+    List<Key> keys = IntStream.range(0, PROBE_KEYS).mapToObj(i -> Key.of("probe" + i)).toList();
+    shards.forEach(shard -> shard.loop().execute(() -> shard.store().stamps(keys)));
   }
 
   /** Has the held writes look again whether they can be sent, or should be refused. */
@@ -234,7 +251,7 @@ public final class Shards {
         interval,
         (number, part) -> {
           shards.get(number).hints().check(part);
-          shards.get(number).keySetLoader().inheritOrScan(part);
+          shards.get(number).keySetLoader().inheritOrScan();
         });
   }
 

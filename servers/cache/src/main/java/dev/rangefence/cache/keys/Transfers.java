@@ -1,11 +1,12 @@
 package dev.rangefence.cache.keys;
 
-import dev.rangefence.cache.memory.BySlice;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -15,21 +16,21 @@ public final class Transfers {
   /** About 12 MB of heap. A log that would pass it is closed, and its copy checked by storage. */
   private static final int MAX_HASHES = 1 << 18;
 
-  private final BySlice<WriteLog> logs = new BySlice<>();
+  private final List<WriteLog> logs = new CopyOnWriteArrayList<>();
   private final AtomicInteger hashes = new AtomicInteger();
-  private final BySlice<Arrival> arrivals = new BySlice<>();
+  private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
   private final Map<Long, Arrival> byLabel = new ConcurrentHashMap<>();
   private final AtomicLong lastLabel = new AtomicLong();
 
   /** The caller must close the log. */
   public WriteLog logWrites(Interval interval) {
     WriteLog log = new WriteLog(this, interval);
-    logs.add(interval, log);
+    logs.add(log);
     return log;
   }
 
   void willWrite(Key key) {
-    for (WriteLog log : logs.near(key.position())) {
+    for (WriteLog log : logs) {
       log.willWrite(key);
     }
   }
@@ -39,8 +40,8 @@ public final class Transfers {
     return hashes.addAndGet(count) <= MAX_HASHES;
   }
 
-  void forget(Interval interval, WriteLog log) {
-    logs.remove(interval, log);
+  void forget(WriteLog log) {
+    logs.remove(log);
   }
 
   /** A negative number, which no tenure has and no other arrival has had. */
@@ -57,21 +58,21 @@ public final class Transfers {
   /** The caller must close it. See {@link Arrival} for when to call this. */
   public Arrival expect(Interval interval) {
     Arrival arrival = new Arrival(this, interval);
-    arrivals.add(interval, arrival);
+    arrivals.add(arrival);
     return arrival;
   }
 
   /** The latest one, if there are several. */
   @Nullable Arrival arrivalAt(long position) {
     Arrival latest = null;
-    for (Arrival arrival : arrivals.near(position)) {
+    for (Arrival arrival : arrivals) {
       latest = arrival.interval().contains(position) ? arrival : latest;
     }
     return latest;
   }
 
   void forget(Arrival arrival, Collection<Long> labels) {
-    arrivals.remove(arrival.interval(), arrival);
+    arrivals.remove(arrival);
     labels.forEach(byLabel::remove);
   }
 }

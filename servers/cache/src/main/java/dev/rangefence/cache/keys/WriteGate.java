@@ -1,158 +1,133 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.internal.FairShare;
-import dev.rangefence.core.time.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the memory of a server's open writes. Small and large writes each have a pool, so that
- * neither kind can keep the other out. From any thread.
- *
- * <p>A small write enters or is refused at once. The more its link holds, the more of the pool it
- * must leave free. So however many links flood, a link that holds half as much finds room.
- *
- * <p>A large write asks for room before it is sent. Links take turns at that, one write each.
+ * Decides which writes a server takes on. It takes as many as storage commits soon, so that a
+ * surplus waits in its clients. A link with under half an equal share of that limit passes it, so
+ * one that writes little is not refused beside those that flood. Of the memory, which is a hard
+ * limit, each gets a {@link FairShare}. From any thread.
  */
 public final class WriteGate {
   /** Room for the largest write beside others. */
-  private static final long POOL_BYTES = 32 << 20;
+  private static final long MAX_BYTES = 32 << 20;
 
-  private static final long SMALL_BYTES = 1 << 20;
+  /** Enough to keep storage's pipelines full. */
+  private static final long MIN_LIMIT_BYTES = 4 << 20;
 
-  /** What a link leaves free for each doubling of what it holds. Alone, it gets three quarters. */
-  private static final long STEP_BYTES = POOL_BYTES / 64;
+  /** A larger write counts as this much against the limit, or it might never fit. */
+  private static final long MAX_WEIGHT_BYTES = MIN_LIMIT_BYTES / 4;
+
+  private static final long SLOW_NANOS = Duration.ofMillis(200).toNanos();
+  private static final int GROWTH_DIVISOR = 8;
 
   /** Room that is not used by then is given up, so that a stalled client does not keep it. */
-  private static final long RESERVATION_NANOS = 3_000_000_000L;
+  public static final Duration RESERVATION_TERM = Duration.ofSeconds(3);
+
+  /** Room that counts as an open write until that write comes. Told apart by identity. */
+  private static final class Reservation {
+    private final long bytes;
+
+    Reservation(long bytes) {
+      this.bytes = bytes;
+    }
+  }
 
   /** One link's part of the open writes. */
   public static final class Sender {
-    private long smallBytes;
+    private long bytes;
+    private long weightBytes;
     private final List<Reservation> reservations = new ArrayList<>(0);
   }
 
-  /** Room for a large write, from the question until the write comes. Told apart by identity. */
-  private static final class Reservation {
-    final long bytes;
-    final Loop loop;
-    final Runnable onRoom;
+  private final Sender all = new Sender();
+  private long limitBytes = MAX_BYTES;
+  private long shrunkNanos;
 
-    Reservation(long bytes, Loop loop, Runnable onRoom) {
-      this.bytes = bytes;
-      this.loop = loop;
-      this.onRoom = onRoom;
-    }
+  /** Those with open writes. */
+  private int senders;
+
+  WriteGate(long nowNanos) {
+    shrunkNanos = nowNanos;
   }
 
-  private final SequencedMap<Sender, Reservation> asking = new LinkedHashMap<>();
-  private long freeSmallBytes = POOL_BYTES;
-  private long freeLargeBytes = POOL_BYTES;
-
-  /** Whether a large write of about this size is worth taking from its link. */
+  /** Whether a write of about this size is worth taking from its link. */
   public synchronized boolean mayArrive(Sender sender, long bytes) {
-    return !sender.reservations.isEmpty() || fits(bytes);
+    return !sender.reservations.isEmpty() || hasMemoryFor(sender, bytes);
   }
 
-  /** Answers on {@code loop}, within a second. A link has one place in the line. */
-  public synchronized void reserve(
-      Sender sender, long bytes, Loop loop, Runnable onRoom, Runnable onRefusal) {
-    Reservation room = new Reservation(Math.max(bytes, SMALL_BYTES + 1), loop, onRoom);
-    if (!fits(room.bytes) && takeBack(sender, room.bytes)) {
-      grant(sender, room); // A client that has taken this server for silent asks again.
-    } else if (room.bytes > POOL_BYTES || asking.putIfAbsent(sender, room) != null) {
-      loop.execute(onRefusal);
-    } else {
-      loop.schedule(AcceptedWrite.MAX_WAIT_NANOS, () -> giveUp(sender, room, onRefusal));
-      giveTurns();
+  /** Returns null if there is no room, or else what gives it up unless its write has come. */
+  public synchronized @Nullable Runnable tryReserve(Sender sender, long bytes) {
+    // Each counts as at least a large write, so the memory limit also bounds their number.
+    Reservation reservation = new Reservation(Math.max(bytes, MAX_WEIGHT_BYTES));
+    if (!tryCount(sender, reservation.bytes)) {
+      return null;
+    }
+    sender.reservations.add(reservation);
+    return () -> cancel(sender, reservation);
+  }
+
+  private synchronized void cancel(Sender sender, Reservation reservation) {
+    if (sender.reservations.remove(reservation)) {
+      leave(sender, reservation.bytes);
     }
   }
 
-  private synchronized void giveUp(Sender sender, Reservation room, Runnable onRefusal) {
-    if (asking.remove(sender, room)) {
-      room.loop.execute(onRefusal);
-      giveTurns();
-    }
-  }
-
-  private void giveTurns() {
-    while (!asking.isEmpty() && asking.firstEntry().getValue().bytes <= freeLargeBytes) {
-      Sender sender = asking.firstEntry().getKey();
-      Reservation room = asking.pollFirstEntry().getValue();
-      freeLargeBytes -= room.bytes;
-      grant(sender, room);
-    }
-  }
-
-  private void grant(Sender sender, Reservation room) {
-    sender.reservations.add(room);
-    room.loop.execute(() -> {
-      room.loop.schedule(RESERVATION_NANOS, () -> lapse(sender, room));
-      room.onRoom.run();
-    });
-  }
-
-  /** Ends one of the link's reservations of this size, if it has any. Its room stays taken. */
-  private static boolean takeBack(Sender sender, long bytes) {
-    return sender.reservations.stream()
-        .filter(room -> room.bytes == bytes)
-        .findFirst()
-        .map(sender.reservations::remove)
-        .orElse(false);
-  }
-
-  private boolean fits(long largeBytes) {
-    return asking.isEmpty() && largeBytes <= freeLargeBytes;
-  }
-
-  private synchronized void lapse(Sender sender, Reservation room) {
-    if (sender.reservations.remove(room)) {
-      leave(sender, room.bytes);
-    }
-  }
-
-  /** Whether one storage group may keep this much of what has entered, with such a write. */
-  synchronized boolean isFairShare(long groupBytes, long writeBytes) {
-    return FairShare.allows(groupBytes, writeBytes > SMALL_BYTES ? freeLargeBytes : freeSmallBytes);
-  }
-
-  /** What a link holds in small writes. */
-  synchronized long heldBytes(Sender sender) {
-    return sender.smallBytes;
+  private boolean hasMemoryFor(Sender sender, long bytes) {
+    return FairShare.allows(sender.bytes + bytes, MAX_BYTES - all.bytes - bytes);
   }
 
   /** A write that enters must {@link #leave}. */
   synchronized boolean tryEnter(Sender sender, long bytes) {
-    if (bytes > SMALL_BYTES) {
-      return tryEnterLarge(sender, bytes);
+    for (int i = 0; i < sender.reservations.size(); i++) {
+      if (sender.reservations.get(i).bytes == bytes) {
+        sender.reservations.remove(i);
+        return true;
+      }
     }
-    int doublings = Long.SIZE - Long.numberOfLeadingZeros((sender.smallBytes + bytes - 1) >> 11);
-    if (freeSmallBytes - bytes < doublings * STEP_BYTES) {
-      return false;
-    }
-    sender.smallBytes += bytes;
-    freeSmallBytes -= bytes;
-    return true;
+    return tryCount(sender, bytes);
   }
 
-  private boolean tryEnterLarge(Sender sender, long bytes) {
-    if (takeBack(sender, bytes)) {
-      return true;
+  private boolean tryCount(Sender sender, long bytes) {
+    long weight = Math.min(bytes, MAX_WEIGHT_BYTES);
+    // Many links with one write each can pass the limit together. A link is then light if it has no
+    // more than the mean.
+    boolean light =
+        sender.weightBytes <= limitBytes / (2L * (senders + 1))
+            || sender.weightBytes + weight <= all.weightBytes / (senders + 1);
+    boolean fits = hasMemoryFor(sender, bytes) && (light || all.weightBytes + weight <= limitBytes);
+    if (fits) {
+      count(sender, bytes, weight);
     }
-    boolean fits = fits(bytes);
-    freeLargeBytes -= fits ? bytes : 0;
     return fits;
   }
 
   synchronized void leave(Sender sender, long bytes) {
-    if (bytes > SMALL_BYTES) {
-      freeLargeBytes += bytes;
-      giveTurns();
-    } else {
-      sender.smallBytes -= bytes;
-      freeSmallBytes += bytes;
+    count(sender, -bytes, -Math.min(bytes, MAX_WEIGHT_BYTES));
+  }
+
+  /**
+   * Only the wait for storage counts. Writes that queue for one hot key say nothing of the rest.
+   */
+  synchronized void storageAnswered(long bytes, long sentNanos, long nowNanos) {
+    if (nowNanos - sentNanos <= SLOW_NANOS) {
+      limitBytes = Math.min(MAX_BYTES, limitBytes + bytes / GROWTH_DIVISOR);
+    } else if (sentNanos - shrunkNanos >= 0) {
+      // Once a round: the writes that were sent before the last change say nothing about it.
+      shrunkNanos = nowNanos;
+      limitBytes = Math.max(MIN_LIMIT_BYTES, limitBytes - limitBytes / 4);
     }
+  }
+
+  private void count(Sender sender, long bytes, long weight) {
+    senders += Long.signum(sender.bytes + bytes) - Long.signum(sender.bytes);
+    sender.bytes += bytes;
+    sender.weightBytes += weight;
+    all.bytes += bytes;
+    all.weightBytes += weight;
   }
 }

@@ -11,10 +11,8 @@ import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -29,38 +27,28 @@ final class Writes {
 
   private final Shard shard;
   private final Timeouts timeouts;
-  private final Timeouts slowWrites;
-  private final Set<AcceptedWrite> held = new LinkedHashSet<>();
+  private final Set<PendingWrite> held = new LinkedHashSet<>();
   private final Set<ClaimedWrite> unsent = new LinkedHashSet<>();
-  private final Map<Integer, WriteQueue> queuesByGroup = new HashMap<>();
   private final AtomicBoolean retryDue = new AtomicBoolean();
 
   Writes(Shard shard, Loop loop) {
     this.shard = shard;
     this.timeouts = new Timeouts(loop);
-    this.slowWrites = new Timeouts(loop);
   }
 
-  void accept(Request.Write request, long othersBytes, Consumer<Reply> onReply) {
-    AcceptedWrite pending =
-        new AcceptedWrite(
+  void accept(Request.Write request, Consumer<Reply> onReply) {
+    route(
+        new PendingWrite(
             request,
-            othersBytes,
             onReply,
             shard.loop().clock(),
             timeouts,
-            write -> refuse(write, write.whyLate()),
-            () -> shard.counters().add(Count.STALLED_WRITES));
-    if (pending.hasExpired()) {
-      refuse(pending, Refusal.EXPIRED);
-    } else {
-      pending.tellIfSlow(slowWrites, shard.store());
-      route(pending);
-    }
+            write -> refuse(write, Refusal.UNAVAILABLE),
+            () -> shard.counters().add(Count.STALLED_WRITES)));
   }
 
   /** Starts a write that is not at storage, or starts it again. */
-  void route(AcceptedWrite write) {
+  void route(PendingWrite write) {
     Tenure tenure = shard.unbrokenTenureAt(write.position());
     if (tenure == null
         ? shard.isElsewhere(write.anyKey(), write.routedEpoch())
@@ -89,12 +77,6 @@ final class Writes {
     return routedEpoch < tenure.firstEpoch();
   }
 
-  WriteQueue queueAt(long position) {
-    return queuesByGroup.computeIfAbsent(
-        shard.store().placeOf(position).group(),
-        _ -> new WriteQueue(shard.loop().clock(), shard.writeGate()));
-  }
-
   /** The write has gone to storage, or has given up its claim. */
   void left(ClaimedWrite write) {
     if (!unsent.isEmpty()) {
@@ -102,7 +84,7 @@ final class Writes {
     }
   }
 
-  void hold(AcceptedWrite write) {
+  void hold(PendingWrite write) {
     if (write.isOverdue()) {
       refuse(write, Refusal.UNAVAILABLE);
     } else {
@@ -120,16 +102,16 @@ final class Writes {
 
   private void retryHeld() {
     retryDue.set(false);
-    List<AcceptedWrite> writes = List.copyOf(held);
+    List<PendingWrite> writes = List.copyOf(held);
     held.clear();
     writes.forEach(this::route);
   }
 
-  void refuse(AcceptedWrite write, Refusal why) {
+  void refuse(PendingWrite write, Refusal why) {
     refuse(write, why, "");
   }
 
-  void refuse(AcceptedWrite write, Refusal why, String cause) {
+  void refuse(PendingWrite write, Refusal why, String cause) {
     if (why == Refusal.OVERLOADED) {
       shard.counters().add(Count.SHED);
     }
@@ -137,11 +119,7 @@ final class Writes {
       shard.counters().add(Count.REFUSED_WRITES);
     }
     REFUSALS.log(Level.DEBUG, () -> "refused write key=" + write.anyKey() + " reason=" + why);
-    if (why == Refusal.OVERLOADED && write.hasDeadline()) {
-      write.reply(write.behind(shard.store(), Reply.Behind.Fate.REFUSED));
-    } else {
-      write.reply(new Reply.Refused(why, shard.ownership().map().epoch(), cause));
-    }
+    write.reply(new Reply.Refused(why, shard.ownership().map().epoch(), cause));
   }
 
   /**

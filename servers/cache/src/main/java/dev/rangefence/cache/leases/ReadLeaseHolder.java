@@ -2,7 +2,6 @@ package dev.rangefence.cache.leases;
 
 import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.stats.Counters;
-import dev.rangefence.core.Prefix;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Loop;
@@ -62,7 +61,6 @@ public final class ReadLeaseHolder {
   private final Link<CacheMessage> link;
   private final Loop loop;
   private final Counters counters;
-  private final int salt;
 
   /** The ids of all held keys, oldest grant first, among some that have since been recalled. */
   private final LongQueue granted = new LongQueue();
@@ -86,7 +84,6 @@ public final class ReadLeaseHolder {
     this.link = link;
     this.loop = link.loop();
     this.counters = counters;
-    this.salt = table.newSalt();
     this.expiryNanos = loop.clock().nanos();
     this.barredUntilNanos = expiryNanos;
   }
@@ -96,40 +93,13 @@ public final class ReadLeaseHolder {
     return table.sought().count(hash, nowNanos) && ageNanos >= SETTLED_NANOS;
   }
 
-  /** Counts a wish for a lease, and says whether that is likely to save messages (R6). */
-  public boolean isWorthLeasing(int hash, long version, long nowNanos) {
-    return table.rewritten().isWorthLeasing(salt, hash, version, nowNanos);
-  }
-
-  /** Tells this holder from others in tables. */
-  int salt() {
-    return salt;
-  }
-
   /**
    * Lists this holder for a key. If that succeeds, the caller checks that its value is still
    * current, and sends the grant in this same turn of the loop (R3).
    */
   public boolean register(long position, int hash, long nowNanos) {
     long id = ReadLeases.idAt(position, hash);
-    return !isBarred(nowNanos) && noteListed(id, table.add(id, this));
-  }
-
-  /**
-   * Lists this holder for a prefix. If that succeeds, the caller has the prefix's loop find the
-   * page settled, and sends the grant only if the {@link #lastRecall} is still the same (R7).
-   */
-  public boolean register(Prefix prefix, long nowNanos) {
-    return !isBarred(nowNanos)
-        && noteListed(ReadLeases.idOf(prefix.asKey()), table.add(prefix, this));
-  }
-
-  /** Changes whenever a recall takes its place among the link's messages. */
-  public long lastRecall() {
-    return lastNumber;
-  }
-
-  private boolean noteListed(long id, Grant grant) {
+    Grant grant = isBarred(nowNanos) ? Grant.REFUSED : table.add(id, this);
     if (grant == Grant.REFUSED) {
       return false;
     } else if (grant != Grant.ALREADY_HELD) {
@@ -186,13 +156,6 @@ public final class ReadLeaseHolder {
     expiryNanos = loop.clock().nanos();
     barredUntilNanos = expiryNanos + PENALTY * TERM_NANOS;
     completeRecalls(lastNumber);
-  }
-
-  /** Recalls every lease, in a later turn. No reply extends any until then (R4). */
-  public void recallAll() {
-    if (granted.size() > 0) {
-      recall(granted.take(granted.size()));
-    }
   }
 
   /** No reply will renew the leases now, so they are given up as soon as they lapse. */

@@ -4,18 +4,10 @@ import dev.rangefence.cache.leases.LeaseRows.Grant;
 import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Prefix;
-import dev.rangefence.core.internal.KeyHashes;
-import dev.rangefence.core.internal.Raw;
-import dev.rangefence.core.time.Clock;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -34,18 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A key is known here only by its <em>id</em>: its slice above its hash. Keys that share one are
  * blocked and recalled together, which is never wrong.
- *
- * <p>A prefix is leased under the id of the same bytes as a key (R7). A write cannot block it, as
- * it would have to block every start of its keys. Its claim does that instead: the grant registers,
- * and then makes sure that no write claims a key under the prefix. The write claims, and then
- * {@linkplain #recallPrefixesOf recalls}.
  */
 public final class ReadLeases {
   /** A row in tables that are about 40% full, and a place in its holder's queue. */
   public static final int HEAP_BYTES_PER_LEASE = 56;
-
-  /** Bounds the work of a write, which looks for a lease at each length that has one. */
-  public static final int MAX_PREFIX_BYTES = 512;
 
   /** One in so many holders may be barred at a time, and two in any case. */
   private static final int HOLDERS_PER_BAR = 8;
@@ -56,8 +40,6 @@ public final class ReadLeases {
   private final AtomicInteger activeHolders = new AtomicInteger();
   private final LongAdder count = new LongAdder();
   private final SoughtKeys sought = new SoughtKeys();
-  private final RewrittenKeys rewritten = new RewrittenKeys();
-  private final AtomicInteger holdersMade = new AtomicInteger();
   private final List<Long> barEndsNanos = new ArrayList<>();
 
   /**
@@ -78,41 +60,6 @@ public final class ReadLeases {
       recalls[i] = holders.get(i).recall(id);
     }
     return CompletableFuture.allOf(recalls);
-  }
-
-  /**
-   * Recalls the leases on all prefixes of {@code keys}, which the caller has claimed (R7).
-   *
-   * @param position that of all the keys
-   * @param recalls gets a future for each recall
-   */
-  public void recallPrefixesOf(
-      long position, Set<Key> keys, Clock clock, List<CompletableFuture<?>> recalls) {
-    LeaseRows rows = rowsOf(idAt(position, 0));
-    BitSet lengths = rows.prefixLengths();
-    if (lengths == null) {
-      return;
-    }
-    Set<Integer> seen = new HashSet<>();
-    for (Key key : keys) {
-      for (int length = lengths.nextSetBit(0);
-          length >= 0 && length <= key.length();
-          length = lengths.nextSetBit(length + 1)) {
-        int hash = KeyHashes.hash(KeyHashes.whole(Raw.array(key), 0, length));
-        List<ReadLeaseHolder> holders = rows.holdersOf(hash);
-        if (!holders.isEmpty() && seen.add(hash)) {
-          holders.forEach(holder -> recalls.add(holder.recall(idAt(position, hash))));
-          if (length < key.length()) {
-            rewritten.noteWrite(hash, clock.nanos()); // The commit notes the key itself.
-          }
-        }
-      }
-    }
-  }
-
-  /** Call it for each key of each commit (R6). */
-  public void noteWrite(Key key, long nowNanos) {
-    rewritten.noteWrite(key.hashCode(), nowNanos);
   }
 
   public void unblock(Key key) {
@@ -155,17 +102,7 @@ public final class ReadLeases {
 
   /** Lists {@code holder}, unless a write forbids it. */
   Grant add(long id, ReadLeaseHolder holder) {
-    return counted(rowsOf(id).add(hashOf(id), holder));
-  }
-
-  Grant add(Prefix prefix, ReadLeaseHolder holder) {
-    Key start = prefix.asKey();
-    return start.length() > MAX_PREFIX_BYTES
-        ? Grant.REFUSED
-        : counted(rowsOf(idOf(start)).addPrefix(start.hashCode(), start.length(), holder));
-  }
-
-  private Grant counted(Grant grant) {
+    Grant grant = rowsOf(id).add(hashOf(id), holder);
     if (grant == Grant.FIRST) {
       count.increment();
     }
@@ -189,15 +126,6 @@ public final class ReadLeases {
   /** Counts a holder that has begun (+1) or ceased (-1) to have leases. */
   void countHolder(int change) {
     activeHolders.addAndGet(change);
-  }
-
-  /** Well spread, and unlike an identity's hash the same in each replay of a simulation. */
-  int newSalt() {
-    return (int) new SplittableRandom(holdersMade.incrementAndGet()).nextLong();
-  }
-
-  RewrittenKeys rewritten() {
-    return rewritten;
   }
 
   SoughtKeys sought() {

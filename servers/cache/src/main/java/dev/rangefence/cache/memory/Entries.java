@@ -1,9 +1,7 @@
 package dev.rangefence.cache.memory;
 
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.core.internal.Touch;
 import dev.rangefence.protocol.AskTable;
 import java.lang.ref.Cleaner;
@@ -33,12 +31,11 @@ public final class Entries {
 
   static final int ENTRIES_PER_SCAN = 256;
 
-  private static final int MIN_SEGMENTS = 128;
+  private static final int MIN_SEGMENTS = 64;
 
   private static final Cleaner CLEANER = Cleaner.create();
 
   private final Pins pins = new Pins();
-  private final boolean expands;
   private final Index index;
   private final SegmentPool pool;
   private final List<Partition> partitions = new ArrayList<>();
@@ -48,11 +45,8 @@ public final class Entries {
    * Takes memory only as entries arrive. There is one partition for each of {@code threads}.
    *
    * @param indexBytes how much of the limit the index may take, which is on the heap
-   * @param expands whether values are expanded on their way in, so that they can be read in place
    */
-  public Entries(
-      long limitBytes, long indexBytes, boolean expands, List<? extends Executor> threads) {
-    this.expands = expands;
+  public Entries(long limitBytes, long indexBytes, List<? extends Executor> threads) {
     long shareBytes = limitBytes / threads.size();
     int segmentBytes =
         (int) Math.min(Index.MAX_SEGMENT_BYTES, Long.highestOneBit(shareBytes / MIN_SEGMENTS));
@@ -61,8 +55,7 @@ public final class Entries {
     pool = new SegmentPool(limitBytes, segmentBytes, pins, addressById);
     for (Executor thread : threads) {
       partitions.add(
-          new Partition(
-              index, pool, indexBytes / Index.MAX_BYTES_PER_ENTRY, expands, partitions, thread));
+          new Partition(index, pool, indexBytes / Index.MAX_BYTES_PER_ENTRY, partitions, thread));
     }
     memory = CLEANER.register(this, pool::close);
   }
@@ -115,11 +108,6 @@ public final class Entries {
    */
   public long scan(Interval interval, long cursor, Predicate<Entry> visitor) {
     return index.scan(interval, cursor, visitor);
-  }
-
-  /** How much memory {@code value} takes here. */
-  public int bytesFor(Bytes value) {
-    return expands ? value.length() : Compression.stored(value).length;
   }
 
   /** The number of the partition that a position belongs to. */

@@ -9,9 +9,6 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.ValueCodec;
-import dev.rangefence.core.internal.Compression;
-import dev.rangefence.core.internal.Invariant;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.AnswerBatch;
@@ -59,7 +56,7 @@ public final class Entry implements Payload.OffHeap {
 
   // After the key comes the answer as it is sent.
   private static final int VERSION = 0;
-  private static final int VALUE_HEADER = 8;
+  private static final int VALUE_LENGTH = 8;
   private static final int VALUE = 12;
 
   private final long address;
@@ -89,13 +86,12 @@ public final class Entry implements Payload.OffHeap {
     MEMORY.set(JAVA_INT_UNALIGNED, address + HASH, key.hashCode());
     MEMORY.set(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH, (short) key.length());
     MEMORY.set(WIRE_LONG, answerAddress() + VERSION, version.value());
-    MEMORY.set(WIRE_INT, answerAddress() + VALUE_HEADER, Compression.header(value));
+    MEMORY.set(WIRE_INT, answerAddress() + VALUE_LENGTH, value.length());
     MEMORY.set(JAVA_BYTE, address + REMOVED, (byte) 0);
     setTenureId(tenureId);
     setUses(uses);
     MemorySegment.copy(Raw.array(key), 0, MEMORY, JAVA_BYTE, address + KEY, key.length());
-    byte[] stored = Compression.stored(value);
-    MemorySegment.copy(stored, 0, MEMORY, JAVA_BYTE, answerAddress() + VALUE, stored.length);
+    MemorySegment.copy(Raw.array(value), 0, MEMORY, JAVA_BYTE, valueAddress(), value.length());
   }
 
   void copyFrom(Entry original) {
@@ -148,32 +144,11 @@ public final class Entry implements Payload.OffHeap {
 
   /** Returns null if the key has no value. */
   public @Nullable Bytes copyValue() {
-    return version().isAbsent() ? null : copyValue(answerAddress());
+    return version().isAbsent() ? null : Bytes.wrap(value().toArray(JAVA_BYTE));
   }
 
-  private static Bytes copyValue(long answerAddress) {
-    int header = header(answerAddress);
-    return Compression.restore(
-        header,
-        MEMORY.asSlice(answerAddress + VALUE, Compression.storedLength(header)).toArray(JAVA_BYTE));
-  }
-
-  /** The value for a message that is encoded while this view is good. */
-  public Payload toSend() {
-    return isCompressed() ? copyValue(answerAddress()) : this;
-  }
-
-  private static int header(long answerAddress) {
-    return MEMORY.get(WIRE_INT, answerAddress + VALUE_HEADER);
-  }
-
-  private boolean isCompressed() {
-    return Compression.isMarked(header(answerAddress()));
-  }
-
-  /** Where the value lies in the process's memory. A compressed value lies nowhere, and throws. */
+  /** Where the value lies in the process's memory. */
   public long valueAddress() {
-    Invariant.check(!isCompressed(), "only an expanded value is read in place");
     return answerAddress() + VALUE;
   }
 
@@ -184,13 +159,7 @@ public final class Entry implements Payload.OffHeap {
 
   /** Appends an entry's version, length and value, as an {@link AnswerBatch} has them. */
   public static void writeAnswer(long answerAddress, ByteBuf out) {
-    int header = header(answerAddress);
-    if (!Compression.isMarked(header) || ValueCodec.keepsCompressed(out)) {
-      write(answerAddress, VALUE + Compression.storedLength(header), out);
-    } else {
-      long version = MEMORY.get(WIRE_LONG, answerAddress + VERSION);
-      AnswerBatch.writeValue(version, copyValue(answerAddress), out);
-    }
+    write(answerAddress, VALUE + MEMORY.get(WIRE_INT, answerAddress + VALUE_LENGTH), out);
   }
 
   /** The value where it lies, read-only. */
@@ -198,11 +167,9 @@ public final class Entry implements Payload.OffHeap {
     return MEMORY.asSlice(valueAddress(), length()).asReadOnly();
   }
 
-  /** The length of the value as it was written, which a compressed form begins with. */
   @Override
   public int length() {
-    int header = header(answerAddress());
-    return Compression.isMarked(header) ? MEMORY.get(WIRE_INT, answerAddress() + VALUE) : header;
+    return MEMORY.get(WIRE_INT, answerAddress() + VALUE_LENGTH);
   }
 
   @Override
@@ -263,7 +230,7 @@ public final class Entry implements Payload.OffHeap {
   }
 
   int size() {
-    return size(keyLength(), Compression.storedLength(header(answerAddress())));
+    return size(keyLength(), length());
   }
 
   /** The key's {@link Key#hashCode}. */

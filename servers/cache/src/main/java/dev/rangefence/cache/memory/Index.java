@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Writing a slot publishes its entry. A reader gets an entry that was in the index at some
  * moment during its call: a table that is replaced stays as it was. It may miss an entry that a
  * removal is shifting along, which costs it only a trip to the writer's loop.
- *
- * <p>A table changes size a few slots at a time, with each entry that is added or removed. Until
- * its successor is complete, readers use the old table, and the writer keeps both up to date.
  */
 final class Index {
   private static final int OFFSET_BITS = 17;
@@ -31,7 +28,6 @@ final class Index {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int CURSOR_SLICE_SHIFT = Integer.SIZE + Byte.SIZE;
   private static final int MIN_SLOTS = 8;
-  private static final int SLOTS_COPIED_PER_CHANGE = 32;
   private static final long[] NO_TABLE = new long[1];
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -56,18 +52,7 @@ final class Index {
   private final int[] masks = new int[Slices.COUNT];
 
   private final int[] counts = new int[Slices.COUNT];
-  private final @Nullable Successor[] successors = new Successor[Slices.COUNT];
   private final long[] addressById;
-
-  /** It has every entry that lies below {@code copied} in the present table, and maybe others. */
-  private static final class Successor {
-    final long[] table;
-    int copied;
-
-    Successor(int slots) {
-      table = new long[slots];
-    }
-  }
 
   /** No segment has the id 0, so that an empty slot is 0. */
   Index(long[] addressById) {
@@ -185,108 +170,66 @@ final class Index {
   /** Adds an entry whose key is not here. Returns by how many bytes the tables grew. */
   long add(Entry entry) {
     int slice = Slices.of(entry.position());
-    counts[slice]++;
-    long growth = resize(slice);
+    int slots = tables.get(slice).length;
+    long growth =
+        ++counts[slice] * 4L > slots * 3L ? resize(slice, Math.max(MIN_SLOTS, slots * 2)) : 0;
     place(tables.get(slice), slotOf(entry));
-    Successor successor = successors[slice];
-    if (successor != null) {
-      place(successor.table, slotOf(entry));
-    }
     return growth;
   }
 
   void relocate(Entry entry, Entry copy) {
-    int slice = Slices.of(entry.position());
-    long[] table = tables.get(slice);
-    SLOT.setVolatile(table, placeOfLive(table, entry), slotOf(copy));
-    Successor successor = successors[slice];
-    if (successor != null) {
-      successor.table[placeOf(successor.table, slotOf(entry))] = slotOf(copy);
-    }
+    long[] table = tables.get(Slices.of(entry.position()));
+    SLOT.setVolatile(table, placeOf(table, entry), slotOf(copy));
   }
 
-  /** Returns by how many bytes the tables grew, which may be negative. */
+  /** Returns by how many bytes the tables grew, which is zero or less. */
   long remove(Entry entry) {
     int slice = Slices.of(entry.position());
     long[] table = tables.get(slice);
-    Successor successor = successors[slice];
-    if (successor != null) {
-      int at = placeOf(successor.table, slotOf(entry));
-      if (successor.table[at] != 0) {
-        vacate(successor.table, at, null);
-      }
-    }
-    vacate(table, placeOfLive(table, entry), successor);
-    counts[slice]--;
-    return resize(slice);
-  }
-
-  /**
-   * Entries shift back into the hole, perhaps to where the copy to a successor has been already.
-   */
-  private static void vacate(long[] table, int place, @Nullable Successor successor) {
     int mask = table.length - 1;
-    int hole = place;
+    int hole = placeOf(table, entry);
     for (int at = (hole + 1) & mask; table[at] != 0; at = (at + 1) & mask) {
       int distanceFromHome = (at - home(hashOf(table[at]), mask)) & mask;
       if (distanceFromHome >= ((at - hole) & mask)) {
         SLOT.setVolatile(table, hole, table[at]);
         hole = at;
-        if (successor != null) {
-          place(successor.table, table[at]);
-        }
       }
     }
     SLOT.setVolatile(table, hole, 0L);
+    boolean roomy = --counts[slice] < table.length / 4 && table.length > MIN_SLOTS;
+    return roomy ? resize(slice, table.length / 2) : 0;
   }
 
-  /** Takes one step towards the size that the slice's count asks for. Returns the bytes added. */
-  private long resize(int slice) {
-    long[] table = tables.get(slice);
-    Successor successor = successors[slice];
-    long addedSlots = 0;
-    if (successor == null) {
-      boolean crowded = counts[slice] * 4L > table.length * 3L;
-      if (!crowded && (counts[slice] >= table.length / 4 || table.length <= MIN_SLOTS)) {
-        return 0;
-      }
-      successor = new Successor(crowded ? Math.max(MIN_SLOTS, table.length * 2) : table.length / 2);
-      successors[slice] = successor;
-      addedSlots = successor.table.length;
-    }
-    int end = Math.min(table.length, successor.copied + SLOTS_COPIED_PER_CHANGE);
-    for (; successor.copied < end; successor.copied++) {
-      if (table[successor.copied] != 0) {
-        place(successor.table, table[successor.copied]);
+  private long resize(int slice, int slots) {
+    long[] old = tables.get(slice);
+    long[] table = new long[slots];
+    for (long slot : old) {
+      if (slot != 0) {
+        place(table, slot);
       }
     }
-    if (end == table.length) {
-      tables.set(slice, successor.table);
-      masks[slice] = successor.table.length - 1;
-      successors[slice] = null;
-      addedSlots -= table.length;
-    }
-    return Long.BYTES * addedSlots;
+    tables.set(slice, table);
+    masks[slice] = slots - 1;
+    return (long) Long.BYTES * (slots - old.length);
   }
 
-  /** It may be there already. */
   private static void place(long[] table, long slot) {
-    SLOT.setRelease(table, placeOf(table, slot), slot);
-  }
-
-  /** Where {@code slot} is, or the empty place where it would go. */
-  private static int placeOf(long[] table, long slot) {
     int mask = table.length - 1;
     int at = home(hashOf(slot), mask);
-    while (table[at] != 0 && table[at] != slot) {
+    while (table[at] != 0) {
       at = (at + 1) & mask;
     }
-    return at;
+    SLOT.setRelease(table, at, slot);
   }
 
-  private static int placeOfLive(long[] table, Entry entry) {
-    int at = placeOf(table, slotOf(entry));
-    Invariant.check(table[at] != 0, "a live entry is in the index");
+  private static int placeOf(long[] table, Entry entry) {
+    long slot = slotOf(entry);
+    int mask = table.length - 1;
+    int at = home(hashOf(slot), mask);
+    while (table[at] != slot) {
+      Invariant.check(table[at] != 0, "a live entry is in the index");
+      at = (at + 1) & mask;
+    }
     return at;
   }
 

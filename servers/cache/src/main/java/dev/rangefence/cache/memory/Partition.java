@@ -5,13 +5,11 @@ import static java.util.Comparator.comparingInt;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Compression;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Overwritten entries leave holes. Segments with many are compacted before anything is evicted,
  * and, once a third of the memory is holes, before any more is taken from the system.
- *
- * <p>A segment holds up to 14,000 entries, and this thread also answers hits. So a put cleans only
- * a few times its own size, for as long as the spare segments last.
  */
 public final class Partition {
   /** Leaves room for survivors to be copied to, and for segments that readers still hold. */
@@ -38,21 +33,11 @@ public final class Partition {
   /** Bounds the time of one {@link #put}. Past it, the entry is simply not cached. */
   private static final int MAX_CLEANINGS = 8;
 
-  private static final int LEAST_STEP_BYTES = 4 << 10;
-  private static final int STEP_BYTES_PER_BYTE_PUT = 8;
-
   private static final int COMPACTION_CHOICES = 64;
-
-  /** A segment is not closed while more than one part in so many is empty. */
-  private static final int PARTS_PER_WASTED = 10;
-
-  /** A segment that is being emptied. It keeps its place in its queue until it is. */
-  private record Sweep(Segment segment, int offset, Consumer<Entry> action) {}
 
   private final Index index;
   private final SegmentPool pool;
   private final long maxEntries;
-  private final boolean expands;
   private final List<Partition> all;
   private final Executor thread;
   private final SegmentQueue probation = new SegmentQueue();
@@ -60,7 +45,6 @@ public final class Partition {
   private final SequencedSet<Segment> sparse = new LinkedHashSet<>();
   private final Ghosts ghosts = new Ghosts();
   private final AtomicBoolean askedForRoom = new AtomicBoolean();
-  private @Nullable Sweep sweep;
   private boolean closed;
   private long segmentBytes;
   private long liveBytes;
@@ -70,17 +54,10 @@ public final class Partition {
   /**
    * {@code all} are the partitions that share the pool and {@code maxEntries}, this one included.
    */
-  Partition(
-      Index index,
-      SegmentPool pool,
-      long maxEntries,
-      boolean expands,
-      List<Partition> all,
-      Executor thread) {
+  Partition(Index index, SegmentPool pool, long maxEntries, List<Partition> all, Executor thread) {
     this.index = index;
     this.pool = pool;
     this.maxEntries = maxEntries;
-    this.expands = expands;
     this.all = all;
     this.thread = thread;
   }
@@ -95,8 +72,8 @@ public final class Partition {
   public void put(
       Key key, Version version, @Nullable Bytes value, long sinceNanos, long tenureId, int uses) {
     remove(key);
-    Bytes bytes = value == null ? Bytes.EMPTY : expands ? Compression.expand(value) : value;
-    int size = Entry.size(key.length(), Compression.stored(bytes).length);
+    Bytes bytes = value == null ? Bytes.EMPTY : value;
+    int size = Entry.size(key.length(), bytes.length());
     if (size > pool.limitBytes() / 4 / all.size() || !makeRoom(size)) {
       return;
     }
@@ -123,7 +100,7 @@ public final class Partition {
   private void remove(Entry entry) {
     Segment segment = pool.segmentOf(entry);
     unlink(segment, entry);
-    if (!probation.isFilling(segment) && !main.isFilling(segment)) {
+    if (segment != probation.open && segment != main.open) {
       review(segment);
     }
   }
@@ -157,15 +134,13 @@ public final class Partition {
    */
   private boolean makeRoom(int size) {
     if (!sparse.isEmpty() && liveBytes < segmentBytes * 2 / 3 && pool.isDry()) {
-      sweep = sweep == null ? compaction() : sweep;
-      clean(size);
+      compact();
     }
     long spareBytes = (long) SPARE_SEGMENTS * pool.segmentBytes();
-    int cleanings = maxCleanings(size);
-    while (isShortOf(size)) {
+    for (int cleanings = maxCleanings(size); isShortOf(size); cleanings--) {
       Partition oldest = nextToClean();
       if (!oldest.equals(this)) {
-        oldest.askForRoom(size, cleanings);
+        oldest.askForRoom(size);
         if (pool.roomBytes() >= size + spareBytes) {
           return true;
         }
@@ -173,11 +148,7 @@ public final class Partition {
       if (cleanings == 0) {
         return false;
       }
-      if (clean(size)) {
-        cleanings--;
-      } else if (pool.roomBytes() >= size + spareBytes / 2 && !hasTooManyEntries()) {
-        return true;
-      }
+      clean();
     }
     return true;
   }
@@ -197,12 +168,14 @@ public final class Partition {
   }
 
   /** From any thread. */
-  private void askForRoom(int size, int cleanings) {
+  private void askForRoom(int size) {
     if (askedForRoom.compareAndSet(false, true)) {
       thread.execute(() -> {
         askedForRoom.set(false);
-        if (cleanings > 0 && !closed && isShortOf(size) && nextToClean().equals(this)) {
-          askForRoom(size, clean(size) ? cleanings - 1 : cleanings);
+        for (int left = maxCleanings(size);
+            left > 0 && !closed && isShortOf(size) && nextToClean().equals(this);
+            left--) {
+          clean();
         }
       });
     }
@@ -210,7 +183,7 @@ public final class Partition {
 
   /** This one, unless another's next segment has waited over twice as long. */
   private Partition nextToClean() {
-    if (sweep != null || canCompact()) {
+    if (canCompact()) {
       return this;
     }
     boolean onProbation = isProbationsTurn();
@@ -243,47 +216,37 @@ public final class Partition {
     return !sparse.isEmpty() && !hasTooManyEntries();
   }
 
-  /** Takes one step for a put of this size, and says whether it is through with a segment. */
-  private boolean clean(int size) {
-    Sweep due = sweep == null ? nextSweep() : sweep;
-    if (due != null) {
-      long bytes = LEAST_STEP_BYTES + (long) STEP_BYTES_PER_BYTE_PUT * size;
-      int offset = due.segment.forEachLive(due.offset, bytes, due.action);
-      sweep = new Sweep(due.segment, offset, due.action);
-      review(due.segment);
-    }
-    return sweep == null;
-  }
-
-  private @Nullable Sweep nextSweep() {
+  private void clean() {
     if (canCompact()) {
-      return compaction();
+      compact();
     } else if (probation.size() > 0 && (main.size() == 0 || isProbationsTurn())) {
-      return eviction(probation);
+      evictFrom(probation);
+    } else if (main.size() > 0) {
+      evictFrom(main);
     }
-    return main.size() > 0 ? eviction(main) : null;
   }
 
-  private Sweep compaction() {
+  private void compact() {
     Segment segment =
         sparse.stream()
             .limit(COMPACTION_CHOICES)
             .min(comparingInt(Segment::liveBytes))
             .orElseThrow();
     SegmentQueue queue = main.contains(segment) ? main : probation;
-    return new Sweep(segment, 0, entry -> relocate(segment, entry, queue));
+    segment.forEachLive(entry -> relocate(segment, entry, queue));
+    review(segment);
   }
 
-  private @Nullable Sweep eviction(SegmentQueue queue) {
-    Segment segment = queue.first();
+  private void evictFrom(SegmentQueue queue) {
+    Segment segment = queue.removeFirst();
     if (segment.isCold()) {
-      return new Sweep(segment, 0, entry -> keepOrEvict(segment, entry, queue));
+      segment.forEachLive(entry -> keepOrEvict(segment, entry, queue));
+      review(segment);
+    } else {
+      // Nearly all of it would survive, so it goes round whole and nothing is copied.
+      segment.forEachLive(entry -> entry.setUses(Math.max(0, entry.uses() - 1)));
+      main.add(segment, pool.now());
     }
-    // Nearly all of it would survive, so it goes round whole and nothing is copied.
-    segment.forEachLive(entry -> entry.setUses(Math.max(0, entry.uses() - 1)));
-    queue.remove(segment);
-    main.add(segment, pool.now());
-    return null;
   }
 
   private void keepOrEvict(Segment segment, Entry entry, SegmentQueue queue) {
@@ -324,13 +287,8 @@ public final class Partition {
 
   private @Nullable Entry append(SegmentQueue queue, int size) {
     Segment open = queue.open;
-    if (open != null && size <= open.freeBytes()) {
+    if (open != null && open.fits(size)) {
       return open.append(size);
-    }
-    if (open != null
-        && size <= open.bytes()
-        && open.freeBytes() > open.bytes() / PARTS_PER_WASTED) {
-      return appendElastic(queue, size);
     }
     Segment fresh = pool.take(size);
     if (fresh == null) {
@@ -349,36 +307,9 @@ public final class Partition {
     return fresh.append(size);
   }
 
-  /** Its last entry runs past the usual end, so that none of it is wasted. */
-  private @Nullable Entry appendElastic(SegmentQueue queue, int size) {
-    Segment elastic = queue.elastic;
-    if (elastic == null) {
-      elastic = pool.takeElastic();
-      if (elastic == null) {
-        return null;
-      }
-      segmentBytes += elastic.bytes();
-      queue.elastic = elastic;
-    }
-    int extraBytes = size - elastic.freeBytes();
-    if (extraBytes < 0) {
-      return elastic.append(size);
-    }
-    if (!pool.stretch(elastic, extraBytes)) {
-      return null;
-    }
-    segmentBytes += extraBytes;
-    queue.elastic = null;
-    queue.add(elastic, pool.now());
-    Entry last = elastic.append(size);
-    review(elastic);
-    return last;
-  }
-
   /** Looks again at a segment that is no longer being filled. */
   private void review(Segment segment) {
     if (segment.isEmpty()) {
-      sweep = sweep != null && sweep.segment.equals(segment) ? null : sweep;
       probation.remove(segment);
       main.remove(segment);
       sparse.remove(segment);

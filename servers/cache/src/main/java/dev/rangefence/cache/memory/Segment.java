@@ -1,6 +1,5 @@
 package dev.rangefence.cache.memory;
 
-import dev.rangefence.core.internal.Invariant;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Consumer;
 
@@ -9,7 +8,6 @@ final class Segment {
   private final int id;
 
   private final MemorySegment memory;
-  private int bytes;
   private int usedBytes;
   private int liveBytes;
   private long queuedAt;
@@ -17,7 +15,6 @@ final class Segment {
   Segment(int id, MemorySegment memory) {
     this.id = id;
     this.memory = memory;
-    this.bytes = (int) memory.byteSize();
   }
 
   int id() {
@@ -28,19 +25,12 @@ final class Segment {
     return memory;
   }
 
-  /** How much of its memory counts against the limit. The rest has never been written. */
   int bytes() {
-    return bytes;
+    return (int) memory.byteSize();
   }
 
-  void setBytes(int bytes) {
-    Invariant.check(
-        usedBytes <= bytes && bytes <= memory.byteSize(), "a segment holds its entries");
-    this.bytes = bytes;
-  }
-
-  int freeBytes() {
-    return bytes - usedBytes;
+  boolean fits(int entryBytes) {
+    return entryBytes <= bytes() - usedBytes;
   }
 
   /** Returns the next {@code entryBytes}, for the caller to write an entry in. */
@@ -90,20 +80,14 @@ final class Segment {
   }
 
   void forEachLive(Consumer<Entry> action) {
-    forEachLive(0, usedBytes, action);
-  }
-
-  /** Takes the entries that begin in so many bytes from an offset, and returns the next offset. */
-  int forEachLive(int from, long bytes, Consumer<Entry> action) {
-    int offset = from;
-    while (offset < usedBytes && offset - from < bytes) {
+    int offset = 0;
+    while (offset < usedBytes) {
       Entry entry = new Entry(memory.address(), id, offset);
       offset += entry.size();
       if (!entry.isRemoved()) {
         action.accept(entry);
       }
     }
-    return offset;
   }
 
   void reset() {

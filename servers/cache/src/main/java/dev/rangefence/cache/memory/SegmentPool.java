@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A server's native memory, which never passes the limit. Any partition may take any of it. A
  * segment is in use, then retired while readers may still be in it, then idle. Memory is taken from
  * the system only when no segment is idle. Segments have one size and are cut from one block, but
- * for those that hold a single larger entry, and those that can {@link #stretch}.
+ * for those that hold a single larger entry.
  */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Written under the lock, and read without it.
 final class SegmentPool {
@@ -93,56 +93,25 @@ final class SegmentPool {
   /**
    * Returns an empty segment that {@code entryBytes} fit in, or null if there is no room just now.
    */
-  @Nullable Segment take(int entryBytes) {
+  synchronized @Nullable Segment take(int entryBytes) {
+    reclaim();
     int bytes = Math.max(entryBytes, segmentBytes);
-    return take(bytes, bytes);
-  }
-
-  /** Like {@link #take}, for one of the usual size that can {@link #stretch} to twice that. */
-  @Nullable Segment takeElastic() {
-    return take(segmentBytes, 2 * segmentBytes);
-  }
-
-  private synchronized @Nullable Segment take(int bytes, int reservedBytes) {
-    boolean standard = reservedBytes == segmentBytes;
-    boolean fits =
-        freeIdle(standard ? 0 : bytes) && allocatedBytes + bytes <= limitBytes - heapBytes.get();
+    boolean standard = bytes == segmentBytes;
+    long roomBytes = limitBytes - heapBytes.get();
+    while (!idle.isEmpty() && allocatedBytes + (standard ? 0 : bytes) > roomBytes) {
+      free(idle.pop());
+    }
     Segment segment;
     if (standard && !idle.isEmpty()) {
       segment = idle.pop();
-    } else if (fits) {
-      segment = allocate(reservedBytes);
-      segment.setBytes(bytes);
-      allocatedBytes += bytes;
+    } else if (allocatedBytes + bytes <= roomBytes) {
+      segment = allocate(bytes);
     } else {
       return null;
     }
     inUseBytes += bytes;
     taken++;
     return segment;
-  }
-
-  /**
-   * Lets an elastic segment end with its last entry. Returns false if there is no room just now.
-   */
-  synchronized boolean stretch(Segment segment, int extraBytes) {
-    boolean fits = freeIdle(extraBytes);
-    if (fits) {
-      segment.setBytes(segment.bytes() + extraBytes);
-      allocatedBytes += extraBytes;
-      inUseBytes += extraBytes;
-    }
-    return fits;
-  }
-
-  /** Gives idle segments back until {@code bytes} more would fit, and says whether they do. */
-  private boolean freeIdle(int bytes) {
-    reclaim();
-    long roomBytes = limitBytes - heapBytes.get() - bytes;
-    while (!idle.isEmpty() && allocatedBytes > roomBytes) {
-      free(idle.pop());
-    }
-    return allocatedBytes <= roomBytes;
   }
 
   /** Takes back a segment that the index no longer leads to. */
@@ -159,11 +128,11 @@ final class SegmentPool {
   private void reclaim() {
     while (!retired.isEmpty() && pins.reach(retired.element().graceEpoch())) {
       Segment segment = retired.remove().segment();
-      if (largeBlocks.containsKey(segment.id())) {
-        free(segment);
-      } else {
+      if (segment.bytes() == segmentBytes) {
         segment.reset();
         idle.push(segment);
+      } else {
+        free(segment);
       }
     }
   }
@@ -185,6 +154,7 @@ final class SegmentPool {
     takenIds.set(place);
     segments[place] = segment;
     addressById[segment.id()] = memory.address();
+    allocatedBytes += bytes;
     return segment;
   }
 

@@ -14,9 +14,6 @@ final class SegmentQueue {
 
   @Nullable Segment open;
 
-  /** Also being filled, with the entries that would leave much of {@link #open} empty. */
-  @Nullable Segment elastic;
-
   private final SequencedSet<Segment> full = new LinkedHashSet<>();
   private volatile int size;
   private volatile long oldest = NEVER;
@@ -30,10 +27,6 @@ final class SegmentQueue {
     return oldest;
   }
 
-  boolean isFilling(Segment segment) {
-    return segment.equals(open) || segment.equals(elastic);
-  }
-
   boolean contains(Segment segment) {
     return full.contains(segment);
   }
@@ -44,8 +37,10 @@ final class SegmentQueue {
     publish();
   }
 
-  Segment first() {
-    return full.getFirst();
+  Segment removeFirst() {
+    Segment first = full.removeFirst();
+    publish();
+    return first;
   }
 
   void remove(Segment segment) {

@@ -4,6 +4,7 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.Grant;
 import dev.rangefence.control.lease.GuardInstaller.Install;
 import dev.rangefence.core.Token;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** One range under one token. A split, a merge or a fresh token makes a new one. */
@@ -20,7 +21,11 @@ final class HeldRange {
 
   final Grant grant;
   final Claim claim;
-  final TokenUse use;
+
+  /** Shared by all ranges with this token, which splits make. */
+  final AtomicLong sequence;
+
+  final long issuedNanos;
 
   /** The claim's token, or one that was offered for a fallback (M7). */
   volatile Token writeToken;
@@ -42,15 +47,16 @@ final class HeldRange {
   /** The guard went in, whatever has become of it. */
   boolean wasGuarded;
 
-  volatile Stage stage = Stage.HELD;
+  Stage stage = Stage.HELD;
   boolean controllerKnowsFenced;
   @Nullable Install install;
 
-  HeldRange(Grant grant, TokenUse use) {
+  HeldRange(Grant grant, AtomicLong sequence, long issuedNanos) {
+    this.issuedNanos = issuedNanos;
     this.claim = grant.claim();
     this.grant = grant;
     this.writeToken = claim.token();
-    this.use = use;
+    this.sequence = sequence;
   }
 
   /** Whether its guard went in, and the controllers have recorded that. */

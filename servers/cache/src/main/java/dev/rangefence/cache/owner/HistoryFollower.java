@@ -23,9 +23,6 @@ final class HistoryFollower {
   private static final Logger LOG = System.getLogger(HistoryFollower.class.getName());
   private static final long NO_LIFE = -1;
 
-  /** One failed look may be a connection that the pool replaces. */
-  private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
-
   private final RestorableStore store;
   private final Consumer<LeaseMessage> toController;
   private final Runnable endTenures;
@@ -38,8 +35,6 @@ final class HistoryFollower {
   /** The life of the database that this server's entries may come from. */
   private long lifeServed = NO_LIFE;
 
-  private int failedLooks;
-  private volatile @Nullable String outage;
   private boolean looking;
   private boolean closed;
 
@@ -58,11 +53,6 @@ final class HistoryFollower {
   void close() {
     closed = true;
     ticker.cancel();
-  }
-
-  /** Why the database cannot be reached, if it cannot. For any thread. */
-  @Nullable String outage() {
-    return outage;
   }
 
   void onRuled(Ruled next) {
@@ -85,14 +75,6 @@ final class HistoryFollower {
   /** {@code mark} is from before the look, or later commits would seem to be missing. */
   private void onSighting(Sighting sighting, CommitMark mark) {
     looking = false;
-    if (sighting instanceof Sighting.Unreachable(String why)) {
-      failedLooks = Math.min(failedLooks + 1, FAILED_LOOKS_IN_AN_OUTAGE);
-      outage =
-          failedLooks == FAILED_LOOKS_IN_AN_OUTAGE ? "the database does not answer: " + why : null;
-    } else {
-      failedLooks = 0;
-      outage = null;
-    }
     String found = sighting.objection(mark);
     if (!closed && !(sighting instanceof Sighting.Unreachable)) {
       boolean changed = found != null || objection != null;

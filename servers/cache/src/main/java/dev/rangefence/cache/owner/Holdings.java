@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ final class Holdings implements GuardInstaller.Listener {
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
+  private final EarlyFence earlyFence;
   private final LostGuards lostGuards;
   private Token highestGranted = Token.NONE;
   private final Tenures tenures;
@@ -60,7 +62,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** What this server was asked to copy from a live owner, and has yet to be granted. */
   private final IntervalMap<Boolean> expected = new IntervalMap<>();
 
-  /** Those that have been granted, until they serve. */
+  /** Those that have been granted, until their fences are recorded. */
   private final Set<HeldRange> arriving = new LinkedHashSet<>();
 
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
@@ -85,12 +87,17 @@ final class Holdings implements GuardInstaller.Listener {
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
+    this.earlyFence = new EarlyFence(loop, store, confirmations::fencedEarly);
     this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo));
   }
 
   /** For any thread. */
   @Nullable Tenure tenureAt(long position) {
     return tenures.at(position);
+  }
+
+  long servingWholeSlice(long position) {
+    return tenures.servingWholeSlice(position);
   }
 
   /** For any thread. */
@@ -111,10 +118,10 @@ final class Holdings implements GuardInstaller.Listener {
     if (range == null
         || !range.guardIn
         || tenure.phaseAt(position) != Phase.SERVING
-        || !tenure.isLeasedAt(position)) {
+        || !tenure.lease().isValid()) {
       return null;
     }
-    long sequence = range.use.sequence.incrementAndGet();
+    long sequence = range.sequence.incrementAndGet();
     if (sequence >= SEQUENCE_TO_RENEW_AT && !range.wantsToken) {
       loop.execute(() -> wantToken(range, Token.NONE));
     }
@@ -136,20 +143,12 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
-  /** For any thread. */
-  void noteDelete(long position) {
-    HeldRange range = ranges.get(position);
-    if (range != null) {
-      range.use.leftTombstone = true;
-    }
-  }
-
-  /** Replaces the old tokens that hold up tombstones, in the ranges that start in {@code slice}. */
+  /** Replaces the old, used tokens of the ranges that start in {@code slice}. */
   void retireOldTokens(Interval slice, Duration age) {
     for (HeldRange range : ranges.values(slice)) {
       if (slice.contains(range.claim.interval().first())
-          && range.use.leftTombstone
-          && loop.clock().nanos() - range.use.issuedNanos >= age.toNanos()) {
+          && range.sequence.get() > 0
+          && loop.clock().nanos() - range.issuedNanos >= age.toNanos()) {
         wantToken(range, Token.NONE);
       }
     }
@@ -167,6 +166,7 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   void endLease() {
+    earlyFence.forget();
     fallbacks.onLeaseEnded();
     revoke(Interval.ALL);
     highestGranted = Token.NONE;
@@ -209,10 +209,17 @@ final class Holdings implements GuardInstaller.Listener {
       range.prompted = false;
       confirm(range);
     }
+    confirmations.flushReleased(); // The first renewal must follow all releases (M5).
   }
 
   void expect(Interval interval) {
     expected.put(interval, true);
+  }
+
+  void fenceEarly(Grant intended) {
+    if (fallbacks.admitFence(intended.claim())) {
+      earlyFence.install(intended, holder.get());
+    }
   }
 
   void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
@@ -248,14 +255,18 @@ final class Holdings implements GuardInstaller.Listener {
       boolean news = grant.fenced() && !same.controllerKnowsFenced;
       same.controllerKnowsFenced = grant.fenced();
       if (news) {
+        arriving.remove(same);
         serveIfFenced(same);
       }
       return;
     }
     replaced.forEach(this::drop);
     fallbacks.forget(claim.interval());
+    earlyFence.onGranted(claim.interval());
     HeldRange range =
-        new HeldRange(grant, same == null ? new TokenUse(loop.clock().nanos()) : same.use);
+        same == null
+            ? new HeldRange(grant, new AtomicLong(), loop.clock().nanos())
+            : new HeldRange(grant, same.sequence, same.issuedNanos);
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
@@ -273,7 +284,12 @@ final class Holdings implements GuardInstaller.Listener {
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      range.install = installer.install(claim, holder.get());
+      Token replacedEarly = earlyFence.take(claim);
+      if (replacedEarly == null) {
+        range.install = installer.install(claim, holder.get());
+      } else {
+        installed(claim, replacedEarly);
+      }
     } else {
       serveIfFenced(range);
     }
@@ -297,7 +313,6 @@ final class Holdings implements GuardInstaller.Listener {
       return;
     }
     if (mayBeginToServe()) {
-      arriving.remove(range);
       if (tenures.guarded(range.claim.interval(), loop.clock().nanos())) {
         confirmations.serving(range.claim);
       }
@@ -319,29 +334,28 @@ final class Holdings implements GuardInstaller.Listener {
     ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
   }
 
-  /**
-   * Releases the ranges whose moves the term's end has cut short. One that is known to be recorded
-   * falls back here (M6). The others' tokens are given up for good, and returned (M7).
-   */
+  /** Gives up, for good, the tokens of the moves that are not known to be recorded (M7). */
   List<Grant> giveUpUnfinished() {
     List<Grant> unfinished = new ArrayList<>();
-    for (HeldRange range : List.copyOf(arriving)) {
-      boolean installing = range.controllerKnowsFenced && !range.wasGuarded;
-      if (!installing && arriving.remove(range) && range.stage == Stage.HELD) {
-        if (!range.controllerKnowsFenced) {
-          range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
-          unfinished.add(range.grant);
-        }
+    Grant early = earlyFence.giveUp();
+    if (early != null) {
+      unfinished.add(early);
+    }
+    for (HeldRange range : arriving) {
+      if (range.stage == Stage.HELD) {
+        range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
+        unfinished.add(range.grant);
         recall(range);
       }
     }
+    arriving.clear();
     unfinished.forEach(grant -> fallbacks.onOffering(grant.claim()));
     return unfinished;
   }
 
   /**
-   * Takes a token that was granted to another server while the map named this one, so that nobody
-   * can have served in between.
+   * Takes a token that was lent or granted to another server while the map named this one, so that
+   * nobody can have served in between.
    */
   boolean take(Claim offered, HolderId target) {
     HeldRange range = heldOrReleasedAt(offered.interval().first());
@@ -367,7 +381,7 @@ final class Holdings implements GuardInstaller.Listener {
         .allMatch(range -> range.claim.equals(offered.claim()) && range.stage == Stage.RELEASED)) {
       HeldRange range =
           held.isEmpty()
-              ? new HeldRange(offered, new TokenUse(loop.clock().nanos()))
+              ? new HeldRange(offered, new AtomicLong(), loop.clock().nanos())
               : held.getFirst();
       range.stage = Stage.RELEASED;
       fallbacks.takeBack(range, holder.get());
@@ -424,6 +438,7 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** Ends every tenure at once, and then gives up the ranges as if it had been asked to (H4). */
   void releaseAll() {
+    earlyFence.forget();
     fallbacks.withdraw();
     endTenures(Interval.ALL);
     ranges.values(Interval.ALL).stream()

@@ -5,8 +5,7 @@ package dev.rangefence.cache.owner;
  *
  * <p>A lease that has lapsed becomes valid again if the controller renews it, or storage finds its
  * guards standing. Either proves that nobody else has served its ranges meanwhile (L4, L10). One
- * that the controller has ended never does. Where neither has spoken, the tenures are {@linkplain
- * Tenure#isSuspended suspended} first (L12).
+ * that the controller has ended never does.
  */
 public interface Lease {
   /** The time until the lease lapses, by the less favourable clock. Not positive once it has. */

@@ -89,6 +89,7 @@ final class LeaseKeeper {
   private final StorageRenewals storageRenewals;
   private volatile CacheServer self;
   private volatile HeldLease lease;
+  private Level newsLevel = Level.INFO;
   private volatile Duration term = Duration.ZERO;
   private long nonce;
   private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
@@ -246,10 +247,14 @@ final class LeaseKeeper {
     }
   }
 
+  void logQuietly() {
+    newsLevel = Level.DEBUG;
+  }
+
   private void noteValidity() {
     if (lease.isValid() != wasValid) {
       wasValid = !wasValid;
-      LOG.log(Level.INFO, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
+      LOG.log(newsLevel, "lease " + self.id() + (wasValid ? " is valid" : " has lapsed"));
       listener.onValidityChanged(wasValid);
     }
   }
@@ -342,12 +347,9 @@ final class LeaseKeeper {
         long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        listener.beforeRenewal();
-        storageRenewals.beforeRenewal(lease, vouched);
-        lease.extend(asked, granted);
-        storageRenewals.afterRenewal(lease, vouched);
+        lease.extend(asked, granted, vouched, listener::beforeRenewal);
         term = granted;
-        lastWarning = "";
+        lastWarning = vouched ? "" : "the controllers are waiting for storage";
         asked = null;
         backoff.reset();
         dropScout();

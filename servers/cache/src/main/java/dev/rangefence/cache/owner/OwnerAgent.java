@@ -19,7 +19,6 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
-import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * LeaseKeeper} for the lease, {@link Holdings} for ranges and tenures, and the map and the reports.
  */
 public final class OwnerAgent implements Ownership {
-  /** How long a token may hold up the tombstones that were written under it (G5). */
+  /** Storage may drop a tombstone only once the guard has risen above it (G5), so tokens age. */
   private static final Duration TOKEN_AGE = Duration.ofMinutes(5);
 
   /** One slice is looked at each second, so that ranges do not all hold their writes at once. */
@@ -52,7 +52,6 @@ public final class OwnerAgent implements Ownership {
   private final StorageWatch storageWatch;
   private final StorageRenewals renewals;
   private final LeaseKeeper keeper;
-  private final Tenures tenures = new Tenures();
   private final Holdings holdings;
   private final @Nullable HistoryFollower history;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
@@ -61,7 +60,7 @@ public final class OwnerAgent implements Ownership {
   private int nextSlice;
   private long lastChange;
   private boolean leaving;
-  private @Nullable Departure departure;
+  private @Nullable Warmth warmth;
 
   /**
    * Makes an agent that does nothing until it is started.
@@ -84,10 +83,9 @@ public final class OwnerAgent implements Ownership {
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address, zone);
+    Tenures tenures = new Tenures();
     this.fallbacks = new Fallbacks(loop, store, tenures, this::dataPath);
-    this.renewals =
-        new StorageRenewals(
-            loop.clock(), store, tenures, fallbacks, new Suspensions(tenures, this::dataPath));
+    this.renewals = new StorageRenewals(loop.clock(), store, tenures::unbroken, fallbacks);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
@@ -109,6 +107,30 @@ public final class OwnerAgent implements Ownership {
             : null;
   }
 
+  /**
+   * Has the controllers keep ranges away while {@code warmUp} runs (M3). Call it before the start.
+   *
+   * @param warmUp is called on the agent's loop, where its result must complete. Completing that
+   *     from outside must end it.
+   */
+  public void warmUpWith(Supplier<CompletableFuture<Void>> warmUp) {
+    warmth = new Warmth(warmUp);
+    warmth.whenWarm(() -> loop.execute(keeper::renewNow));
+  }
+
+  /**
+   * Keeps a made-up lease out of the log, where it would pass for the server's. Before the start.
+   */
+  public void logQuietly() {
+    keeper.logQuietly();
+  }
+
+  private void endWarmUp() {
+    if (warmth != null) {
+      warmth.end();
+    }
+  }
+
   @Override
   public void start(DataPath path) {
     dataPath = path;
@@ -124,14 +146,6 @@ public final class OwnerAgent implements Ownership {
   /** Why this server has no valid lease, if it has none. For any thread. */
   public Optional<String> trouble() {
     return keeper.trouble();
-  }
-
-  /** What has not answered this server for some seconds, if anything. For any thread. */
-  public Optional<String> storageTrouble() {
-    return Optional.ofNullable(history == null ? null : history.outage())
-        .or(() ->
-            Optional.of("it does not answer this server, for some keys or all")
-                .filter(_ -> storageWatch.hasLastingTrouble()));
   }
 
   /** The term of the latest renewal, or zero. For any thread. */
@@ -161,13 +175,19 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
-  public @Nullable Version nextVersion(Tenure tenure, long position) {
-    return holdings.nextVersion(tenure, position);
+  public long unbrokenTenureIdAt(long position) {
+    long id = holdings.servingWholeSlice(position);
+    return id != 0 ? id : Ownership.super.unbrokenTenureIdAt(position);
   }
 
   @Override
-  public void noteDelete(long position) {
-    holdings.noteDelete(position);
+  public boolean isServing(long position) {
+    return holdings.servingWholeSlice(position) != 0 || Ownership.super.isServing(position);
+  }
+
+  @Override
+  public @Nullable Version nextVersion(Tenure tenure, long position) {
+    return holdings.nextVersion(tenure, position);
   }
 
   @Override
@@ -233,21 +253,9 @@ public final class OwnerAgent implements Ownership {
         stop();
       } else {
         keeper.renewNow();
-        watchDeparture();
       }
     });
     return left;
-  }
-
-  private void watchDeparture() {
-    Departure leave = Objects.requireNonNullElseGet(departure, () -> new Departure(loop.clock()));
-    departure = leave;
-    String obstacle = leave.obstacle(keeper.lease().isValid(), !tenures.unbroken().isEmpty());
-    if (obstacle != null) {
-      left.completeExceptionally(new IllegalStateException(obstacle));
-    } else if (!left.isDone()) {
-      loop.schedule(Departure.CHECK_PAUSE, this::watchDeparture);
-    }
   }
 
   @Override
@@ -257,6 +265,7 @@ public final class OwnerAgent implements Ownership {
 
   private void stop() {
     keeper.close();
+    endWarmUp();
     sweeper.cancel();
     holdings.endLease();
     storageWatch.close();
@@ -272,6 +281,9 @@ public final class OwnerAgent implements Ownership {
     if (maps.apply(update)) {
       fallbacks.retain(position -> Objects.equals(maps.map().ownerAt(position), keeper.self()));
       dataPath().mapChanged();
+      if (warmth != null) {
+        warmth.onMap(maps.map());
+      }
     }
   }
 
@@ -289,7 +301,11 @@ public final class OwnerAgent implements Ownership {
     public Renew renewal() {
       RangeMap map = maps.map();
       return new Renew(
-          map.epoch(), false, leaving, storageWatch.troubleAt(), load.poll(holdings::rangeAt, map));
+          map.epoch(),
+          warmth != null && warmth.isWarming(),
+          leaving,
+          storageWatch.troubleAt(),
+          load.poll(holdings::rangeAt, map));
     }
 
     @Override
@@ -302,15 +318,18 @@ public final class OwnerAgent implements Ownership {
       switch (message) {
         case Welcome welcome -> {
           lastChange = welcome.number();
-          storageWatch.proveReachable(keeper::renewNow);
+          if (!welcome.grants().isEmpty()) {
+            endWarmUp();
+          }
           holdings.reset(welcome.grants(), keeper.lease());
         }
         case Assigned assigned -> {
           Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
+          endWarmUp();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
-        case LeaseMessage.FenceEarly _ -> {}
+        case LeaseMessage.FenceEarly early -> holdings.fenceEarly(early.intended());
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->
@@ -321,26 +340,18 @@ public final class OwnerAgent implements Ownership {
                   keeper.renewNow();
                 });
         case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
-        case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }
-    }
-
-    /** Runs as a task of its own, since a link's handler that throws ends only its link. */
-    private void stopForWantOfTheStore() {
-      throw new StartupException(
-          "this cluster keeps its data in PostgreSQL: give this server the controllers' store, by"
-              + " --store or, in linked mode, by store(...)");
     }
 
     private void prefetch(Prefetch request) {
       holdings.expect(request.interval());
       CompletableFuture<Boolean> ready = new CompletableFuture<>();
       Timer patience = loop.schedule(request.patience(), () -> ready.complete(false));
-      ready.thenRun(patience::cancel);
-      ready.runAfterBoth(
-          storageWatch.reach(request.interval()),
-          () -> keeper.send(new Prefetched(request.interval())));
+      ready.thenRun(() -> {
+        patience.cancel();
+        keeper.send(new Prefetched(request.interval()));
+      });
       dataPath()
           .prefetch(request.interval(), request.from(), () -> loop.run(() -> ready.complete(true)));
     }
@@ -370,9 +381,6 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onRenewed() {
       holdings.serveAwaitingTerm();
-      if (departure != null) {
-        departure.onRenewed();
-      }
     }
 
     @Override

@@ -27,22 +27,15 @@ public interface Ownership extends AutoCloseable {
   /** The tenure at {@code position}, or null if it has ended or there never was one. */
   @Nullable Tenure tenureAt(long position);
 
-  /**
-   * The id of the tenure that is {@linkplain Tenure#isUnbroken unbroken} there and not suspended,
-   * or 0.
-   */
+  /** The id of the tenure that is {@linkplain Tenure#isUnbroken unbroken} there, or 0. */
   default long unbrokenTenureIdAt(long position) {
     Tenure tenure = tenureAt(position);
-    return tenure != null && tenure.isUnbroken(position) && !tenure.isSuspended(position)
-        ? tenure.id()
-        : 0;
+    return tenure != null && tenure.isUnbroken(position) ? tenure.id() : 0;
   }
 
   default boolean isServing(long position) {
     Tenure tenure = tenureAt(position);
-    return tenure != null
-        && tenure.phaseAt(position) == Tenure.Phase.SERVING
-        && !tenure.isSuspended(position);
+    return tenure != null && tenure.phaseAt(position) == Tenure.Phase.SERVING;
   }
 
   /**
@@ -51,9 +44,6 @@ public interface Ownership extends AutoCloseable {
    * is on its way. {@link DataPath#writable} says when to ask again.
    */
   @Nullable Version nextVersion(Tenure tenure, long position);
-
-  /** A delete has been given a version, and may leave a tombstone that a fresh token frees (G5). */
-  default void noteDelete(long position) {}
 
   /** Runs a short task on a thread that serves no reads, if the server has one. */
   default void runAside(Runnable task) {
@@ -92,12 +82,14 @@ public interface Ownership extends AutoCloseable {
   /** Counts work at {@code position}. Report one key in every {@code weight}, picked at random. */
   void recordLoad(long position, int weight);
 
-  /** Work worth {@code keys} came here from a client that cannot reach the owner (L8). */
+  /**
+   * A client has asked backups for {@code keys}, as it cannot reach {@code position}'s owner (L8).
+   */
   void ownerSilent(long position, int keys);
 
   /**
-   * Hands over every range and gives up the lease. Fails within seconds if that cannot be done, for
-   * want of the controllers or of storage. The server then goes on until it is closed.
+   * Hands over every range and gives up the lease. It needs the controllers, so the caller should
+   * not wait for ever.
    */
   CompletableFuture<Void> leave();
 

@@ -1,11 +1,13 @@
 package dev.rangefence.cache.owner;
 
+import dev.rangefence.cache.memory.Slices;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.protocol.map.PositionTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +18,37 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tenures {
   private volatile PositionTable<HeldTenure> table = PositionTable.empty();
-  private final IntervalMap<Boolean> suspended = new IntervalMap<>();
   private long lastId;
 
   /** Null after a change. It is asked for ten times a second while the controllers are late. */
   private @Nullable List<Interval> unbroken;
+
+  /** Set after a slice's positions have begun to serve, and cleared before any of them stops. */
+  private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
+
+  /**
+   * The id of the tenure that serves all of the position's slice, or 0 if {@link #at} must be
+   * asked. Nearly every hit gets its answer here, without waiting for a tenure to come from memory.
+   */
+  long servingWholeSlice(long position) {
+    return servingBySlice.get(Slices.of(position));
+  }
+
+  private void noteServing(Interval part, HeldTenure tenure) {
+    for (Interval serving : tenure.servingIn(part)) {
+      for (int slice = Slices.of(serving.first()); slice <= Slices.of(serving.last()); slice++) {
+        if (serving.contains(Slices.bounds(slice))) {
+          servingBySlice.set(slice, tenure.id());
+        }
+      }
+    }
+  }
+
+  private void forgetServing(Interval interval) {
+    for (int slice = Slices.of(interval.first()); slice <= Slices.of(interval.last()); slice++) {
+      servingBySlice.set(slice, 0);
+    }
+  }
 
   @Nullable Tenure at(long position) {
     return table.get(position);
@@ -39,45 +67,14 @@ final class Tenures {
   boolean guarded(Interval interval, long nowNanos) {
     boolean[] began = {false};
     table.forEach(interval, (part, tenure) -> began[0] |= tenure.guarded(part, nowNanos));
+    table.forEach(interval, this::noteServing);
     unbroken = null;
     return began[0];
   }
 
   void advance(Interval interval, Phase from, Phase to) {
+    forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
-  }
-
-  /** Suspends the tenures in {@code interval} (L12), and returns where that is news. */
-  List<Interval> suspend(Interval interval) {
-    List<Interval> news = new ArrayList<>();
-    for (Interval gap : suspended.gaps(interval)) {
-      table.forEach(
-          gap,
-          (part, tenure) -> {
-            tenure.suspend(part);
-            suspended.put(part, true);
-            news.add(part);
-          });
-    }
-    return news;
-  }
-
-  /** Returns whether anything in {@code interval} was suspended. */
-  boolean resume(Interval interval) {
-    List<Interval> parts = suspendedIn(interval);
-    for (Interval part : parts) {
-      suspended.remove(part);
-      table.forEach(part, (run, tenure) -> tenure.resume(run));
-    }
-    return !parts.isEmpty();
-  }
-
-  List<Interval> suspendedIn(Interval window) {
-    return suspended.spans(window).stream().map(IntervalMap.Span::interval).toList();
-  }
-
-  boolean isAnySuspended() {
-    return !suspended.isEmpty();
   }
 
   void forEach(BiConsumer<Interval, HeldTenure> action) {
@@ -114,9 +111,9 @@ final class Tenures {
     if (table.values(interval).isEmpty()) {
       return false;
     }
+    forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.end(part));
     table = table.with(interval, null);
-    suspended.remove(interval);
     unbroken = null;
     return true;
   }

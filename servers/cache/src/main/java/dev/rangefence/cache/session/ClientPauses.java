@@ -1,7 +1,6 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.leases.WritePauses;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Request;
@@ -10,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 
 /** The pauses that one link has asked for (S5). It bounds and ends them. On that link's loop. */
 final class ClientPauses {
@@ -30,10 +28,9 @@ final class ClientPauses {
     this.loop = loop;
   }
 
-  void pause(Request.Pause request, Predicate<Key> keys) {
+  void pause(Request.Pause request) {
     long reader = request.reader();
-    WritePauses.Pause pause =
-        new WritePauses.Pause(request.positions(), request.termMillis(), keys);
+    WritePauses.Pause pause = new WritePauses.Pause(request.positions(), request.termMillis());
     if (pause.size() > 0 && positions + pause.size() <= MAX_POSITIONS) {
       positions += pause.size();
       pauses.begin(pause);

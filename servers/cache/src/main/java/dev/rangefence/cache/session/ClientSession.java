@@ -7,22 +7,17 @@ import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
-import dev.rangefence.core.Address;
-import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.FairShare;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Closure;
-import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.link.Right;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.protocol.Deadline;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -30,7 +25,6 @@ import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
@@ -40,26 +34,23 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
   private final Link<CacheMessage> link;
-  private final Network network;
   private final Shared shared;
   private final Shards shards;
   private final MapWatchers watchers;
   private final StatsGatherer stats;
   private final ReadLeaseHolder holder;
   private final ClientPauses pauses;
-  private final Permission permission;
+  private final Permission permission = new Permission();
   private final RelayedPauses relayedPauses;
-  private final TimeSignals time;
   private final LateAnswers lateAnswers = new LateAnswers(this);
-  private final ShedGroups shedGroups = new ShedGroups(this);
 
   /** Reads that wait for the link to have room. The link reads no new requests meanwhile. */
   private final Queue<ReadCall> awaitingRoom = new ArrayDeque<>();
 
   private final WriteGate.Sender writer = new WriteGate.Sender();
-  private @Nullable WriteRelay relay;
+  private Request.@Nullable AwaitMap awaitedMap;
+  private long awaitedMapCall;
   private long overdraftBytes;
-  private long waitingBytes;
   private int openScans;
   private boolean closed;
 
@@ -71,40 +62,29 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       MapWatchers watchers,
       StatsGatherer stats) {
     this.link = link;
-    this.network = network;
     this.shared = shared;
     this.shards = shards;
     this.watchers = watchers;
     this.stats = stats;
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
-    this.time = new TimeSignals(link, shared.clock());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
-    this.permission = new Permission(link, holder, this::endPauses);
   }
 
   @Override
   public void onMessage(long call, CacheMessage message) {
     if (!(message instanceof Request request)) {
       link.close();
-    } else if (isAllowed(call, request)) {
+    } else if (isAllowed(request) && Permission.coversKeys(link.peer(), request)) {
       serve(call, request);
-    }
-  }
-
-  /** Refuses the request if it is not. Ask again before a late answer: rights can be taken away. */
-  boolean isAllowed(long call, Request request) {
-    boolean allowed = permission.allows(request);
-    if (!allowed) {
-      permission.noteDenial(request);
+    } else {
+      noteDenial(request);
       refuse(call, Refusal.FORBIDDEN);
     }
-    return allowed;
   }
 
-  private void endPauses() {
-    pauses.resumeAll();
-    relayedPauses.close();
+  void noteDenial(Request request) {
+    permission.noteDenial(link.peer(), request);
   }
 
   @Override
@@ -123,27 +103,43 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     refuse(call, Refusal.OVERLOADED);
   }
 
+  private boolean isAllowed(Request request) {
+    return switch (request) {
+      case Request.Read _,
+          Request.ListKeys _,
+          Request.Scan _,
+          Request.Complaint _,
+          Request.Pause _,
+          Request.RelayPause _ ->
+          link.peer().may(Right.READ);
+      case Request.Write _, Request.Reserve _ -> link.peer().may(Right.WRITE);
+      case Request.Stats _ -> link.peer().mayLook();
+      case Request.Ping _,
+          Request.Recalled _,
+          Request.AwaitMap _,
+          Request.Farewell _,
+          Request.Resume _,
+          Request.Unsupported _ ->
+          true;
+    };
+  }
+
   private void serve(long call, Request request) {
-    if (relay != null) {
-      relay.pass(call, request);
-      return;
-    }
-    time.before(request);
     switch (request) {
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
-      case Request.Write write -> write(call, write);
+      case Request.Write write ->
+          shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Reserve(int bytes) -> reserve(call, bytes);
-      case Request.Relay(Address owner) -> relay(call, owner);
       case Request.Ping _ -> pong(call);
-      case Request.AskTime _ -> time.tell(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
-      case Request.Pause pause -> pause(pause, permission.scope());
-      case Request.PauseWithin(List<Bytes> prefixes, Request.Pause pause) ->
-          pause(pause, new KeyScope.Fixed(prefixes));
-      case Request.RelayPause(Request.Pause pause) ->
-          relayedPauses.pause(pause, permission.scope());
-      case Request.Complaint complaint -> complain(complaint);
+      case Request.Pause pause -> {
+        shards.notePause(pause.positions());
+        pauses.pause(pause);
+      }
+      case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
+      case Request.Complaint(long position, int keys) ->
+          shared.ownership().ownerSilent(position, Math.max(0, keys));
       case Request.Resume(long reader) -> {
         pauses.resume(reader);
         relayedPauses.resume(reader);
@@ -153,37 +149,11 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
         holder.endLeases();
         link.close();
       }
-      case Request.AwaitMap(long epoch) -> watchers.await(link, call, epoch);
+      case Request.AwaitMap await -> awaitMap(call, await);
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
     }
-  }
-
-  private void pause(Request.Pause pause, Predicate<Key> keys) {
-    if (Peer.coversAll(keys)) {
-      shards.notePause(pause.positions()); // Bursts hold every key at a position.
-    }
-    pauses.pause(pause, keys);
-  }
-
-  void complain(Request.@Nullable Complaint complaint) {
-    if (complaint != null && permission.isBorneOut(complaint)) {
-      shared.ownership().ownerSilent(complaint.position(), Math.max(0, complaint.keys()));
-    }
-  }
-
-  /** Only to a server of the map, or a client could have this one dial anywhere. */
-  private void relay(long call, Address owner) {
-    if (shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
-      relay = new WriteRelay(link, call, owner, network, shared);
-    } else {
-      refuse(call, Refusal.WRONG_OWNER);
-    }
-  }
-
-  private void write(long call, Request.Write write) {
-    shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
   }
 
   private void pong(long call) {
@@ -192,11 +162,33 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   }
 
   private void reserve(long call, int bytes) {
-    shards.writeGate().reserve(writer, bytes, link.loop(), () -> pong(call), () -> shed(call));
+    Runnable cancel = shards.writeGate().tryReserve(writer, bytes);
+    if (cancel == null) {
+      shed(call);
+    } else {
+      link.loop().schedule(WriteGate.RESERVATION_TERM, cancel);
+      pong(call);
+    }
   }
 
   private void sendStats(long call, CacheStats all) {
-    link.send(call, permission.mayReadEveryKey() ? all : all.withoutKeys());
+    link.send(call, link.peer().mayReadEveryKey() ? all : all.withoutKeys());
+  }
+
+  private void awaitMap(long call, Request.AwaitMap await) {
+    awaitedMap = await;
+    awaitedMapCall = call;
+    watchers.add(this);
+    offerMap();
+  }
+
+  void offerMap() {
+    Request.AwaitMap await = awaitedMap;
+    if (await != null && mapEpoch() > await.epoch()) {
+      awaitedMap = null;
+      watchers.remove(this);
+      link.send(awaitedMapCall, new Reply.NewMap(shared.ownership().mapSince(await.epoch())));
+    }
   }
 
   private void scan(long call, Request.Scan scan) {
@@ -209,13 +201,11 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     } else {
       Cursor whole = Cursor.over(interval);
       scanFrom(
-          call,
-          scan,
-          after != null && interval.contains(after.position()) ? whole.past(after) : whole);
+          call, after != null && interval.contains(after.position()) ? whole.past(after) : whole);
     }
   }
 
-  private void scanFrom(long call, Request.Scan scan, Cursor cursor) {
+  private void scanFrom(long call, Cursor cursor) {
     openScans++;
     Futures.whenDone(
         shards.storeOf(link.loop()).scan(cursor),
@@ -226,10 +216,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           if (page == null || closed) {
             refuse(call, Decline.after(failure));
           } else if (page.entries().isEmpty() && next != null) {
-            scanFrom(call, scan, next);
+            scanFrom(call, next);
           } else if (!link.hasRoomFor(page.bytes())) {
             shed(call);
-          } else if (isAllowed(call, scan)) {
+          } else {
             List<Reply.Row> rows =
                 page.entries().stream()
                     .map(row -> new Reply.Row(row.key(), row.version(), row.value()))
@@ -264,15 +254,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     holder.onClosed();
     pauses.resumeAll();
     relayedPauses.close();
-    if (relay != null) {
-      relay.close();
-    }
-    watchers.forget(link);
+    watchers.remove(this);
   }
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
-    return !closed && permission.mayRead() ? holder.extend(ownerNanosLeft) : 0;
+    return link.peer().may(Right.READ) ? holder.extend(ownerNanosLeft) : 0;
   }
 
   /**
@@ -282,20 +269,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   boolean mayQueue(int bytes) {
     overdraftBytes = link.writable() ? 0 : overdraftBytes + bytes;
     return overdraftBytes <= MAX_OVERDRAFT_BYTES;
-  }
-
-  /** Whether this link's reads that wait may take more of the memory that all links share. */
-  boolean isWithinShare(long bytes) {
-    return FairShare.allows(waitingBytes + bytes, shards.waitingRequests().freeBytes() - bytes);
-  }
-
-  void noteWaiting(long changeInBytes) {
-    waitingBytes += changeInBytes;
-  }
-
-  boolean hasExpired(Request read) {
-    Deadline deadline = read.deadline();
-    return deadline != null && deadline.nanosLeft(shared.clock()) <= 0;
   }
 
   void awaitRoom(ReadCall read) {
@@ -315,20 +288,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     return link;
   }
 
-  ShedGroups shedGroups() {
-    return shedGroups;
-  }
-
   Shared shared() {
     return shared;
   }
 
   Shards shards() {
     return shards;
-  }
-
-  Permission permission() {
-    return permission;
   }
 
   LateAnswers lateAnswers() {

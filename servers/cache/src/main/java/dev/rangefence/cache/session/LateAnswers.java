@@ -65,9 +65,6 @@ final class LateAnswers {
     Map<Identity, List<Late>> byValue = new LinkedHashMap<>();
     for (Late late = arrived.poll(); late != null; late = arrived.poll()) {
       chargedBytes += late.chargedBytes();
-      if (!late.miss().isStillAllowed()) {
-        continue;
-      }
       Version version = late.stored().version();
       if (version.isAbsent() || version.equals(late.miss().held())) {
         late.miss().deliver(late.stored(), ageNanos(late));

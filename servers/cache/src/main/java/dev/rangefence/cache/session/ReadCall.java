@@ -4,7 +4,6 @@ import dev.rangefence.cache.keys.Ages;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Reader;
-import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
@@ -12,23 +11,21 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.AskTable;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats.Count;
-import dev.rangefence.protocol.Deadline;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stored;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One multi-key read, on its link's loop. Hits are answered here and now, a frame at a time, and
@@ -42,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadCall {
   private static final int FRAME_BYTES = 768 << 10;
   private static final int SCARCE_FRAME_BYTES = 32 << 10;
-  private static final int OVERHEAD_BYTES = 384;
   private static final int OVERHEAD_BYTES_PER_KEY = 64;
   private static final int SAMPLE_ONE_IN = 64;
   private static final int FEW_KEYS = 4;
@@ -54,13 +50,11 @@ final class ReadCall {
   private static final long RECEIPT_NANOS = 1_000_000;
 
   /** What a frame is made in. Each thread has one, so a hit makes no garbage. */
-  private record Scratch(AskTable keys, AnswerBatch answers) {}
-
-  private record Declined(Miss miss, Decline why) {}
+  private record Scratch(AskTable keys, AnswerBatch answers, WantedSpacing spacing) {}
 
   private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(
-          () -> new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer)));
+      ThreadLocal.withInitial(() ->
+          new Scratch(new AskTable(), new AnswerBatch(Entry::writeAnswer), new WantedSpacing()));
 
   private final ClientSession session;
   private final Shared shared;
@@ -69,7 +63,6 @@ final class ReadCall {
   private final Request.Read request;
   private final AskBatch asks;
   private final BitSet toLookUp;
-  private List<Declined> declined = List.of();
   private Timer receipt = Timer.NONE;
   private int missesAllowed = Integer.MAX_VALUE;
   private int missesOut;
@@ -99,36 +92,25 @@ final class ReadCall {
     timed = nextSample == 0;
     startNanos = shared.clock().nanos();
     toLookUp.set(0, size);
+    if (!Peer.coversAll(link.peer().keys())) {
+      declineForbidden();
+    }
     resume();
   }
 
-  /** Before each frame, since a read may have waited for room while its user lost a right. */
   private void declineForbidden() {
-    if (session.permission().mayReadEveryKey()) {
-      return;
-    }
     AnswerBatch refusals = new AnswerBatch(0);
     List<Key> keys = asks.keys();
-    for (int index = toLookUp.nextSetBit(0); index >= 0; index = toLookUp.nextSetBit(index + 1)) {
-      Key key = keys.get(index);
-      if (!session.permission().mayRead(key)) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (!link.peer().keys().test(keys.get(index))) {
         toLookUp.clear(index);
         refusals.declined(index, Refusal.FORBIDDEN);
-      } else if (request.backup()) {
-        session.complain(session.permission().noteBackupRead(key.position()));
       }
     }
     if (refusals.size() > 0) {
-      session.permission().noteDenial(request);
+      session.noteDenial(request);
       send(refusals, false, 0, Trace.of(startNanos));
     }
-  }
-
-  private void declineRest() {
-    AnswerBatch refusals = new AnswerBatch(0);
-    toLookUp.stream().forEach(index -> refusals.declined(index, Refusal.EXPIRED));
-    toLookUp.clear();
-    send(refusals, false, 0, Trace.of(startNanos));
   }
 
   void resume() {
@@ -150,11 +132,6 @@ final class ReadCall {
         && missesOut < missesAllowed
         && !awaitingRoom
         && !session.isClosed()) {
-      if (session.hasExpired(request)) {
-        declineRest();
-        break;
-      }
-      declineForbidden();
       if (link.writable()) {
         sendFrame();
       } else if (mayWait()) {
@@ -167,7 +144,6 @@ final class ReadCall {
     }
     if (heldBytes > 0 && missesOut == 0 && !awaitingRoom) {
       session.shards().waitingRequests().release(heldBytes);
-      session.noteWaiting(-heldBytes);
       heldBytes = 0;
     }
     if (timed && missesOut == 0 && toLookUp.isEmpty()) {
@@ -179,11 +155,8 @@ final class ReadCall {
   private boolean mayWait() {
     if (heldBytes == 0) {
       asks.keep();
-      long bytes = OVERHEAD_BYTES + asks.bytes() + (long) OVERHEAD_BYTES_PER_KEY * asks.size();
-      if (session.isWithinShare(bytes) && session.shards().waitingRequests().tryTake(bytes)) {
-        heldBytes = bytes;
-        session.noteWaiting(bytes);
-      }
+      long bytes = asks.bytes() + (long) OVERHEAD_BYTES_PER_KEY * asks.size();
+      heldBytes = session.shards().waitingRequests().tryTake(bytes) ? bytes : 0;
     }
     return heldBytes > 0;
   }
@@ -238,7 +211,8 @@ final class ReadCall {
         }
       } else if (answers.size() > 0) {
         shared.counters().add(Count.HITS, answers.size());
-        send(answers, true, leaseNanosLeft, Trace.of(startNanos));
+        long spacingNanos = SCRATCH.get().spacing().nanos(shared.clock(), instantNanos);
+        send(answers, true, leaseNanosLeft, Trace.withSpacing(Trace.of(startNanos), spacingNanos));
       }
     }
     if (!misses.isEmpty()) {
@@ -282,8 +256,7 @@ final class ReadCall {
   /** The second look is the one that counts: a write may have come and gone before registering. */
   private boolean grantLease(AskTable keys, int row, long version, Hits hits) {
     boolean granted =
-        session.holder().isWorthLeasing(keys.hash(row), version, startNanos)
-            && hits.mayLease(keys, row, version)
+        hits.mayLease(keys, row, version)
             && session.holder().register(keys.position(row), keys.hash(row), startNanos)
             && hits.mayLease(keys, row, version);
     leasesGranted += granted ? 1 : 0;
@@ -292,21 +265,21 @@ final class ReadCall {
 
   private void dispatch(AskTable keys, BitSet misses, boolean mayWait) {
     AnswerBatch refusals = new AnswerBatch(0);
+    boolean gateClosed = session.shards().gate().isClosed();
     for (int index = misses.nextSetBit(0); index >= 0; index = misses.nextSetBit(index + 1)) {
       Key key = keys.copyKey(index);
       boolean owned = shared.ownership().tenureAt(key.position()) != null;
       if (!owned && !request.backup() && shared.isElsewhere(key, request.mapEpoch())) {
         shared.counters().add(Count.REDIRECTS);
         refusals.declined(index, Refusal.WRONG_OWNER);
-      } else if (!mayWait
-          || !session.isWithinShare(Shards.bytesOfWaiter(key))
-          || (owned && !keys.isRetried(index) && session.shedGroups().has(key))) {
+      } else if (!mayWait || (gateClosed && !keys.isRetried(index))) {
         shared.counters().add(Count.SHED);
         refusals.declined(index, Refusal.OVERLOADED);
       } else {
         missesOut++;
-        session.noteWaiting(Shards.bytesOfWaiter(key));
-        session.shards().read(key, new Miss(index, key, keys));
+        session
+            .shards()
+            .read(key, new Miss(index, key, keys.heldVersion(index), keys.wantsLease(index)));
       }
     }
     if (refusals.size() > 0) {
@@ -331,32 +304,6 @@ final class ReadCall {
             answers));
   }
 
-  /** From any thread. Those that come together share a message, so that refusing stays cheap. */
-  private synchronized void noteDeclined(Declined one) {
-    if (declined.isEmpty()) {
-      declined = new ArrayList<>();
-      link.loop().execute(this::sendDeclined);
-    }
-    declined.add(one);
-  }
-
-  private void sendDeclined() {
-    List<Declined> all;
-    synchronized (this) {
-      all = declined;
-      declined = List.of();
-    }
-    AnswerBatch refusals = new AnswerBatch(all.size());
-    all.forEach(each -> refusals.declined(each.miss.index, each.why.refusal(), each.why.cause()));
-    send(refusals, false, 0, all.getFirst().miss.trace());
-    for (Declined each : all) {
-      if (each.miss.firstAttempt && !request.backup() && each.why.refusal() == Refusal.OVERLOADED) {
-        session.shedGroups().add(each.miss.key);
-      }
-      each.miss.done();
-    }
-  }
-
   private void noteReply() {
     replied = true;
     receipt.cancel();
@@ -368,30 +315,13 @@ final class ReadCall {
     private final Key key;
     private final long heldVersion;
     private final boolean wantsLease;
-    private final boolean firstAttempt;
     private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
-    Miss(int index, Key key, AskTable keys) {
+    Miss(int index, Key key, long heldVersion, boolean wantsLease) {
       this.index = index;
       this.key = key;
-      this.heldVersion = keys.heldVersion(index);
-      this.wantsLease = keys.wantsLease(index);
-      this.firstAttempt = !keys.isRetried(index);
-    }
-
-    @Override
-    public Object link() {
-      return session;
-    }
-
-    @Override
-    public @Nullable Deadline deadline() {
-      return request.deadline();
-    }
-
-    @Override
-    public boolean isFirstAttempt() {
-      return firstAttempt;
+      this.heldVersion = heldVersion;
+      this.wantsLease = wantsLease;
     }
 
     @Override
@@ -411,7 +341,11 @@ final class ReadCall {
 
     @Override
     public void declined(Decline why) {
-      noteDeclined(new Declined(this, why));
+      link.loop()
+          .execute(() -> {
+            send(new AnswerBatch(1).declined(index, why.refusal(), why.cause()), false, 0, trace());
+            done();
+          });
     }
 
     Key key() {
@@ -426,16 +360,6 @@ final class ReadCall {
 
     private long trace() {
       return Trace.of(startNanos, wait, shared.clock().nanos() - startNanos);
-    }
-
-    /** Declines it if its user has lost the right to read the key meanwhile. */
-    boolean isStillAllowed() {
-      boolean allowed = session.permission().mayRead(key);
-      if (!allowed) {
-        session.permission().noteDenial(request);
-        declined(new Decline(Refusal.FORBIDDEN, ""));
-      }
-      return allowed;
     }
 
     /** Drops the answer for want of room on the link. */
@@ -467,7 +391,6 @@ final class ReadCall {
 
     void done() {
       missesOut--;
-      session.noteWaiting(-Shards.bytesOfWaiter(key));
       advance();
     }
   }

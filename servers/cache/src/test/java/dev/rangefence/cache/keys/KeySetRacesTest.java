@@ -22,6 +22,10 @@ final class KeySetRacesTest {
   @Test
   void aListedKeyIsNeverRuledOutWhileTheSetGrowsAndCompletes() {
     growAndComplete(new Interval(KEYS[0].position(), KEYS[0].position()));
+  }
+
+  @Test
+  void norIfTheSetCoversItsWholeSlice() {
     growAndComplete(SLICE);
   }
 
@@ -89,7 +93,8 @@ final class KeySetRacesTest {
     });
   }
 
-  record Serving(long id, long firstEpoch, Lease lease, long guardedSinceNanos) implements Tenure {
+  private record Serving(long id, long firstEpoch, Lease lease, long guardedSinceNanos)
+      implements Tenure {
     @Override
     public Phase phaseAt(long position) {
       return Phase.SERVING;

@@ -11,8 +11,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeaseRowsTest {
   private static final long HELD = 0;
@@ -20,16 +18,15 @@ final class LeaseRowsTest {
   private record Row(int hash, ReadLeaseHolder holder) {}
 
   private final LeaseRows rows = new LeaseRows();
-  private final ReadLeases table = new ReadLeases(0);
-  private final List<ReadLeaseHolder> holders = Stream.generate(this::newHolder).limit(20).toList();
+  private final List<ReadLeaseHolder> holders =
+      Stream.generate(LeaseRowsTest::newHolder).limit(5).toList();
 
-  @ParameterizedTest
-  @ValueSource(ints = {5, 20})
-  void itAgreesWithAMapWhileItGrowsAndShrinksWithHashesThatCollide(int holderCount) {
+  @Test
+  void itAgreesWithAMapWhileItGrowsAndShrinksWithHashesThatCollide() {
     Random random = new Random(1);
     Map<Row, Long> latestRecall = new HashMap<>();
     for (long step = 1; step < 40_000; step++) {
-      Row row = new Row((random.nextInt(60) - 30) * 16, holders.get(random.nextInt(holderCount)));
+      Row row = new Row((random.nextInt(60) - 30) * 16, holders.get(random.nextInt(5)));
       Long state = latestRecall.get(row);
       boolean growing = step / 5000 % 2 == 0;
       if (random.nextInt(20) < (growing ? 12 : 1)) {
@@ -65,8 +62,8 @@ final class LeaseRowsTest {
     assertThat(rows.add(0, holders.getFirst())).isEqualTo(Grant.FIRST);
   }
 
-  private ReadLeaseHolder newHolder() {
+  private static ReadLeaseHolder newHolder() {
     return new ReadLeaseHolder(
-        table, new LeaseRacesTest.IdleLink(new Races.HeldLoop()), new Counters());
+        new ReadLeases(0), new LeaseRacesTest.IdleLink(new Races.HeldLoop()), new Counters());
   }
 }

@@ -34,7 +34,7 @@ final class EntriesTest {
   @BeforeEach
   @BeforeTry
   void startEmpty() {
-    entries = new Entries(LIMIT, LIMIT / 3, false, List.<Executor>of(Runnable::run));
+    entries = new Entries(LIMIT, LIMIT / 3, List.<Executor>of(Runnable::run));
     partition = entries.partition(0);
   }
 
@@ -87,78 +87,12 @@ final class EntriesTest {
     assertThat(entries.count()).isGreaterThan(fit * 2L / 3);
   }
 
-  /** A segment holds 4,000 of these. The first limit to be met is the memory's, or the index's. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 16})
-  void noPutEvictsAWholeSegmentOfSmallEntries(int memoryPerIndexByte) {
-    long limit = 32 << 20;
-    entries =
-        new Entries(limit, limit / memoryPerIndexByte, false, List.<Executor>of(Runnable::run));
-    partition = entries.partition(0);
-    // The first eviction makes room for the table of ghosts, all at once.
-    IntStream.range(0, 500_000).forEach(i -> put("early " + i, 1));
-    long most = 0;
-    for (int i = 0; i < 100_000; i++) {
-      long before = partition.evictions();
-      put("key " + i, 1);
-      most = Math.max(most, partition.evictions() - before);
-      assertThat(entries.find(Key.of("key " + i))).isNotNull();
-    }
-
-    assertThat(most).isBetween(1L, 100L);
-    entries.close();
-  }
-
   @Test
   void theSmallestEntriesFillTheMemoryToo() {
     for (int i = 0; i < LIMIT / 32; i++) {
       put("key " + i, 20);
     }
     assertThat(entries.bytes()).isBetween(LIMIT * 85L / 100, (long) LIMIT);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      ints = {
-        1024, 5000, 15_000, 20_000, 33_000, 70_000, 131_100, 180_000, 270_000, 350_000, 530_000,
-        1_100_000, 5_000_000, 16 << 20
-      })
-  void aFullCacheHoldsMostlyKeysAndValuesWhateverTheirSize(int valueBytes) {
-    long limit = 128 << 20;
-    entries =
-        new Entries(
-            limit,
-            limit / 3,
-            false,
-            Collections.<Executor>nCopies(valueBytes < 1 << 20 ? 4 : 1, Runnable::run));
-    Bytes value = Bytes.wrap(new byte[valueBytes]);
-    for (int i = 0; i < 2 * limit / valueBytes; i++) {
-      Key key = Key.of("key " + i);
-      entries
-          .partition(entries.partitionOf(key.position()))
-          .put(key, new Version(1), value, 0, 1, 0);
-    }
-
-    assertThat(entries.count() * valueBytes).isGreaterThan(limit * 85 / 100);
-    assertThat(entries.bytes()).isLessThan(limit + limit / 100);
-    entries.close();
-  }
-
-  @Property(tries = 5)
-  void aTableThatChangesSizeStepByStepLosesNothingAndKeepsNothingThatWasRemoved(@ForAll long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Set<Key> model = new HashSet<>();
-    for (int step = 0; step < 60_000; step++) {
-      Key key = Key.of("{one slice}" + random.nextInt(3000));
-      assertThat(entries.find(key) != null).isEqualTo(model.contains(key));
-      if (random.nextInt(20) < (step / 10_000 % 2 == 0 ? 16 : 1)) {
-        model.add(key);
-        put(key.toUtf8(), 500);
-      } else {
-        model.remove(key);
-        partition.remove(key);
-      }
-    }
   }
 
   @Test
@@ -224,7 +158,7 @@ final class EntriesTest {
   @Test
   void oneTagCanTakeAllTheMemoryAndGivesItBack() {
     Queue<Runnable> tasks = new ArrayDeque<>();
-    entries = new Entries(8L * LIMIT, LIMIT, false, Collections.<Executor>nCopies(8, tasks::add));
+    entries = new Entries(8L * LIMIT, LIMIT, Collections.<Executor>nCopies(8, tasks::add));
     int fit = 8 * LIMIT / 1100;
 
     for (String prefix : List.of("spread-", "{one}", "spread again-", "{two}")) {

@@ -13,9 +13,7 @@ import dev.rangefence.controller.leader.Mover.Move;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
-import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +26,6 @@ import java.util.stream.Stream;
  * leader.
  */
 final class AdminRequests {
-  private static final String IN_DOUBT = "a storage group of that range does not answer";
-
   /** Somebody is waiting for such a move. The prefetch goes on beside it. */
   private static final Duration PATIENCE = Duration.ZERO;
 
@@ -60,14 +56,12 @@ final class AdminRequests {
       case AdminMessage.Merge merge -> merge(merge.position());
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
       case AdminMessage.SetSharder sharder ->
-          leader.leadership.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+          leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
       case AdminMessage.TakeFloor _ ->
           leader
-              .leadership
+              .leaderTerm
               .commit(new Command.TakeFloor())
               .thenApply(token -> new AdminMessage.Floor(new Token(token)));
-      case AdminMessage.Vacate(List<Interval> positions, Token since) ->
-          reply(vacate(positions, since));
       case AdminMessage.AcceptLoss accept ->
           reply(
               leader.history == null
@@ -87,12 +81,7 @@ final class AdminRequests {
     return target != null
         && leader.leases.stateOf(target) == State.UP
         && leader.mover.isAtRest(range)
-        && !isInDoubt(range)
         && range.owner() != target.id();
-  }
-
-  private boolean isInDoubt(Range range) {
-    return leader.state.doubts().touch(range.interval());
   }
 
   private Ranges located(long position) {
@@ -115,9 +104,6 @@ final class AdminRequests {
       if (health == State.DRAINING || health == State.UNFIT) {
         return reply(new Refused(name + " " + whyItTakesNothing(target)));
       }
-      if (isInDoubt(range)) {
-        return reply(new NotYet(IN_DOUBT, false));
-      }
       if (health == State.WARMING) {
         return reply(new NotYet(name + " is warming up", false));
       }
@@ -128,26 +114,20 @@ final class AdminRequests {
       leader.pinned.pin(range);
       move = startTimed(range, target);
     }
-    return move.done.thenApply(
-        arrived -> arrived ? located(position) : new NotYet(name + whyItDidNotTake(target), true));
+    return move.done.thenApply(arrived ->
+        arrived ? located(position) : new NotYet(name + " did not take the range", true));
   }
 
   /** A slow move outlasts the request that started it, so it is timed here. */
   private Move startTimed(Range range, ServerRecord target) {
-    long startNanos = leader.leadership.nanos();
+    long startNanos = leader.leaderTerm.nanos();
     Move move = leader.mover.start(range, target, PATIENCE);
     move.done.thenAccept(arrived -> {
       if (arrived) {
-        movedInNanos.accept(leader.leadership.nanos() - startNanos);
+        movedInNanos.accept(leader.leaderTerm.nanos() - startNanos);
       }
     });
     return move;
-  }
-
-  private static String whyItDidNotTake(ServerRecord target) {
-    return target.storageTroubleAt == null
-        ? " did not take the range"
-        : " cannot reach storage, so the range stays where it is";
   }
 
   private String whyItTakesNothing(ServerRecord server) {
@@ -172,34 +152,7 @@ final class AdminRequests {
     if (!leader.mover.isAtRest(range)) {
       return reply(new NotYet("the range is moving", false));
     }
-    return leader.leadership.commit(new Command.Split(position)).thenCompose(_ -> split(position));
-  }
-
-  /**
-   * A grant from after the write-off cannot be fenced before the restore ends, so nobody serves
-   * under it. An earlier one may have been, whether or not that is recorded yet.
-   */
-  private AdminMessage vacate(List<Interval> positions, Token since) {
-    int held = 0;
-    for (Interval interval : positions) {
-      for (Range range : ranges.overlapping(interval)) {
-        if (range.owner() != CacheServer.NOBODY
-            && (range.isFenced() || !range.token().isAbove(since))) {
-          held++;
-          stepToVacate(range, interval);
-        }
-      }
-    }
-    return held == 0 ? new Done() : new NotYet(held + " lost ranges still have owners", true);
-  }
-
-  private void stepToVacate(Range range, Interval lost) {
-    if (lost.contains(range.interval()) || ranges.size() >= ControllerSettings.MAX_RANGES) {
-      leader.mover.takeAway(range);
-    } else {
-      long bound = range.first() < lost.first() ? lost.first() : lost.last() + 1;
-      leader.leadership.commit(new Command.Split(bound));
-    }
+    return leader.leaderTerm.commit(new Command.Split(position)).thenCompose(_ -> split(position));
   }
 
   private CompletableFuture<AdminMessage> merge(long position) {
@@ -214,13 +167,10 @@ final class AdminRequests {
     if (!leader.mover.isAtRest(low) || !leader.mover.isAtRest(high)) {
       return reply(new NotYet("one of the ranges is moving", false));
     }
-    if (isInDoubt(low) || isInDoubt(high)) {
-      return reply(new NotYet(IN_DOUBT, false));
-    }
     if (low.owner() != high.owner()) {
       return reply(new Refused("the two ranges have different owners; move one of them first"));
     }
-    return leader.leadership.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
+    return leader.leaderTerm.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
   }
 
   private CompletableFuture<AdminMessage> drain(String name, boolean drained) {
@@ -234,7 +184,7 @@ final class AdminRequests {
     if (!drained) {
       leader.fitness.pardon(server);
       return leader
-          .leadership
+          .leaderTerm
           .commit(new Command.Drain(server.id(), false))
           .thenApply(_ -> new Done());
     }
@@ -259,7 +209,7 @@ final class AdminRequests {
     }
     committingDrain = true;
     return leader
-        .leadership
+        .leaderTerm
         .commit(new Command.Drain(server.id(), true))
         .whenComplete((_, _) -> committingDrain = false)
         .thenRun(leader.spreader::planSoon)

@@ -15,20 +15,20 @@ final class AttentiveClock {
 
   private static final long STALL_NANOS = Duration.ofMillis(750).toNanos();
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private long atTickNanos;
   private long tickedNanos;
   private @Nullable Long stalledNanos;
 
-  AttentiveClock(Leadership leadership) {
-    this.leadership = leadership;
-    this.tickedNanos = leadership.nanos();
-    leadership.every(TICK, this::tick);
+  AttentiveClock(LeaderTerm leaderTerm) {
+    this.leaderTerm = leaderTerm;
+    this.tickedNanos = leaderTerm.nanos();
+    leaderTerm.every(TICK, this::tick);
   }
 
   /** Starts at zero. */
   long nanos() {
-    return atTickNanos + Math.min(leadership.nanos() - tickedNanos, MAX_STEP_NANOS);
+    return atTickNanos + Math.min(leaderTerm.nanos() - tickedNanos, MAX_STEP_NANOS);
   }
 
   boolean passed(Duration period, long sinceNanos) {
@@ -41,7 +41,7 @@ final class AttentiveClock {
   }
 
   private void tick() {
-    long now = leadership.nanos();
+    long now = leaderTerm.nanos();
     atTickNanos += Math.min(now - tickedNanos, MAX_STEP_NANOS);
     if (now - tickedNanos >= STALL_NANOS) {
       stalledNanos = atTickNanos;

@@ -29,14 +29,14 @@ import java.util.function.Function;
  * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
  * release was too long ago (M6). So that fence is recorded, which lets the new owner serve, only
  * {@link LeaseMessage#FENCE_GRACE} after it went in. The former owner's hits stay right meanwhile,
- * since nobody can write. A range that is in doubt is fenced only once it no longer is (I7).
+ * since nobody can write.
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
   private static final int RANGES_PER_WAIT = 1024;
   private static final int MAX_WAITS = 15;
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final GuardInstaller installer;
@@ -61,7 +61,7 @@ final class Fencer implements GuardInstaller.Listener {
   private final Map<Long, Timer> pending = new HashMap<>();
 
   Fencer(
-      Leadership leadership,
+      LeaderTerm leaderTerm,
       ControllerState state,
       Leases leases,
       Store store,
@@ -70,18 +70,18 @@ final class Fencer implements GuardInstaller.Listener {
     this.state = state;
     this.windows = windows;
     this.leases = leases;
-    this.leadership = leadership;
-    this.installer = new GuardInstaller(leadership.loop(), store, this);
+    this.leaderTerm = leaderTerm;
+    this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
     this.fenced =
-        new Batch<>(leadership.loop(), claims -> leadership.commit(new Command.Fenced(claims)));
+        new Batch<>(leaderTerm.loop(), claims -> leaderTerm.commit(new Command.Fenced(claims)));
     this.inGrace =
         new Batch<>(
-            leadership.loop(),
+            leaderTerm.loop(),
             claims ->
-                leadership.after(
-                    LeaseMessage.FENCE_GRACE, () -> leadership.commit(new Command.Fenced(claims))));
+                leaderTerm.after(
+                    LeaseMessage.FENCE_GRACE, () -> leaderTerm.commit(new Command.Fenced(claims))));
     this.outranked =
-        new Batch<>(leadership.loop(), claims -> refresh.accept(claims, highestInStorage));
+        new Batch<>(leaderTerm.loop(), claims -> refresh.accept(claims, highestInStorage));
     watch(List.copyOf(state.ranges().unfenced()), PATIENCE);
   }
 
@@ -103,11 +103,6 @@ final class Fencer implements GuardInstaller.Listener {
         (anyTaker || range.owner() != CacheServer.NOBODY ? awaited : unwanted).add(range);
       }
     }
-    if (!effects.trusted.isEmpty()) {
-      state.ranges().unfenced().stream()
-          .filter(range -> Timer.NONE.equals(pending.get(range.first())))
-          .forEach(awaited::add);
-    }
     watch(awaited, PATIENCE);
     watch(unwanted, Duration.ZERO);
   }
@@ -124,14 +119,14 @@ final class Fencer implements GuardInstaller.Listener {
   private void watch(List<Range> ranges, Duration patience) {
     if (!ranges.isEmpty()) {
       ranges.forEach(range -> pending.put(range.first(), Timer.NONE));
-      leadership.after(patience, () -> review(ranges, patience.isZero() ? MAX_WAITS : 1));
+      leaderTerm.after(patience, () -> review(ranges, patience.isZero() ? MAX_WAITS : 1));
     }
   }
 
   /** Heirs with thousands of guards to install are not helped by a leader that sends them too. */
   private void review(List<Range> ranges, int waits) {
     if (waits < MAX_WAITS && waits <= state.ranges().unfenced().size() / RANGES_PER_WAIT) {
-      leadership.after(PATIENCE, () -> review(ranges, waits + 1));
+      leaderTerm.after(PATIENCE, () -> review(ranges, waits + 1));
     } else {
       ranges.forEach(this::installIfOverdue);
     }
@@ -139,8 +134,7 @@ final class Fencer implements GuardInstaller.Listener {
 
   private void installIfOverdue(Range range) {
     if (Timer.NONE.equals(pending.get(range.first()))
-        && state.ranges().at(range.first()).equals(range)
-        && !state.doubts().touch(range.interval())) {
+        && state.ranges().at(range.first()).equals(range)) {
       pending.put(range.first(), installer.install(range.claim(), state.holderIdOf(range))::cancel);
     }
   }

@@ -41,7 +41,7 @@ final class HistoryJudge {
           "the database has restarted or changed, and is used again once every cache server has"
               + " reported what it acknowledged, or has lost its lease");
 
-  private final Leadership term;
+  private final LeaderTerm term;
   private final ControllerState state;
   private final Leases leases;
   private final RestorableStore store;
@@ -60,7 +60,7 @@ final class HistoryJudge {
   private boolean recording;
   private boolean closed;
 
-  HistoryJudge(Leadership term, ControllerState state, Leases leases, RestorableStore store) {
+  HistoryJudge(LeaderTerm term, ControllerState state, Leases leases, RestorableStore store) {
     this.term = term;
     this.state = state;
     this.leases = leases;

@@ -10,7 +10,6 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Range;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
@@ -21,14 +20,12 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
-import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +37,7 @@ public final class Leader {
   final Member self;
   final ControllerSettings settings;
   final ControllerState state;
-  final Leadership leadership;
+  final LeaderTerm leaderTerm;
   final Leases leases;
   final MapFeed mapFeed;
   final Fencer fencer;
@@ -58,17 +55,14 @@ public final class Leader {
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
   private final StorageMarker marker;
+  private final CheckIns checkIns;
   private boolean renumbering;
-
-  /** Owners ask for a fresh token once in a session, and these have to wait for theirs (I7). */
-  private final Set<Claim> unrefreshed = new LinkedHashSet<>();
 
   private final AdminRequests adminRequests;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
 
   /**
-   * Starts to lead. Until {@link #onVouched}, it only renews leases, and says so in each renewal
-   * (I4).
+   * Starts to lead. Until {@link #onVouched}, it only renews leases that have never lapsed (I4).
    *
    * @param state must hold all that earlier leaders committed (L3)
    * @param afterNextLook runs a task once storage has vouched anew
@@ -88,51 +82,54 @@ public final class Leader {
     this.self = self;
     this.settings = settings;
     this.state = state;
-    this.leadership = new Leadership(replica, loop);
-    leadership.setHolding(true);
+    this.leaderTerm = new LeaderTerm(replica, loop);
+    leaderTerm.setHolding(true);
     if (store instanceof RestorableStore database) {
       // A process starts out open to whichever instance it finds, which may lack commits (H2).
       database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
     }
-    this.leases = new Leases(leadership, state, () -> history != null && history.isInDoubt());
-    this.mapFeed = new MapFeed(leadership, state, leases);
-    this.mover = new Mover(leadership, state, leases);
-    this.fencer = new Fencer(leadership, state, leases, store, mover::windowOf, this::refresh);
-    this.marker = new StorageMarker(leadership, state, store);
-    this.fitness = new Fitness(leadership, state.ranges(), leases, store);
+    this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
+    this.checkIns = new CheckIns(state, leases);
+    this.mapFeed = new MapFeed(leaderTerm, state, leases);
+    this.mover = new Mover(leaderTerm, state, leases);
+    this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
+    this.marker = new StorageMarker(leaderTerm, state, store);
+    this.fitness = new Fitness(leaderTerm, leases, store);
     this.loads = new Loads(state);
-    this.pinned = new PinnedRanges(leadership);
+    this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
     this.reports = new Reports(this);
 
     this.adminRequests = new AdminRequests(this, movedInNanos);
   }
 
-  /** Notes for how long each lease had been silent when this leader began (L11). */
-  public void countSilences(LongFunction<Duration> silences) {
-    leases.all().forEach(server -> server.silentBefore = silences.apply(server.id()));
-  }
-
   /** Storage has vouched for this leader, which may now change things. */
   public void onVouched() {
     vouched = true;
-    leadership.setHolding(false);
+    leaderTerm.setHolding(false);
     if (store instanceof RestorableStore database) {
-      history = new HistoryJudge(leadership, state, leases, database);
+      history = new HistoryJudge(leaderTerm, state, leases, database);
     }
-    leadership.every(Sharder.ROUND, new Sharder(this)::round);
+    leaderTerm.every(Sharder.ROUND, new Sharder(this)::round);
 
     spreader.start();
     marker.start();
   }
 
-  boolean isVouched() {
-    return vouched;
+  /** Of use until storage has vouched for this leader. */
+  public CheckIns checkIns() {
+    return checkIns;
   }
 
-  /** Whether a renewal proves that nobody else has served any of the lease's ranges (L12). */
-  boolean isVouchedEverywhere() {
-    return vouched && state.doubts().isEmpty();
+  void onReleased(Claim claim, boolean prompted) {
+    if (!vouched) {
+      checkIns.onReleased(claim);
+    }
+    mover.onReleased(claim, prompted);
+  }
+
+  boolean isVouched() {
+    return vouched;
   }
 
   /**
@@ -143,25 +140,9 @@ public final class Leader {
   void refresh(List<Claim> claims, Token above) {
     Command command = new Command.Refresh(claims, above);
     if (above.isAbove(state.lastToken())) {
-      afterNextLook.accept(() -> leadership.commit(command));
+      afterNextLook.accept(() -> leaderTerm.commit(command));
     } else {
-      leadership.commit(command);
-    }
-  }
-
-  /**
-   * Splits the ranges that wait for an owner or a fence at the bounds of {@code silent}, so that
-   * their other parts need not wait for that storage group (I7).
-   */
-  public void cutAround(List<Interval> silent) {
-    for (Interval interval : silent) {
-      // The last position's successor wraps round to the first, where a range starts anyway.
-      for (long bound : List.of(interval.first(), interval.last() + 1)) {
-        Range range = state.ranges().at(bound);
-        if (range.first() != bound && (!range.isFenced() || range.owner() == CacheServer.NOBODY)) {
-          leadership.commit(new Command.Split(bound));
-        }
-      }
+      leaderTerm.commit(command);
     }
   }
 
@@ -181,9 +162,9 @@ public final class Leader {
       // any leader.
       adminRequests.handle(request).thenAccept(reply::complete);
     } else {
-      leadership.confirm(
+      leaderTerm.confirm(
           () -> adminRequests.handle(request).thenAccept(reply::complete),
-          () -> reply.complete(new AdminMessage.NotLeader(null, leadership.controllers())));
+          () -> reply.complete(new AdminMessage.NotLeader(null, leaderTerm.controllers())));
     }
     return reply;
   }
@@ -193,12 +174,6 @@ public final class Leader {
     loads.onApplied(effects);
     fencer.onApplied(effects);
     mover.onApplied(effects);
-    marker.onApplied(effects);
-    unrefreshed.addAll(effects.unrefreshed);
-    if (!effects.trusted.isEmpty() && !unrefreshed.isEmpty()) {
-      refresh(List.copyOf(unrefreshed), Token.NONE);
-      unrefreshed.clear();
-    }
     for (long lease : effects.remapped) {
       ServerRecord server = leases.get(lease);
       if (server != null) {
@@ -221,7 +196,7 @@ public final class Leader {
 
   /** Asks some other controller to take over. */
   public void abdicate(String why) {
-    leadership.abdicate(why);
+    leaderTerm.abdicate(why);
   }
 
   /** Throws unless this leader's tables agree with the replicated state. */
@@ -236,7 +211,7 @@ public final class Leader {
 
   /** Ends the leader term. Closing the sessions sends the servers to look for the next leader. */
   public void close() {
-    leadership.end();
+    leaderTerm.end();
     fencer.close();
     marker.close();
     if (history != null) {
@@ -247,6 +222,9 @@ public final class Leader {
 
   void onRenewal(ServerRecord server, Renew renew) {
     server.renewing = true;
+    if (!vouched) {
+      checkIns.onRenewal(server.id());
+    }
     if (server.warming && !renew.warming()) {
       spreader.planSoon();
     }
@@ -258,21 +236,21 @@ public final class Leader {
       renumbering = true;
       Command skip =
           new Command.Vouch(
-              leadership.raftTerm(), ControllerState.tokenAbove(renew.mapEpoch()), true);
-      afterNextLook.accept(() -> leadership.commit(skip).thenRun(() -> renumbering = false));
+              leaderTerm.raftTerm(), ControllerState.tokenAbove(renew.mapEpoch()), true);
+      afterNextLook.accept(() -> leaderTerm.commit(skip).thenRun(() -> renumbering = false));
     }
     if (renew.load() != null) {
       loads.onReport(server, renew.load());
     }
     if (renew.leaving() && !server.leaving) {
       server.leaving = true;
-      leadership.commit(new Command.Drain(server.id(), true)).thenRun(spreader::planSoon);
+      leaderTerm.commit(new Command.Drain(server.id(), true)).thenRun(spreader::planSoon);
     }
   }
 
   /** Whether the sharder may move or merge {@code range}. */
   boolean isSharders(Range range) {
-    return mover.isAtRest(range) && !pinned.holds(range) && !state.doubts().touch(range.interval());
+    return mover.isAtRest(range) && !pinned.holds(range);
   }
 
   void forget(Link<LeaseMessage> link) {

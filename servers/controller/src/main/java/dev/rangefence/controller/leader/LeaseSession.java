@@ -56,7 +56,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
       case Released released ->
-          released.claims().forEach(claim -> leader.mover.onReleased(claim, released.prompted()));
+          released.claims().forEach(claim -> leader.onReleased(claim, released.prompted()));
+      case LeaseMessage.FencedEarly early -> leader.mover.onFencedEarly(from, early.claim());
       case Installed installed ->
           installed
               .claims()
@@ -78,6 +79,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
 
   private void onHello(long call, Hello hello) {
     CacheServer self = hello.self();
+    leader.checkIns().onHello(holder(self.id(), hello.nonce()), hello.changes());
     if (self.id() != CacheServer.NOBODY) {
       resume(call, self.id(), hello.nonce());
       return;
@@ -95,7 +97,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     }
     Duration term = leader.settings.leaseTerm();
     leader
-        .leadership
+        .leaderTerm
         .commit(new Command.Join(self.name(), self.address(), self.zone(), hello.nonce(), term))
         .thenAccept(lease -> resume(call, lease, hello.nonce()));
   }
@@ -103,9 +105,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
   private void resume(long call, long lease, long nonce) {
     ServerRecord known = leader.leases.get(lease);
     if (known == null || holder(lease, nonce) == null) {
-      leader.leadership.confirm(() -> link.send(call, new LeaseEnded()), link::close);
+      leader.leaderTerm.confirm(() -> link.send(call, new LeaseEnded()), link::close);
     } else if (leader.leases.renew(known)) {
-      leader.leadership.confirm(() -> welcome(call, known, nonce), link::close);
+      leader.leaderTerm.confirm(() -> welcome(call, known, nonce), link::close);
     } else {
       link.close();
     }
@@ -133,8 +135,8 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             holder.term(),
             holder.changes(),
             grants,
-            leader.leadership.controllers(),
-            leader.isVouchedEverywhere()));
+            leader.leaderTerm.controllers(),
+            leader.isVouched()));
     if (leader.history != null) {
       leader.history.onWelcome(known);
     }
@@ -145,7 +147,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       return;
     }
     leader.onRenewal(from, renew);
-    leader.leadership.confirmWithOthers(
+    leader.leaderTerm.confirmWithOthers(
         () -> {
           if (!from.doomed) {
             Duration term = Duration.ofNanos(from.termNanos);
@@ -153,9 +155,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
                 call,
                 new Renewed(
                     term,
-                    leader.leadership.controllers(),
-                    leader.isVouchedEverywhere(),
-                    leader.leadership.applied()));
+                    leader.leaderTerm.controllers(),
+                    leader.isVouched(),
+                    leader.leaderTerm.applied()));
             leader.mapFeed.catchUp(from);
           }
         },

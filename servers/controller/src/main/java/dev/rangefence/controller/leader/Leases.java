@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Expiring late is always safe. When no server at all is heard, the fault is more likely here,
  * and nobody could take the ranges anyway. So nothing expires until one is heard again, and the
  * others then get a term to follow it: a controller outage does not empty the cache (L4). For the
- * same reason all times here are by an {@link AttentiveClock}, and {@link ExpiryPolicy} may put off
- * an expiry.
+ * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an
+ * expiry.
  */
 final class Leases {
   private static final Logger LOG = System.getLogger(Leases.class.getName());
@@ -45,24 +45,24 @@ final class Leases {
   /** Three missed renewals. */
   private static final Duration SILENCE = Duration.ofMillis(1500);
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final AttentiveClock clock;
-  private final ExpiryPolicy patience;
+  private final Patience patience;
   private final NavigableMap<Long, ServerRecord> servers = new TreeMap<>();
   private final Map<String, List<ServerRecord>> byName = new HashMap<>();
   private long anyHeardNanos;
   private long lastJoinNanos;
 
-  Leases(Leadership leadership, ControllerState state, BooleanSupplier databaseInDoubt) {
-    this.leadership = leadership;
+  Leases(LeaderTerm leaderTerm, ControllerState state, BooleanSupplier databaseInDoubt) {
+    this.leaderTerm = leaderTerm;
     this.state = state;
-    this.clock = new AttentiveClock(leadership);
-    this.patience = new ExpiryPolicy(clock, databaseInDoubt);
+    this.clock = new AttentiveClock(leaderTerm);
+    this.patience = new Patience(clock, databaseInDoubt);
     state.holders().forEach(this::admit);
     this.anyHeardNanos = clock.nanos();
     this.lastJoinNanos = clock.nanos();
-    leadership.every(CHECK_PAUSE, this::check);
+    leaderTerm.every(CHECK_PAUSE, this::check);
   }
 
   @Nullable ServerRecord get(long lease) {
@@ -112,20 +112,10 @@ final class Leases {
     if (isDrained(server)) {
       return State.DRAINING;
     }
-    if (server.unfit || hasItsAllowance(server)) {
+    if (server.unfit) {
       return State.UNFIT;
     }
     return server.warming ? State.WARMING : State.UP;
-  }
-
-  /** Whether the controllers may pick this server for a move that could wait. */
-  boolean takesMoves(ServerRecord server) {
-    return stateOf(server) == State.UP && server.storageTroubleAt == null;
-  }
-
-  boolean hasItsAllowance(ServerRecord server) {
-    return server.isOnTrial()
-        && state.ranges().ownedBy(server.id()).size() + server.arriving >= server.allowance;
   }
 
   List<ServerRecord> inState(State wanted) {
@@ -171,7 +161,6 @@ final class Leases {
     server.heardNanos = now;
     server.deadlineNanos = now + server.termNanos;
     server.reprieved = false;
-    server.silentBefore = Duration.ZERO;
     return true;
   }
 
@@ -183,12 +172,25 @@ final class Leases {
     }
   }
 
+  /**
+   * Stops renewing {@code leases} once this leader has waited its longest, and says whether all
+   * have run out since. That is left to {@link #check}, the one place that decides an expiry.
+   */
+  boolean outwait(List<Long> leases) {
+    if (!clock.passed(Patience.LONGEST, 0)) {
+      return false;
+    }
+    List<ServerRecord> silent = leases.stream().map(id -> Objects.requireNonNull(get(id))).toList();
+    silent.forEach(server -> doom(server, "is no longer renewed, since it is silent"));
+    return silent.stream().allMatch(server -> server.ending);
+  }
+
   /** Ends the lease of a server that is leaving, once nothing names it. */
   void retireIfEmpty(ServerRecord server) {
     LeaseHolder holder = server.leaving && !server.ending ? state.holder(server.id()) : null;
     if (holder != null && holder.drained() && !state.ranges().names(server.id())) {
       server.ending = true;
-      leadership.commit(new Command.Retire(server.id())).thenRun(() -> server.ending = false);
+      leaderTerm.commit(new Command.Retire(server.id())).thenRun(() -> server.ending = false);
     }
   }
 
@@ -241,7 +243,7 @@ final class Leases {
               || (!deaf && patience.isOver(server, isRestarted(server), silent, servers.size())))) {
         doom(server, "has run out");
         server.ending = true;
-        leadership.commit(new Command.Expire(server.id()));
+        leaderTerm.commit(new Command.Expire(server.id()));
       }
       retireIfEmpty(server);
     }

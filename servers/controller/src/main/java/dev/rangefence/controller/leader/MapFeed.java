@@ -30,18 +30,18 @@ final class MapFeed {
   /** A takeover has a commit for each heir, so the more servers, the longer its news gathers. */
   private static final Duration PAUSE_PER_SERVER = Duration.ofMillis(1);
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final Deque<ServerRecord> sources = new ArrayDeque<>();
   private int budget = CHANGES_PER_PERIOD;
   private boolean pushDue;
 
-  MapFeed(Leadership leadership, ControllerState state, Leases leases) {
-    this.leadership = leadership;
+  MapFeed(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leaderTerm = leaderTerm;
     this.state = state;
     this.leases = leases;
-    leadership.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
+    leaderTerm.every(BUDGET_PERIOD, () -> budget = Math.min(budget, 0) + CHANGES_PER_PERIOD);
   }
 
   /** For a server that has just gained or lost a range. */
@@ -55,7 +55,7 @@ final class MapFeed {
   void pushToAllSoon() {
     if (!pushDue) {
       pushDue = true;
-      leadership.after(
+      leaderTerm.after(
           PAUSE_PER_SERVER.multipliedBy(leases.all().size()),
           () -> {
             pushDue = false;

@@ -4,6 +4,8 @@ import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
+import dev.rangefence.control.lease.Grant;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Prefetch;
 import dev.rangefence.control.lease.LeaseMessage.Release;
 import dev.rangefence.controller.state.Command;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  * starting --B serves--> done
  * </pre>
  *
+ * <p>One move at a time is lent the reserved token. Its target installs that while A releases, and
+ * one commit then both grants the range and records the fence (M4). The other moves, and one whose
+ * early install is late, commit the grant first and the fence after its install.
+ *
  * <p>A move is only the leader's intention, and is not replicated. Its steps are safe without it: a
  * range that is released with no move under way, as after a failover, goes to nobody and is placed
  * like any other; and the {@link Fencer} finishes whatever was granted.
@@ -41,6 +47,9 @@ final class Mover {
 
   /** How long a move waits to hear that its target serves. The range has moved either way. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
+
+  /** How long a released range waits for an early install, before it is granted without. */
+  private static final Duration EARLY_PATIENCE = Duration.ofMillis(100);
 
   /** Five seconds, in which a recall fits many times. */
   private static final int MAX_CHECKS_UNRELEASED = 50;
@@ -67,6 +76,11 @@ final class Mover {
     private Token token;
     private int checksUnreleased;
     private boolean installedByTarget;
+
+    /** The reserved token, while it is lent to this move. */
+    private @Nullable Token lent;
+
+    private boolean fencedEarly;
     private @Nullable ReleaseWindow sinceAsked;
 
     /** Closed until the owner has answered the request to release, and if it was not prompted. */
@@ -82,19 +96,20 @@ final class Mover {
     }
   }
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
   private final Batch<Handover> handovers;
   private final Map<Long, Move> moves = new TreeMap<>();
+  private boolean tokenIsLent;
 
-  Mover(Leadership leadership, ControllerState state, Leases leases) {
-    this.leadership = leadership;
+  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+    this.leaderTerm = leaderTerm;
     this.state = state;
     this.leases = leases;
     this.handovers =
-        new Batch<>(leadership.loop(), all -> leadership.commit(new Command.Transfer(all)));
-    leadership.every(CHECK_PAUSE, () -> List.copyOf(moves.values()).forEach(this::check));
+        new Batch<>(leaderTerm.loop(), all -> leaderTerm.commit(new Command.Transfer(all)));
+    leaderTerm.every(CHECK_PAUSE, () -> List.copyOf(moves.values()).forEach(this::check));
   }
 
   Collection<Move> all() {
@@ -116,47 +131,63 @@ final class Mover {
    * @param patience how long the target may spend on its prefetch before the move goes on
    */
   Move start(Range range, @Nullable ServerRecord target, Duration patience) {
-    long deadlineNanos = leadership.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
+    long deadlineNanos = leaderTerm.nanos() + patience.plus(PREFETCH_GRACE).toNanos();
     Move move =
-        new Move(range, target == null ? NOBODY : target.id(), leadership.nanos(), deadlineNanos);
+        new Move(range, target == null ? NOBODY : target.id(), leaderTerm.nanos(), deadlineNanos);
     moves.put(range.first(), move);
-    countArriving(move, 1);
     ServerRecord owner = leases.get(range.owner());
     if (owner == null) {
       grant(move, range.claim());
     } else if (target != null && leases.isPresent(owner)) {
       move.stage = Stage.PREFETCHING;
-      // It is sent even if nobody waits, since it tells the target whom to offer its token (M7).
       target.send(new Prefetch(range.interval(), owner.server, patience));
-      if (cannotWait(owner, target)) {
-        askRelease(move);
-      }
     } else {
       askRelease(move);
     }
     return move;
   }
 
-  /** Has the owner release the range to nobody, unless it is about to release it anyway. */
-  void takeAway(Range range) {
-    Move move = of(range);
-    if (move != null && move.stage == Stage.GRANTING && move.to == range.owner()) {
-      finish(move, false); // It waits for a fence, which may never come.
-    }
-    if (of(range) == null) {
-      start(range, null, Duration.ZERO);
-    }
-  }
-
-  /** A target answers a prefetch only once it has reached storage, but a drain must end anyway. */
-  private boolean cannotWait(ServerRecord owner, ServerRecord target) {
-    return leases.isDrained(owner) && target.storageTroubleAt != null;
-  }
-
   void onPrefetched(ServerRecord sender, Interval interval) {
     Move move = moves.get(interval.first());
     if (move != null && move.stage == Stage.PREFETCHING && move.to == sender.id()) {
       askRelease(move);
+      if (!tokenIsLent && state.ranges().at(interval.first()).isFenced()) {
+        tokenIsLent = true;
+        move.lent = state.reservedToken();
+        Claim claim = new Claim(move.interval, move.lent);
+        sender.send(
+            new LeaseMessage.FenceEarly(new Grant(claim, state.epoch() + 1, move.from, false)));
+      }
+    }
+  }
+
+  void onFencedEarly(ServerRecord sender, Claim claim) {
+    Move move = moves.get(claim.interval().first());
+    if (move != null
+        && move.to == sender.id()
+        && move.lent != null
+        && claim.equals(new Claim(move.interval, move.lent))) {
+      move.fencedEarly = true;
+      recordIfReady(move);
+    }
+  }
+
+  private void recordIfReady(Move move) {
+    if (move.lent != null
+        && move.fencedEarly
+        && move.window.isOpen()
+        && move.stage == Stage.RELEASING) {
+      move.stage = Stage.GRANTING;
+      move.installedByTarget = true;
+      Handover handover = new Handover(new Claim(move.interval, move.token), move.to);
+      leaderTerm.commit(new Command.Moved(handover, move.lent));
+    }
+  }
+
+  private void takeTokenBack(Move move) {
+    if (move.lent != null) {
+      tokenIsLent = false;
+      move.lent = null;
     }
   }
 
@@ -172,6 +203,18 @@ final class Mover {
     Move move = under(claim);
     if (move != null) {
       move.window = prompted && move.sinceAsked != null ? move.sinceAsked : ReleaseWindow.CLOSED;
+    }
+    if (move != null && move.lent != null) {
+      recordIfReady(move);
+      leaderTerm.after(
+          EARLY_PATIENCE,
+          () -> {
+            if (move.lent != null && move.stage == Stage.RELEASING) {
+              takeTokenBack(move);
+              grant(move, claim);
+            }
+          });
+    } else if (move != null) {
       grant(move, claim);
     } else {
       handovers.add(new Handover(claim, NOBODY));
@@ -209,6 +252,7 @@ final class Mover {
   /** Takes the next step of a move whose range has just changed. */
   private void follow(Move move, Range range) {
     move.token = range.token();
+    takeTokenBack(move);
     move.installedByTarget &= range.isFenced();
     if (move.stage == Stage.STARTING) {
       finish(move, range.owner() == move.to);
@@ -218,7 +262,7 @@ final class Mover {
       move.stage = Stage.GRANTING;
       if (range.isFenced() && move.installedByTarget) {
         move.stage = Stage.STARTING;
-        move.deadlineNanos = leadership.nanos() + START_PATIENCE.toNanos();
+        move.deadlineNanos = leaderTerm.nanos() + START_PATIENCE.toNanos();
       } else if (range.isFenced()) {
         finish(move, true);
       }
@@ -235,7 +279,7 @@ final class Mover {
   private void askRelease(Move move) {
     move.stage = Stage.RELEASING;
     if (move.sinceAsked == null) {
-      move.sinceAsked = ReleaseWindow.open(leadership.loop().clock());
+      move.sinceAsked = ReleaseWindow.open(leaderTerm.loop().clock());
     }
     ServerRecord owner = leases.get(move.from);
     if (owner != null) {
@@ -253,7 +297,7 @@ final class Mover {
 
   private void check(Move move) {
     boolean timed = move.stage == Stage.PREFETCHING || move.stage == Stage.STARTING;
-    if (timed && leadership.nanos() - move.deadlineNanos >= 0) {
+    if (timed && leaderTerm.nanos() - move.deadlineNanos >= 0) {
       finish(move, move.stage == Stage.STARTING);
     }
     ServerRecord owner = leases.get(move.from);
@@ -265,16 +309,9 @@ final class Mover {
     }
   }
 
-  private void countArriving(Move move, int change) {
-    ServerRecord target = leases.get(move.to);
-    if (target != null) {
-      target.arriving += change;
-    }
-  }
-
   private void finish(Move move, boolean arrived) {
     moves.remove(move.interval.first());
-    countArriving(move, -1);
-    leadership.soon(() -> move.done.complete(arrived));
+    takeTokenBack(move);
+    leaderTerm.soon(() -> move.done.complete(arrived));
   }
 }

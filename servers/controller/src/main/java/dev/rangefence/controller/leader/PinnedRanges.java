@@ -9,24 +9,24 @@ import java.util.SequencedMap;
 final class PinnedRanges {
   private static final Duration PERIOD = Duration.ofMinutes(2);
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
 
   /** When each was pinned, by its first position, oldest first. */
   private final SequencedMap<Long, Long> pinnedNanos = new LinkedHashMap<>();
 
-  PinnedRanges(Leadership leadership) {
-    this.leadership = leadership;
+  PinnedRanges(LeaderTerm leaderTerm) {
+    this.leaderTerm = leaderTerm;
   }
 
   void pin(Range range) {
-    pinnedNanos.putLast(range.first(), leadership.nanos());
-    while (leadership.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
+    pinnedNanos.putLast(range.first(), leaderTerm.nanos());
+    while (leaderTerm.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
       pinnedNanos.pollFirstEntry();
     }
   }
 
   boolean holds(Range range) {
     Long since = pinnedNanos.get(range.first());
-    return since != null && !leadership.passed(PERIOD, since);
+    return since != null && !leaderTerm.passed(PERIOD, since);
   }
 }

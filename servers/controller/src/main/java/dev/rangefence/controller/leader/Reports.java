@@ -44,7 +44,7 @@ final class Reports {
     leader.leases.all().forEach(server -> newest.putLast(server.name(), server));
     return new ClusterStatus(
         leader.self.address(),
-        leader.leadership.controllers(),
+        leader.leaderTerm.controllers(),
         newest.values().stream().map(this::describe).toList(),
         state.ranges().size(),
         unsettled(),
@@ -88,7 +88,7 @@ final class Reports {
     ServerRecord from = leader.leases.get(move.from);
     return from != null
         && leader.leases.isPresent(from)
-        && !leader.leadership.passed(LONGEST_MOVE, move.startNanos);
+        && !leader.leaderTerm.passed(LONGEST_MOVE, move.startNanos);
   }
 
   private List<HotKey> hotKeys() {

@@ -5,7 +5,6 @@ import dev.rangefence.control.lease.LoadReport;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.protocol.map.CacheServer;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one lease's server beyond the state. A new leader starts afresh. */
@@ -19,9 +18,6 @@ final class ServerRecord {
 
   long deadlineNanos;
   long heardNanos;
-
-  /** For how long it had been silent when this leader began. Void once it is heard. */
-  Duration silentBefore = Duration.ZERO;
 
   /** It has renewed on its session, which a delayed greeting from a dead process never does. */
   boolean renewing;
@@ -49,23 +45,11 @@ final class ServerRecord {
   /** The smoothed load of its ranges. */
   float load;
 
-  /** The same, smoothed for longer. */
-  float steadyLoad;
-
-  /** In how many of the sharder's rounds in a row it has been overloaded. */
-  int overloadedRounds;
-
   /** How many ranges the sharder has moved away from it. */
   int relieved;
 
   /** It renews, but is kept from owning ranges (L8). */
   boolean unfit;
-
-  /** How many ranges it may own while it is on trial, after its clients could not reach it. */
-  int allowance = Integer.MAX_VALUE;
-
-  /** How many moves are on their way to it. */
-  int arriving;
 
   Fitness.Evidence evidence = new Fitness.Evidence();
 
@@ -74,10 +58,6 @@ final class ServerRecord {
     this.termNanos = termNanos;
     this.joinedNanos = nowNanos;
     this.deadlineNanos = nowNanos + termNanos;
-  }
-
-  boolean isOnTrial() {
-    return allowance != Integer.MAX_VALUE;
   }
 
   long id() {

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +67,7 @@ final class Spreader {
   }
 
   void start() {
-    leader.leadership.every(TICK, this::tick);
+    leader.leaderTerm.every(TICK, this::tick);
     planSoon();
   }
 
@@ -79,7 +78,7 @@ final class Spreader {
     if (!planDue && leader.isVouched()) {
       planDue = true;
       int size = leader.leases.all().size() + leader.mover.all().size();
-      leader.leadership.after(
+      leader.leaderTerm.after(
           PAUSE_PER_ITEM.multipliedBy(size),
           () -> {
             planDue = false;
@@ -94,7 +93,7 @@ final class Spreader {
   private void commit(List<Handover> grants) {
     granting = true;
     leader
-        .leadership
+        .leaderTerm
         .commit(new Command.Transfer(grants))
         .thenRun(() -> {
           granting = false;
@@ -143,18 +142,13 @@ final class Spreader {
 
     void carryOut() {
       List<ServerRecord> up = new ArrayList<>(leader.leases.inState(State.UP));
-      if (up.stream().noneMatch(leader.leases::takesMoves)
-          || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
+      if (up.isEmpty() || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
         up.addAll(leader.leases.inState(State.WARMING)); // A cold server is better than none.
       }
       List<ServerRecord> sound =
           up.stream().filter(server -> server.storageTroubleAt == null).toList();
-      List<ServerRecord> proven = sound.stream().filter(server -> !server.isOnTrial()).toList();
-      enlist(
-          Stream.of(proven, sound, up)
-              .filter(servers -> !servers.isEmpty())
-              .findFirst()
-              .orElseGet(() -> leader.leases.inState(State.UNFIT)));
+      List<ServerRecord> best = sound.isEmpty() ? up : sound;
+      enlist(best.isEmpty() ? leader.leases.inState(State.UNFIT) : best);
       placeVacant();
       for (Outlook outlook : outlooks.values()) {
         ServerRecord server = outlook.server;
@@ -168,7 +162,6 @@ final class Spreader {
           && sound.size() > 1
           && calm
           && ranges.unfenced().size() < MAX_EVENING_MOVES) {
-        enlist(sound);
         evenOut();
       }
     }
@@ -191,8 +184,7 @@ final class Spreader {
       for (Range range : vacant) {
         if (grants.size() == GRANTS_PER_PLAN) {
           break;
-        } else if (leader.mover.of(range) == null
-            && !leader.state.doubts().touch(range.interval())) {
+        } else if (leader.mover.of(range) == null) {
           long heir = heirOf(range).server.id();
           grants.add(new Handover(range.claim(), heir));
           adjust(heir, range.interval().share());
@@ -252,9 +244,7 @@ final class Spreader {
           return;
         }
         Range range = spare(most.server, (most.share - least.share) * 2 / 3);
-        if (leader.leases.hasItsAllowance(least.server)) {
-          takers.remove(least);
-        } else if (range == null) {
+        if (range == null) {
           evening = false;
         } else {
           allowance--;

@@ -4,42 +4,38 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
-import dev.rangefence.controller.state.Effects;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a token that nobody holds into every storage group whenever the leader or the voters have
- * changed (I4). Every copy of the controllers from before the change is then older than storage,
- * even while no range moves. So a former leader that still has a majority, of twins or of former
- * voters, halts at its next look.
+ * Puts a token that nobody holds into storage whenever the leader or the voters have changed (I4).
+ * Every copy of the controllers from before the change is then older than storage, even while no
+ * range moves. So a former leader that still has a majority, of twins or of former voters, halts at
+ * its next look.
  *
- * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
- * finds it in whichever group answers. Should a key hash to it, its owner takes a fresh token. The
- * guard names that owner, which would otherwise find that its guards no longer stand (L10).
+ * <p>The token guards a single position. Should a key hash to it, its owner takes a fresh token.
+ * The guard names that owner, which would otherwise find that its guards no longer stand (L10).
  */
 final class StorageMarker implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
+  private static final Interval POSITION = Interval.at(Long.MAX_VALUE);
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final ControllerState state;
-  private final Store store;
   private final GuardInstaller installer;
-  private final List<GuardInstaller.Install> installs = new ArrayList<>();
   private List<Address> marked = List.of();
-  private Token token = Token.NONE;
+  private GuardInstaller.@Nullable Install install;
 
-  StorageMarker(Leadership leadership, ControllerState state, Store store) {
-    this.leadership = leadership;
+  StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
+    this.leaderTerm = leaderTerm;
     this.state = state;
-    this.store = store;
-    this.installer = new GuardInstaller(leadership.loop(), store, this);
+    this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
   }
 
   /**
@@ -47,47 +43,38 @@ final class StorageMarker implements GuardInstaller.Listener {
    * leader skipped to (I5), which nobody holds.
    */
   void start() {
-    marked = leadership.controllers();
+    marked = leaderTerm.controllers();
     mark(state.lastToken());
-    leadership.every(CHECK_PAUSE, this::checkVoters);
+    leaderTerm.every(CHECK_PAUSE, this::checkVoters);
   }
 
   void close() {
-    installs.forEach(GuardInstaller.Install::cancel);
-    installs.clear();
-  }
-
-  void onApplied(Effects effects) {
-    if (token.isAbove(Token.NONE) && !effects.trusted.isEmpty()) {
-      markGroupsOf(effects.trusted);
+    if (install != null) {
+      install.cancel();
     }
   }
 
   private void checkVoters() {
-    if (!leadership.controllers().equals(marked)) {
-      marked = leadership.controllers();
-      leadership.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
+    if (!leaderTerm.controllers().equals(marked)) {
+      marked = leaderTerm.controllers();
+      leaderTerm.commit(new Command.TakeFloor()).thenAccept(token -> mark(new Token(token)));
     }
   }
 
-  private void mark(Token next) {
+  private void mark(Token token) {
     close();
-    token = next;
-    markGroupsOf(state.doubts().outside(Interval.ALL));
-  }
-
-  private void markGroupsOf(List<Interval> intervals) {
-    for (List<Interval> share : store.byGroup(intervals)) {
-      long position = share.getLast().last();
-      HolderId owner = state.holderIdOf(state.ranges().at(position));
-      installs.add(installer.install(new Claim(Interval.at(position), token), owner));
-    }
+    HolderId owner = state.holderIdOf(state.ranges().at(POSITION.first()));
+    install = installer.install(new Claim(POSITION, token), owner);
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {}
+  public void installed(Claim claim, Token replaced) {
+    install = null;
+  }
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Claim claim, Token above) {}
+  public void outranked(Claim claim, Token above) {
+    install = null;
+  }
 }

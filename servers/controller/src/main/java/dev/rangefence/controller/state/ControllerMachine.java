@@ -25,10 +25,6 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(2)
   record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
 
-  /** Written only while there are doubts. */
-  @Tag(3)
-  record Version3(Version2 rest, Doubts.Image doubts) implements Stored {}
-
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
@@ -76,8 +72,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
-    Stored stored = state.doubts().isEmpty() ? rest : new Version3(rest, state.doubts().image());
+    Stored stored = new Version2(state.image(), state.database(), state.witnessState());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -87,13 +82,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     state =
         switch (STORED.decode(bytes)) {
           case Version1(ImageOfFormat1 image) -> new ControllerState(image.convert());
-          case Version2 stored -> restored(stored, Doubts.Image.NONE);
-          case Version3(Version2 rest, Doubts.Image doubts) -> restored(rest, doubts);
+          case Version2(Image image, Instance database, WitnessState witnessState) ->
+              new ControllerState(image, database, witnessState);
         };
-  }
-
-  private static ControllerState restored(Version2 stored, Doubts.Image doubts) {
-    return new ControllerState(stored.image(), stored.database(), stored.witnessState(), doubts);
   }
 
   @Override

@@ -35,8 +35,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A range leaves its owner in two ways only: the owner has released it under its current token,
  * or the owner's lease has ended. Either way it gets a token above all earlier ones (G1), and the
  * map goes on naming the former owner until storage has that token (L7). Lease ids are never used
- * twice, so an ended lease stays ended (L3). A position that is in {@link Doubts doubt} gets
- * neither a new owner nor a fresh token (I7).
+ * twice, so an ended lease stays ended (L3).
  */
 public final class ControllerState {
   /** The whole state, as a snapshot holds it. */
@@ -59,7 +58,6 @@ public final class ControllerState {
   private final Map<Long, LeaseHolder> holders = new TreeMap<>();
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
-  private final Doubts doubts;
   private Token lastToken;
   private long lastLease;
   private long moves;
@@ -71,11 +69,10 @@ public final class ControllerState {
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
-    this(image, Instance.NONE, WitnessState.NONE, Doubts.Image.NONE);
+    this(image, Instance.NONE, WitnessState.NONE);
   }
 
-  ControllerState(Image image, Instance database, WitnessState witnessState, Doubts.Image doubts) {
-    this.doubts = new Doubts(doubts);
+  ControllerState(Image image, Instance database, WitnessState witnessState) {
     this.witnessState = witnessState;
     this.database = database;
     lastToken = image.lastToken();
@@ -113,13 +110,14 @@ public final class ControllerState {
     return witnessState;
   }
 
-  public Doubts doubts() {
-    return doubts;
-  }
-
   /** No higher token has been issued. */
   public Token lastToken() {
     return lastToken;
+  }
+
+  /** The one token that may be installed before it is issued (M4). */
+  public Token reservedToken() {
+    return lastToken.next();
   }
 
   /** The lowest token whose skip takes the map past {@code epoch}. */
@@ -228,7 +226,7 @@ public final class ControllerState {
                   halt);
       case Command.Vouch vouch -> vouch(vouch);
       case Command.Join join -> {
-        issueToken(); // Unused, but logs that are already written must replay to the same tokens.
+        issueToken(); // M5: whoever forgets a join cannot take its grants for a reserved token.
         effects.result = join(join);
       }
       case Command.JoinOfFormat1(String name, Address address, long nonce, Duration term) ->
@@ -250,12 +248,7 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
-      case Command.TakeFloor _ -> {
-        effects.result = issueToken().value();
-        doubts.noteFloor(lastToken);
-      }
-      case Command.Doubt(List<Interval> silent) ->
-          effects.trusted.addAll(doubts.set(silent, lastToken));
+      case Command.TakeFloor _ -> effects.result = issueToken().value();
       case Command.AdmitDatabase(Instance instance) -> admit(instance, instance.mark());
       case Command.RaiseMark(CommitMark mark) -> admit(database, mark);
     }
@@ -281,7 +274,6 @@ public final class ControllerState {
     if (reset.above().isAbove(lastToken)) {
       List.copyOf(ranges.all()).forEach(ranges::remove);
       holders.clear();
-      doubts.set(List.of(), lastToken);
       targetRanges = 0;
       begin(reset.ranges(), reset.sharder());
       witnessState =
@@ -328,10 +320,8 @@ public final class ControllerState {
   }
 
   private void expire(long lease) {
-    LeaseHolder holder = holder(lease);
-    if (holder != null) {
+    if (holder(lease) != null) {
       expiredLeases++;
-      effects.expired.add(holder.server());
       end(lease);
     }
   }
@@ -355,7 +345,7 @@ public final class ControllerState {
     if (range.claim().equals(handover.claim())
         && range.isFenced()
         && to != NOBODY
-        && token.equals(lastToken.next())) {
+        && token.equals(reservedToken())) {
       revoke(range, to);
       replaceWithFenced(range, range.grantedTo(to, issueToken(), epoch() + 1).fenced());
     } else {
@@ -379,9 +369,8 @@ public final class ControllerState {
   }
 
   private void grant(Range range, long to) {
-    long heir = doubts.touch(range.interval()) ? NOBODY : to;
-    revoke(range, heir);
-    replace(range, range.grantedTo(heir, issueToken(), epoch() + 1));
+    revoke(range, to);
+    replace(range, range.grantedTo(to, issueToken(), epoch() + 1));
   }
 
   private void revoke(Range range, long to) {
@@ -416,15 +405,7 @@ public final class ControllerState {
         .flatMap(claim -> ranges.under(claim).stream())
         .distinct()
         .toList()
-        .forEach(this::refresh);
-  }
-
-  private void refresh(Range range) {
-    if (doubts.touch(range.interval())) {
-      effects.unrefreshed.add(range.claim());
-    } else {
-      replace(range, range.refreshed(issueToken()));
-    }
+        .forEach(range -> replace(range, range.refreshed(issueToken())));
   }
 
   private void split(long position) {
@@ -441,10 +422,10 @@ public final class ControllerState {
       return;
     }
     Range low = ranges.at(position - 1);
-    Interval both = new Interval(low.first(), high.interval().last());
-    if (low.owner() == high.owner() && low.isFenced() && high.isFenced() && !doubts.touch(both)) {
+    if (low.owner() == high.owner() && low.isFenced() && high.isFenced()) {
       Range later = low.firstEpoch() > high.firstEpoch() ? low : high;
       remove(high);
+      Interval both = new Interval(low.first(), high.interval().last());
       replace(low, later.over(both).refreshed(issueToken()));
     }
   }

@@ -1,8 +1,6 @@
 package dev.rangefence.controller.state;
 
-import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
-import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.util.ArrayList;
@@ -31,17 +29,8 @@ public final class Effects {
   /** Whether the map has stopped naming an ended lease somewhere. */
   public boolean tookOver;
 
-  /** The positions that are no longer in doubt (I7). */
-  public final List<Interval> trusted = new ArrayList<>();
-
-  /** The ranges that did not get the fresh tokens that were asked for, since they are in doubt. */
-  public final List<Claim> unrefreshed = new ArrayList<>();
-
   public final List<CacheServer> joined = new ArrayList<>();
   public final List<Long> ended = new ArrayList<>();
-
-  /** The servers of those ended leases that ran out. */
-  public final List<CacheServer> expired = new ArrayList<>();
 
   final List<MapUpdate.Span> spans = new ArrayList<>();
   final List<Long> left = new ArrayList<>();

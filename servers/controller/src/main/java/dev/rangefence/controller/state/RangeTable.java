@@ -1,7 +1,6 @@
 package dev.rangefence.controller.state;
 
 import dev.rangefence.control.lease.Claim;
-import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.Invariant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -52,12 +51,6 @@ public final class RangeTable {
       page.add(range);
     }
     return page;
-  }
-
-  /** A copy of the ranges that have any position of {@code interval}. */
-  public List<Range> overlapping(Interval interval) {
-    return List.copyOf(
-        all.subMap(at(interval.first()).first(), true, interval.last(), true).values());
   }
 
   public Collection<Range> unfenced() {

@@ -3,7 +3,7 @@ package dev.rangefence.controller.witness;
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.ControllerSettings;
-import dev.rangefence.controller.leader.Leadership;
+import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
@@ -28,15 +28,15 @@ final class Recovery implements GuardInstaller.Listener {
   /** An owner stops after nine tenths of a term, which leaves room for drift and one more look. */
   private static final Duration WAIT = ControllerSettings.MAX_TERM.plusMillis(1500);
 
-  private final Leadership leadership;
+  private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
   private String progress = "waiting for storage to fence every former owner";
 
-  Recovery(Leadership leadership, Store store, Token fence) {
-    this.leadership = leadership;
+  Recovery(LeaderTerm leaderTerm, Store store, Token fence) {
+    this.leaderTerm = leaderTerm;
     this.store = store;
     this.fence = fence;
   }
@@ -45,7 +45,7 @@ final class Recovery implements GuardInstaller.Listener {
   CompletableFuture<Void> outlastEarlierLeases() {
     if (store instanceof RestorableStore database) {
       // Nobody has ruled on the database yet. That is done once the controllers work again.
-      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), leadership::soon);
+      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), leaderTerm::soon);
     } else {
       fence();
     }
@@ -73,14 +73,14 @@ final class Recovery implements GuardInstaller.Listener {
 
   private void fence() {
     install =
-        new GuardInstaller(leadership.loop(), store, this)
+        new GuardInstaller(leaderTerm.loop(), store, this)
             .install(new Claim(Interval.ALL, fence), HolderId.NOBODY);
   }
 
   @Override
   public void installed(Claim claim, Token replaced) {
     progress = "waiting " + WAIT.toSeconds() + " s for every earlier lease to end";
-    leadership.after(WAIT, () -> done.complete(null));
+    leaderTerm.after(WAIT, () -> done.complete(null));
   }
 
   @Override

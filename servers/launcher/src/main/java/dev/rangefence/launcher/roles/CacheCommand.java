@@ -42,8 +42,7 @@ public final class CacheCommand extends MemberCommand {
   Starter prepare() {
     store.check();
     CacheSettings settings =
-        new CacheSettings(
-            memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory(), false);
+        new CacheSettings(memoryBytes, threads, handoverBytes, Runtime.getRuntime().maxMemory());
     MachineMemory.require(
         "a cache server",
         "--memory",

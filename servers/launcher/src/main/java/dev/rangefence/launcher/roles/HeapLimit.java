@@ -9,9 +9,6 @@ import java.lang.management.ManagementFactory;
 final class HeapLimit {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
 
-  /** The page that ZGC takes at the start for objects of over 256 KiB. A small heap's is less. */
-  private static final long MOST_MEDIUM_PAGE_BYTES = 16 << 20;
-
   private HeapLimit() {}
 
   /**
@@ -21,19 +18,10 @@ final class HeapLimit {
   static void aimFor(long bytes) {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     if (!isChosenByUser(jvm.getVMOption(SOFT_LIMIT))) {
-      jvm.setVMOption(
-          SOFT_LIMIT, Long.toString(softLimit(bytes, Runtime.getRuntime().maxMemory())));
+      // The collector needs the rest to work in.
+      long most = Runtime.getRuntime().maxMemory() / 4 * 3;
+      jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.min(bytes, most)));
     }
-  }
-
-  /**
-   * One such object, as the directory of a large jar is, takes a whole page. Without room for that,
-   * a small heap is collected without pause: see journal/cache-memory.md.
-   */
-  static long softLimit(long bytes, long maxHeapBytes) {
-    long mediumPageBytes = Math.min(maxHeapBytes / 32, MOST_MEDIUM_PAGE_BYTES);
-    // The collector needs the last quarter to work in.
-    return Math.min(bytes + mediumPageBytes, maxHeapBytes / 4 * 3);
   }
 
   static boolean isChosenByUser(VMOption option) {

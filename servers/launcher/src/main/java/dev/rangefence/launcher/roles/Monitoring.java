@@ -52,12 +52,7 @@ final class Monitoring {
     return meters;
   }
 
-  void watchDisk(Path folder, NodeHost host) {
-    DiskProbe probe = DiskProbe.startIn(folder);
-    host.addHealthNote("disk", probe::problem);
-    Gauge.builder("rangefence.disk.sync.seconds", () -> probe.usual().toNanos() / 1e9)
-        .description("The median time of the last ten synced writes of 4 KiB to the data folder")
-        .register(meters);
+  void watchDisk(Path folder) {
     new DiskSpaceMetrics(folder.toFile()).bindTo(meters);
   }
 

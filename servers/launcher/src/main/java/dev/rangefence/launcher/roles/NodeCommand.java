@@ -73,15 +73,6 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
       description = "Packages or classes to log in detail.")
   private List<String> debugLoggers = List.of();
 
-  @Option(
-      names = "--tune-threads",
-      arity = "1",
-      paramLabel = "true|false",
-      description =
-          "Set threads' priorities and cores (default: true). Turn it off where a system-call"
-              + " filter forbids that.")
-  private boolean tuneThreads = true;
-
   private final Role role;
 
   NodeCommand(Role role, int defaultPort) {
@@ -126,7 +117,7 @@ abstract class NodeCommand implements Callable<Integer>, LayeredSettings.Configu
     Identity identity = new Identity(cluster, name == null ? nameAt(address) : name, role);
     HostSettings host = new HostSettings(identity, security, listen, address, controllers(), zone);
     Starter starter = prepare();
-    return new NodeProcess(host, certificates, tuneThreads)
+    return new NodeProcess(host, certificates)
         .run(Objects.requireNonNullElseGet(http, this::defaultHttp), starter);
   }
 

@@ -3,7 +3,6 @@ package dev.rangefence.launcher.roles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.Address;
-import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.launcher.Failures;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +40,11 @@ final class NodeProcess {
   private final Monitoring monitoring;
   private final NodeHost host;
   private final HttpEndpoint http;
-  private final boolean tuneThreads;
 
   /** Kept only so that the collector does not close them, and with that release their locks. */
   private final List<DataFolder> folders = new ArrayList<>();
 
-  NodeProcess(HostSettings settings, @Nullable TlsFolder certificates, boolean tuneThreads) {
-    this.tuneThreads = tuneThreads;
+  NodeProcess(HostSettings settings, @Nullable TlsFolder certificates) {
     reloader =
         certificates == null
             ? null
@@ -70,7 +66,7 @@ final class NodeProcess {
   Path claim(Path folder) {
     folders.add(DataFolder.claim(folder, host.identity()));
     folders.getLast().keepIdOf(host.network().affiliation());
-    monitoring.watchDisk(folder, host);
+    monitoring.watchDisk(folder);
     return folders.getLast().contents();
   }
 
@@ -85,7 +81,6 @@ final class NodeProcess {
     http.listen(httpAddress);
     if (reloader != null) {
       reloader.start();
-      host.addHealthNote("users", reloader::usersProblem);
       host.addHealthNote(
           "certificate",
           () ->
@@ -96,9 +91,7 @@ final class NodeProcess {
     RunningNode node = role.start(this);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     host.markStarted();
-    if (tuneThreads) {
-      ThreadPriorities.keep(kind);
-    }
+    ThreadPriorities.keep(kind);
     HandshakeCheck.check(host, host.controllers());
     LOG.log(
         Level.INFO,
@@ -123,13 +116,7 @@ final class NodeProcess {
     try {
       done.copy().orTimeout(seconds, SECONDS).join();
     } catch (CompletionException e) {
-      LOG.log(
-          Level.WARNING,
-          "could not "
-              + step
-              + (e.getCause() instanceof TimeoutException
-                  ? " within " + seconds + " s"
-                  : ": " + Causes.unwrap(e).getMessage()));
+      LOG.log(Level.WARNING, "could not " + step + " within " + seconds + " s: " + e.getCause());
     }
   }
 }

@@ -1,7 +1,7 @@
 package dev.rangefence.launcher.roles;
 
 import dev.rangefence.launcher.roles.LinuxThread.Times;
-import dev.rangefence.launcher.roles.ThreadPriorities.Scheduling;
+import dev.rangefence.launcher.roles.ThreadPriorities.Terms;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
 
 /**
  * Watches a cache server's loops and cores, and carries out what {@link HomeCore} and {@link
- * CompilerPriority} decide. One thread only.
+ * RightOfWay} decide. One thread only.
  */
 final class ServingThreads {
   private static final Logger LOG = System.getLogger(ServingThreads.class.getName());
@@ -21,7 +21,7 @@ final class ServingThreads {
 
   private final Map<LinuxThread, String> names;
   private final List<ServingLoop> loops = new ArrayList<>();
-  private final CompilerPriority rightOfWay = new CompilerPriority(LinuxThread.mayRaiseRanks());
+  private final RightOfWay rightOfWay = new RightOfWay(LinuxThread.mayRaiseRanks());
   private CoreTimes cores = new CoreTimes(Map.of());
   private long lastNanos = System.nanoTime();
 
@@ -63,7 +63,7 @@ final class ServingThreads {
   }
 
   private void rank(LinuxThread thread, String name) {
-    Scheduling terms = rightOfWay.termsOf(name);
+    Terms terms = rightOfWay.termsOf(name);
     if (terms != null) {
       terms.applyTo(thread, 0);
     }

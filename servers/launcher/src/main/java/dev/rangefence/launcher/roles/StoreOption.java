@@ -1,6 +1,5 @@
 package dev.rangefence.launcher.roles;
 
-import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.StartupException;
@@ -8,7 +7,6 @@ import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.postgres.UnfitDatabaseException;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,17 +33,7 @@ final class StoreOption {
       return ReplicatedStore.opener(host.network(), host.controllers());
     }
     try {
-      PostgresStorage storage = PostgresStorage.at(url, null, host.clusterName());
-      boolean tls = host.security().enabled();
-      Optional<String> away =
-          host.identity().role() == Role.CONTROLLER
-              ? storage.startOrCreate(tls)
-              : storage.start(tls);
-      if (away.isPresent()) {
-        storage.close();
-        throw new StartupException(away.get());
-      }
-      return storage;
+      return PostgresStorage.connect(url, null, host.clusterName());
     } catch (UnfitDatabaseException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }

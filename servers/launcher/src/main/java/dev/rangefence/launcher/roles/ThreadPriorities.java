@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ThreadPriorities {
   /** How a thread is scheduled. Its nice value counts from the process's. */
-  record Scheduling(int policy, int nicer, long sliceMicros) {
+  record Terms(int policy, int nicer, long sliceMicros) {
     void applyTo(LinuxThread thread, int processNice) {
       int nice = Math.min(MAX_NICE, processNice + nicer);
       if (policy == SCHED_IDLE) {
@@ -47,11 +47,11 @@ final class ThreadPriorities {
 
   static final String THREAD = "priorities";
 
-  static final Scheduling USUAL = new Scheduling(SCHED_OTHER, 0, 0);
-  static final Scheduling PROMPT = new Scheduling(SCHED_OTHER, 0, 300);
-  static final Scheduling PATIENT = new Scheduling(SCHED_BATCH, 0, 10_000);
-  static final Scheduling YIELDING = new Scheduling(SCHED_BATCH, 10, 10_000);
-  static final Scheduling SPARE = new Scheduling(SCHED_IDLE, 10, 0);
+  static final Terms USUAL = new Terms(SCHED_OTHER, 0, 0);
+  static final Terms PROMPT = new Terms(SCHED_OTHER, 0, 300);
+  static final Terms PATIENT = new Terms(SCHED_BATCH, 0, 10_000);
+  static final Terms YIELDING = new Terms(SCHED_BATCH, 10, 10_000);
+  static final Terms SPARE = new Terms(SCHED_IDLE, 10, 0);
 
   private static final Pattern COMMIT_PATH =
       Pattern.compile(
@@ -83,9 +83,9 @@ final class ThreadPriorities {
    * The terms that a thread starts with. Null leaves it as it is. The collector keeps its full
    * share, since every thread stops if it falls behind. So does the first compiler, without which
    * code is interpreted, and the second beside loops that can fill their cores: see {@link
-   * CompilerPriority}.
+   * RightOfWay}.
    */
-  static @Nullable Scheduling termsOf(Role role, String threadName) {
+  static @Nullable Terms termsOf(Role role, String threadName) {
     boolean commits = role == Role.STORAGE || role == Role.CONTROLLER;
     if (threadName.startsWith("ZWorker") || threadName.startsWith("C1 Compiler")) {
       return PATIENT;
@@ -125,7 +125,7 @@ final class ThreadPriorities {
       if (!names.containsKey(thread)) {
         String name = thread.name();
         names.put(thread, name);
-        Scheduling terms = termsOf(role, name);
+        Terms terms = termsOf(role, name);
         if (terms != null) {
           terms.applyTo(thread, process.nice());
         }

@@ -45,12 +45,6 @@ public interface Engine extends AutoCloseable {
   /** Makes the edits in order, and atomically. */
   void write(List<Edit> edits);
 
-  /**
-   * Says by how much writes have grown the live rows, or shrunk them. Only the caller knows the
-   * size of what it replaces, and that tells the engine when there is room to get back.
-   */
-  void noteGrowth(long bytes);
-
   /** {@link #restore} and {@link #close} wait until every view is closed. */
   View view();
 

@@ -4,10 +4,8 @@ import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.engine.Engine.DeleteRange;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -21,13 +19,6 @@ import org.rocksdb.RocksDBException;
  * flushes pile up behind a long compaction until RocksDB stops writes, and the files that it
  * replaces stay on the disk until it ends.
  *
- * <p>RocksDB takes several steps before it can be told to stop, each with more live values to copy.
- * So it is told beforehand to stop at files that are mostly live. Only if that leaves too much
- * garbage, as where the oldest values are never replaced, must it go through those too.
- *
- * <p>RocksDB learns that a value is dead only when a compaction meets it, and deletes are too small
- * to cause one. So one is asked for whenever the live data has shrunk by a share of the files.
- *
  * <p>On a full disk no writes come to drive compactions, and the collector would outrun the room
  * that is left. So there each compaction is asked for, and only if it fits.
  */
@@ -35,22 +26,8 @@ final class Reclaimer {
   /** Blob files stay within about 1.7 times their live values. */
   private static final double MAX_GARBAGE_SHARE = 0.4;
 
-  /** What the oldest files hold when all hold a little under that, if writes are spread evenly. */
-  private static final double WORTHWHILE_GARBAGE_SHARE = 0.62;
-
-  private static final int RUNS_FOR_WORTHWHILE_FILES = 5;
-
   /** With this much, the collector is not keeping up. */
   static final double URGENT_GARBAGE_SHARE = 0.55;
-
-  /** So a compaction rewrites at most seven bytes for each that was deleted. */
-  private static final double MAX_SHRUNK_SHARE = 0.15;
-
-  /** Less is not worth a flush. */
-  private static final long LEAST_SHRUNK_BYTES = 1 << 20;
-
-  /** Scans step over each deleted row in memory, where half a million would fit. */
-  private static final long MAX_UNFLUSHED_DELETES = 32_768;
 
   private static final double STEP_BYTES = 256 << 20;
 
@@ -67,11 +44,7 @@ final class Reclaimer {
   private final RocksDB db;
   private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
-
-  /** How far the live data is below its highest since the last compaction for that. */
-  private final AtomicLong shrunkBytes = new AtomicLong();
-
-  private long runsWithGarbage;
+  private boolean collecting;
   private boolean makingRoom;
 
   /** Whether there may be dead values that no compaction has met yet. */
@@ -92,20 +65,7 @@ final class Reclaimer {
     deleted.add(range);
   }
 
-  /** Any thread may call it. */
-  void noteGrowth(long bytes) {
-    shrunkBytes.updateAndGet(shrunk -> Math.max(0, shrunk - bytes));
-  }
-
   void run() throws RocksDBException {
-    if (hasShrunk()) {
-      shrunkBytes.set(0);
-      compactAll();
-    } else if (hasManyUnflushedDeletes() && !disk.low()) {
-      try (FlushOptions waiting = new FlushOptions()) {
-        db.flush(waiting);
-      }
-    }
     // Until a compaction meets them, RocksDB does not know that a range's values are garbage.
     for (DeleteRange range = deleted.poll(); range != null; range = deleted.poll()) {
       try (CompactRangeOptions beside =
@@ -117,47 +77,18 @@ final class Reclaimer {
         disk.low() || (makingRoom && disk.tight() && hasGarbage(MAX_GARBAGE_SHARE_WHEN_FULL));
     if (makingRoom) {
       makeRoom();
-    } else if (hasGarbage(MAX_GARBAGE_SHARE)) {
-      collect();
-    } else {
-      stopCollecting();
+    } else if (hasGarbage(MAX_GARBAGE_SHARE) != collecting) {
+      collecting = !collecting;
+      double share = Math.clamp(STEP_BYTES / blobBytes(), SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE);
+      setCollector(collecting ? share : 0, true);
     }
-  }
-
-  private void collect() throws RocksDBException {
-    double share = Math.clamp(STEP_BYTES / blobBytes(), SMALLEST_STEP_SHARE, LARGEST_STEP_SHARE);
-    if (runsWithGarbage == 0) {
-      setCollector(share, WORTHWHILE_GARBAGE_SHARE);
-    } else if (runsWithGarbage == RUNS_FOR_WORTHWHILE_FILES) {
-      setCollector(share, 0);
-    }
-    runsWithGarbage++;
-  }
-
-  private void stopCollecting() throws RocksDBException {
-    if (runsWithGarbage > 0) {
-      runsWithGarbage = 0;
-      setCollector(0, 1);
-    }
-  }
-
-  /** A record's deletion makes three rows, of which one is a delete. */
-  private boolean hasManyUnflushedDeletes() throws RocksDBException {
-    return db.getLongProperty("rocksdb.num-deletes-active-mem-table")
-        > Math.max(
-            MAX_UNFLUSHED_DELETES, db.getLongProperty("rocksdb.num-entries-active-mem-table") / 4);
-  }
-
-  private boolean hasShrunk() throws RocksDBException {
-    long tableBytes = db.getLongProperty("rocksdb.live-sst-files-size");
-    long liveBytes =
-        tableBytes + blobBytes() - db.getLongProperty("rocksdb.live-blob-file-garbage-size");
-    return shrunkBytes.get() > Math.max(LEAST_SHRUNK_BYTES, MAX_SHRUNK_SHARE * liveBytes)
-        && disk.freeBytes() - tableBytes > disk.reserveBytes();
   }
 
   private void makeRoom() throws RocksDBException {
-    stopCollecting();
+    if (collecting) {
+      collecting = false;
+      setCollector(0, false);
+    }
     long roomBytes =
         disk.freeBytes()
             - db.getLongProperty("rocksdb.cur-size-all-mem-tables")
@@ -175,11 +106,11 @@ final class Reclaimer {
     long files = db.getLongProperty("rocksdb.num-blob-files");
     double roomInFiles = (double) roomBytes * files / blobBytes();
     if (roomInFiles > 2) {
-      setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), 1);
+      setCollector(Math.min(1, (1 + roomInFiles / FREE_BYTES_PER_STEP_BYTE) / files), false);
       try {
         compactAll();
       } finally {
-        setCollector(0, 1);
+        setCollector(0, false);
       }
     }
   }
@@ -195,14 +126,14 @@ final class Reclaimer {
 
   /**
    * @param share of the blob files that each compaction rewrites
-   * @param garbageShare how much of those files must be garbage for RocksDB to start a compaction
+   * @param unasked whether RocksDB starts compactions for this, past files with no garbage too
    */
-  private void setCollector(double share, double garbageShare) throws RocksDBException {
+  private void setCollector(double share, boolean unasked) throws RocksDBException {
     db.setOptions(
         MutableColumnFamilyOptions.builder()
             .setEnableBlobGarbageCollection(share > 0)
             .setBlobGarbageCollectionAgeCutoff(share)
-            .setBlobGarbageCollectionForceThreshold(garbageShare)
+            .setBlobGarbageCollectionForceThreshold(unasked ? 0 : 1)
             .build());
   }
 

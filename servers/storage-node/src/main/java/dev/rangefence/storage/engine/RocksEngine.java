@@ -90,11 +90,6 @@ final class RocksEngine implements Engine {
   }
 
   @Override
-  public void noteGrowth(long bytes) {
-    reclaimer.noteGrowth(bytes);
-  }
-
-  @Override
   public View view() {
     return new RocksView();
   }

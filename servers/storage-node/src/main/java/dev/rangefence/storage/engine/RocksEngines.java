@@ -1,9 +1,7 @@
 package dev.rangefence.storage.engine;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,11 +17,9 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.Filter;
-import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
-import org.rocksdb.TablePropertiesCollectorFactory;
 import org.rocksdb.WriteOptions;
 
 /** Opens RocksDB databases that share one node's memory and background threads. */
@@ -36,19 +32,8 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
   /** A full disk's reserve must hold every replica's last flush, and then a few files more. */
   private static final int MEMTABLES_IN_RESERVE = 16;
 
-  /**
-   * A node has three databases, and a few more while replicas move. Logs and links need files too.
-   */
-  private static final int PROCESS_FILES_PER_DATABASE_FILE = 8;
-
-  private static final int LEAST_OPEN_FILES = 1024;
-  private static final int MOST_OPEN_FILES = 65_536;
-
-  /** What a read loads of a table's filter or index, where the whole takes megabytes. */
-  private static final int PARTITION_BYTES = 32 << 10;
-
-  /** Scans step over deleted rows, so a table is compacted if half of so many in a row are. */
-  private static final int DELETE_WINDOW_ROWS = 16_384;
+  /** For each database. By default every file that was ever read stays open. */
+  private static final int MAX_OPEN_FILES = 1024;
 
   private static final Duration WATCH_PAUSE = Duration.ofMillis(100);
 
@@ -58,9 +43,6 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
 
   private final Cache blocks;
   private final Filter bloom = new BloomFilter(BLOOM_BITS_PER_KEY);
-  private final TablePropertiesCollectorFactory deletes =
-      TablePropertiesCollectorFactory.NewCompactOnDeletionCollectorFactory(
-          DELETE_WINDOW_ROWS, DELETE_WINDOW_ROWS / 2, 0);
   private final Options options;
 
   /** The Raft log is the write-ahead log. */
@@ -91,7 +73,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setEnableBlobFiles(true)
             .setMinBlobSize(SMALLEST_BLOB_BYTES)
             .setBlobFileSize(memtableBytes)
-            .setMaxOpenFiles(openFilesPerDatabase())
+            .setMaxOpenFiles(MAX_OPEN_FILES)
             .setCompressionType(CompressionType.NO_COMPRESSION)
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(4)
@@ -100,7 +82,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             // The log shares the disk, and its syncs must not queue behind a whole file.
-            .setListeners(List.of(pace))
+            .setRateLimiter(pace.limiter)
             .setBytesPerSync(256 << 10)
             .setStrictBytesPerSync(true)
             // Every snapshot copies the manifest, which by default grows to 1 GiB. With this it is
@@ -112,22 +94,8 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
                 new BlockBasedTableConfig()
                     .setBlockCache(blocks)
                     .setCacheIndexAndFilterBlocks(true)
-                    .setIndexType(IndexType.kTwoLevelIndexSearch)
-                    .setPartitionFilters(true)
-                    .setMetadataBlockSize(PARTITION_BYTES)
                     .setFilterPolicy(bloom));
-    options.setTablePropertiesCollectorFactory(List.of(deletes));
     watch(() -> pace.adjust(WATCH_PAUSE, open.stream().anyMatch(RocksEngine::isBehind)));
-  }
-
-  /** By default every file that was ever read stays open, whatever the process may have. */
-  private static int openFilesPerDatabase() {
-    UnixOperatingSystemMXBean system =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
-    return Math.clamp(
-        system.getMaxFileDescriptorCount() / PROCESS_FILES_PER_DATABASE_FILE,
-        LEAST_OPEN_FILES,
-        MOST_OPEN_FILES);
   }
 
   /** The folders below {@code root} that hold an engine. */
@@ -164,7 +132,6 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
     writes.close();
     options.close();
     pace.close();
-    deletes.close();
     bloom.close();
     blocks.close();
   }

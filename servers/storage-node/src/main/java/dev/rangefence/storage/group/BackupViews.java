@@ -38,7 +38,7 @@ final class BackupViews {
   private static final Failed GONE = unavailable("a storage node has lost its view");
 
   /** What the current leader lends to a backup. */
-  record Lead(GroupLeadership term, Committer committer) {}
+  record Lead(LeaderTerm term, Committer committer) {}
 
   /** Equal at two moments of one term only if the tablet was here, unchanged, in between. */
   private record TabletState(TabletRoute route, long changes) {}
@@ -47,7 +47,7 @@ final class BackupViews {
       long view, Lead lead, Timer limit, CompletableFuture<BackupMessage> opened) {}
 
   private final class View {
-    final GroupLeadership term;
+    final LeaderTerm term;
     final List<TabletState> tablets = ownedTablets();
     final KeptRecords records = machine.keepRecords();
     Timer expiry = Timer.NONE;
@@ -57,7 +57,7 @@ final class BackupViews {
 
     int openReads;
 
-    View(GroupLeadership term) {
+    View(LeaderTerm term) {
       this.term = term;
     }
 
@@ -82,8 +82,6 @@ final class BackupViews {
     return switch (step) {
       case BackupMessage.Probe _ -> lead == null ? completedFuture(NOT_LEADER) : leads(lead.term());
       case BackupMessage.Open _ -> lead == null ? completedFuture(NOT_LEADER) : open(id, lead);
-      case BackupMessage.Restore restore ->
-          lead == null ? completedFuture(NOT_LEADER) : Restores.carryOut(restore, lead.term());
       case BackupMessage.Confirm _ -> use(id, view -> confirm(id, view));
       case BackupMessage.Keep _ -> use(id, _ -> completedFuture(new Done()));
       case BackupMessage.Close _ -> {
@@ -126,7 +124,7 @@ final class BackupViews {
         : completedFuture(unavailable("a storage group changed while the others were asked"));
   }
 
-  private static CompletableFuture<BackupMessage> leads(GroupLeadership term) {
+  private static CompletableFuture<BackupMessage> leads(LeaderTerm term) {
     return term.replica.barrier().thenApply(led -> led && !term.isOver() ? new Done() : NOT_LEADER);
   }
 
@@ -167,7 +165,7 @@ final class BackupViews {
 
   private CompletableFuture<BackupMessage> read(View view, Function<Records, BackupMessage> job) {
     if (view.openReads == BackupMessage.MAX_OPEN_READS) {
-      return completedFuture(BackupMessage.BUSY);
+      return completedFuture(unavailable("a backup has too many reads open"));
     }
     view.openReads++;
     CompletableFuture<BackupMessage> reply =

@@ -48,7 +48,7 @@ final class Committer {
 
   private record Waiting<T>(T request, long sinceNanos, CompletableFuture<Reply> reply) {}
 
-  private final GroupLeadership term;
+  private final LeaderTerm term;
   private final Supplier<Reply> notLeader;
   private final Deque<Waiting<Write>> writes = new ArrayDeque<>();
   private final Deque<Waiting<Install>> installs = new ArrayDeque<>();
@@ -60,7 +60,7 @@ final class Committer {
   /** Set while writes are paused. */
   private @Nullable CompletableFuture<Void> drained;
 
-  Committer(GroupLeadership term, Supplier<Reply> notLeader) {
+  Committer(LeaderTerm term, Supplier<Reply> notLeader) {
     this.term = term;
     this.notLeader = notLeader;
   }

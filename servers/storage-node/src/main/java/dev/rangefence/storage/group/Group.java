@@ -66,7 +66,7 @@ public final class Group {
   private static final Duration TICK = Duration.ofMillis(50);
 
   private record Leading(
-      GroupLeadership term,
+      LeaderTerm term,
       QuorumReads reads,
       Committer committer,
       TabletMaintenance upkeep,
@@ -129,9 +129,7 @@ public final class Group {
           case ReadVersions read -> now.reads().versions(read);
           case Scan scan -> now.reads().scan(scan);
           case ListKeys list -> now.reads().list(list);
-          case ReadHighestToken read -> now.reads().highestToken(read.position(), Interval.ALL);
-          case StorageMessage.ReadTabletsHighestToken(long position) ->
-              now.reads().highestToken(position, Interval.at(position));
+          case ReadHighestToken read -> now.reads().highestToken(read);
           case ReadGuards read -> now.reads().guards(read);
           case Apply(Write write) -> now.committer().write(write);
           case Install install -> now.committer().install(install);
@@ -180,7 +178,7 @@ public final class Group {
   /** Yields the group's tablets afterwards, or fails with a {@link StorageAdminException}. */
   public CompletableFuture<List<TabletInfo>> obey(Order order) {
     return onLoop(() ->
-        (leading == null ? GroupLeadership.<Void>deposed() : carryOut(order, leading))
+        (leading == null ? LeaderTerm.<Void>deposed() : carryOut(order, leading))
             .thenApply(_ -> {
               publish();
               return tabletInfos();
@@ -205,7 +203,7 @@ public final class Group {
         id,
         status.term(),
         status.appliedIndex(),
-        status.trouble() == null && replica().leader().isPresent(),
+        status.trouble() == null,
         replica().leading() ? leaderReport : null);
   }
 
@@ -261,8 +259,7 @@ public final class Group {
       leading = null;
     }
     if (leads) {
-      GroupLeadership term =
-          new GroupLeadership(id, loop, replica(), machine, context.readers(), outside);
+      LeaderTerm term = new LeaderTerm(id, loop, replica(), machine, context.readers(), outside);
       Committer committer = new Committer(term, () -> standing(false));
       TabletMaintenance upkeep = new TabletMaintenance(term, context, transfers);
       Timer ticker =
@@ -282,10 +279,7 @@ public final class Group {
   }
 
   private void heed(long promisedTerm) {
-    // No later term would help a group that is written off (G15).
-    if (replica().leading()
-        && replica().status().term() < promisedTerm
-        && !GroupMark.promise(id, promisedTerm).isWrittenOff()) {
+    if (replica().leading() && replica().status().term() < promisedTerm) {
       replica().notePromise(promisedTerm);
     }
   }

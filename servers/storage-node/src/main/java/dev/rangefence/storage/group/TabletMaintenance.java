@@ -41,7 +41,7 @@ final class TabletMaintenance {
   /** An install stores all of its tablet's guards anew, which takes about 1 µs for each. */
   private static final int MAX_GUARD_FRAGMENTS = 256;
 
-  private final GroupLeadership term;
+  private final LeaderTerm term;
   private final GroupContext context;
   private final Caller<TransferMessage> transfers;
 
@@ -51,7 +51,7 @@ final class TabletMaintenance {
   private boolean splittingBySize;
   private boolean fetchingFloor;
 
-  TabletMaintenance(GroupLeadership term, GroupContext context, Caller<TransferMessage> transfers) {
+  TabletMaintenance(LeaderTerm term, GroupContext context, Caller<TransferMessage> transfers) {
     this.term = term;
     this.context = context;
     this.transfers = transfers;
@@ -135,7 +135,7 @@ final class TabletMaintenance {
   private CompletableFuture<Void> ifIdle(
       @Nullable Tablet tablet, Function<Tablet, CompletableFuture<Void>> work) {
     return tablet == null || tablet.phase() != TabletPhase.SERVING || busy.contains(tablet.bounds())
-        ? GroupLeadership.unavailable("the tablet is being split or moved")
+        ? LeaderTerm.unavailable("the tablet is being split or moved")
         : occupy(tablet, work);
   }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 final class TransferCaller {
   private static final Duration PAUSE = Duration.ofMillis(20);
 
-  private final GroupLeadership term;
+  private final LeaderTerm term;
   private final Caller<TransferMessage> caller;
   private final int group;
   private List<Address> members;
@@ -30,7 +30,7 @@ final class TransferCaller {
   private boolean relay;
   private boolean locating;
 
-  TransferCaller(GroupLeadership term, Caller<TransferMessage> caller, GroupRoute destination) {
+  TransferCaller(LeaderTerm term, Caller<TransferMessage> caller, GroupRoute destination) {
     this.term = term;
     this.caller = caller;
     this.group = destination.group();

@@ -25,17 +25,6 @@ public sealed interface Command {
     };
   }
 
-  /** The same command with no compressed value, for a group with a member of an earlier release. */
-  default Command expanded() {
-    return switch (this) {
-      case Changes(List<Write> writes, List<Install> installs) ->
-          new Changes(writes.stream().map(Write::expanded).toList(), installs);
-      case Import(TabletRoute tablet, List<RecordCopy> records) ->
-          new Import(tablet, records.stream().map(RecordCopy::expanded).toList());
-      default -> this;
-    };
-  }
-
   /** What applying a command yields: whether it took effect, and for {@link Changes}, replies. */
   record Result(boolean accepted, List<Reply> replies) {}
 

@@ -5,10 +5,11 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.internal.Compression;
+import dev.rangefence.core.internal.Raw;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Rows.Head;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +38,6 @@ final class Edits {
   private final Map<Key, Pending> pending = new LinkedHashMap<>();
   private final Map<Key, Optional<Head>> heads = new LinkedHashMap<>(16, 0.75f, true);
   private long headKeyBytes;
-  private long grownBytes;
   private boolean deletesRange;
 
   Edits(Engine engine) {
@@ -73,16 +73,14 @@ final class Edits {
       return value == null && head.isTombstone();
     }
     Pending latest = pending.get(change.key());
-    // A resend may come in the other form, through a leader of another release.
-    return value.equals(
-        latest == null
-            ? head.valueOf(engine.get(Rows.row(Rows.VALUE, change.key())))
-            : latest.value());
+    return latest == null
+        ? Arrays.equals(Raw.array(value), engine.get(Rows.row(Rows.VALUE, change.key())))
+        : value.equals(latest.value());
   }
 
   /** Replaces a record, and returns by how many bytes that grows its tablet. */
   long put(Key key, Version version, @Nullable Bytes value) {
-    Head head = new Head(version, value == null ? -1 : Compression.header(value));
+    Head head = new Head(version, value == null ? -1 : value.length());
     Head old = replace(key, head, value);
     return head.bytes(key) - (old == null ? 0 : old.bytes(key));
   }
@@ -119,8 +117,6 @@ final class Edits {
   void commit() {
     addPending();
     engine.write(List.copyOf(edits));
-    engine.noteGrowth(grownBytes);
-    grownBytes = 0;
     edits.clear();
     forgetOldHeads();
     deletesRange = false;
@@ -149,10 +145,9 @@ final class Edits {
       put(Rows.row(Rows.HEAD, key), encoded);
       put(
           Rows.row(bodyOf(head), key),
-          record.value() == null ? encoded : Compression.stored(record.value()));
+          record.value() == null ? encoded : Raw.array(record.value()));
     }
     Head stored = record.stored();
-    grownBytes += (head == null ? 0 : head.bytes(key)) - (stored == null ? 0 : stored.bytes(key));
     if (stored != null && (head == null || bodyOf(stored) != bodyOf(head))) {
       delete(Rows.row(bodyOf(stored), key));
     }

@@ -15,6 +15,8 @@ import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -225,9 +227,12 @@ public final class Records implements AutoCloseable {
     if (head.isTombstone()) {
       return null;
     }
-    Bytes value = head.valueOf(view.get(Rows.row(Rows.VALUE, key)));
-    valueBytesRead += value.length();
-    return value;
+    byte[] value = view.get(Rows.row(Rows.VALUE, key));
+    if (value == null || value.length != head.length()) {
+      throw new UncheckedIOException(new IOException("a record has lost its value"));
+    }
+    valueBytesRead += value.length;
+    return Bytes.wrap(value);
   }
 
   private static final class Filling {

@@ -81,7 +81,7 @@ final class Rules {
     }
     for (Change change : write.changes()) {
       tablets.grow(tablet, edits.put(change.key(), version, change.value()));
-      tablet.noteChange(change);
+      tablet.noteChange(change.key());
     }
     return new Written(new WriteResult.Applied());
   }

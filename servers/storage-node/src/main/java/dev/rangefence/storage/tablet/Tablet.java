@@ -1,9 +1,9 @@
 package dev.rangefence.storage.tablet;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Change;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
@@ -27,7 +27,7 @@ public final class Tablet {
   @Nullable GroupRoute destination;
 
   /** Not replicated: lets the leader note which keys change while it copies the tablet. */
-  private Consumer<Change> watcher = _ -> {};
+  private Consumer<Key> watcher = _ -> {};
 
   /** Not replicated: how many records this process has seen written here. */
   private long changes;
@@ -85,8 +85,8 @@ public final class Tablet {
     return phase == TabletPhase.SERVING && guards.at(position).isAbove(tombstone.token());
   }
 
-  public void watch(Consumer<Change> onChange) {
-    watcher = onChange;
+  public void watch(Consumer<Key> changedKeys) {
+    watcher = changedKeys;
   }
 
   public TabletInfo info() {
@@ -101,9 +101,9 @@ public final class Tablet {
     return (phase == TabletPhase.SERVING || phase == TabletPhase.COPYING) && !guards.isFloorLost();
   }
 
-  void noteChange(Change change) {
+  void noteChange(Key key) {
     changes++;
-    watcher.accept(change);
+    watcher.accept(key);
   }
 
   /** The tablet's route at its next generation, in {@code group}. */

@@ -3,7 +3,6 @@ package dev.rangefence.storage.tablet;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.codec.ValueCodec;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.storage.engine.Engine;
@@ -21,9 +20,7 @@ import org.jspecify.annotations.Nullable;
  * and says after which, so it needs no log of its own and a snapshot can be taken at leisure.
  */
 public final class TabletMachine implements StateMachine<Command, Result> {
-  /** It keeps each value's form, so every replica stores the same bytes as the leader. */
-  private static final Codec<Command> CODEC =
-      ValueCodec.keepingCompressed(Format1.orOlder(Codec.of(Command.class)));
+  private static final Codec<Command> CODEC = Format1.orOlder(Codec.of(Command.class));
 
   private final int group;
   private final Engine.Opener engines;

@@ -44,11 +44,6 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public void noteGrowth(long bytes) {
-    // It keeps no dead rows.
-  }
-
-  @Override
   public View view() {
     NavigableMap<byte[], byte[]> seen = rows;
     openViews++;

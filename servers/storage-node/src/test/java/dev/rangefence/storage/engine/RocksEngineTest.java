@@ -3,9 +3,7 @@ package dev.rangefence.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DiskSpace;
-import dev.rangefence.raft.disk.Throttle;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -18,9 +16,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -136,99 +131,6 @@ final class RocksEngineTest {
 
   @Test
   @Timeout(60)
-  void theSpaceOfDeletedRowsComesBackWithNoFurtherWrites() throws Exception {
-    for (int i = 0; i < KEYS; i++) {
-      write(i);
-      if (i % 20 == 19) {
-        checkpoint();
-      }
-    }
-    for (int i = 0; i < KEYS; i++) {
-      if (i % 5 != 0) {
-        engine.write(List.of(new Engine.Delete(key(i))));
-      }
-    }
-    engine.noteGrowth(-4L * KEYS / 5 * VALUE_BYTES);
-
-    while (blobBytes() > KEYS * VALUE_BYTES / 2) {
-      Thread.sleep(50);
-    }
-    assertThat(engine.get(key(5))).isEqualTo(value(5));
-    assertThat(engine.get(key(6))).isNull();
-  }
-
-  /** Every file keeps live values, so this also shows that a threshold of 0 forces collection. */
-  @Test
-  @Timeout(60)
-  void theSpaceBehindOldFilesWithNoGarbageComesBackToo() throws Exception {
-    for (int i = 0; i < KEYS; i++) {
-      write(i);
-      if (i % 20 == 19) {
-        checkpoint();
-      }
-    }
-    for (int i = 60; i < KEYS; i++) {
-      if (i % 5 != 0) {
-        engine.write(List.of(new Engine.Delete(key(i))));
-      }
-    }
-    engine.noteGrowth(-4L * (KEYS - 60) / 5 * VALUE_BYTES);
-
-    while (blobBytes() > 0.8 * KEYS * VALUE_BYTES) {
-      Thread.sleep(50);
-    }
-    assertThat(engine.get(key(6))).isEqualTo(value(6));
-    assertThat(engine.get(key(66))).isNull();
-  }
-
-  @Test
-  @Timeout(60)
-  void manyDeletedRowsAreDroppedWithNoFurtherWritesSoThatScansNeedNotStepOverThem()
-      throws Exception {
-    List<byte[]> keys =
-        IntStream.range(0, 50_000).mapToObj(i -> ByteBuffer.allocate(4).putInt(i).array()).toList();
-    engine.write(keys.stream().<Engine.Edit>map(key -> new Engine.Put(key, COUNT)).toList());
-    checkpoint();
-    assertThat(files(".sst")).isNotEmpty();
-
-    engine.write(keys.stream().<Engine.Edit>map(Engine.Delete::new).toList());
-
-    while (!files(".sst").isEmpty()) {
-      Thread.sleep(50);
-    }
-    assertThat(engine.get(keys.getFirst())).isNull();
-  }
-
-  /** With a cache that is too small for one table's filter, as it is for those of a large node. */
-  @Test
-  void aReadLoadsOnlyAPartOfATablesFilterAndIndex() throws IOException {
-    try (RocksEngines tight = new RocksEngines(64 << 10, disk);
-        Engine small = tight.open(Files.createDirectory(folder.resolve("small")))) {
-      small.write(
-          IntStream.range(0, 300_000)
-              .<Engine.Edit>mapToObj(
-                  i -> new Engine.Put(ByteBuffer.allocate(4).putInt(i).array(), COUNT))
-              .toList());
-      small.checkpoint(Files.createDirectory(folder.resolve("flushed")));
-      long before = bytesReadByThisThread();
-
-      for (int i = 0; i < 100; i++) {
-        assertThat(small.get(ByteBuffer.allocate(4).putInt(i * 3000).array())).isEqualTo(COUNT);
-      }
-
-      assertThat((bytesReadByThisThread() - before) / 100).isLessThan(100_000);
-    }
-  }
-
-  private static long bytesReadByThisThread() throws IOException {
-    return Long.parseLong(
-        Files.readAllLines(Path.of("/proc/thread-self/io"))
-            .getFirst()
-            .substring("rchar: ".length()));
-  }
-
-  @Test
-  @Timeout(60)
   void onAFullDiskTheSpaceOfAFewDeletesComesBackWithNoFurtherWrites() throws Exception {
     for (int i = 0; i < KEYS; i++) {
       write(i);
@@ -255,35 +157,13 @@ final class RocksEngineTest {
     assertThat(rocks.unflushedBytes()).isGreaterThan(VALUE_BYTES);
     assertThat(rocks.isBehind()).isFalse();
     try (BackgroundPace pace = new BackgroundPace()) {
-      long idle = pace.throttle.bytesPerSecond();
+      long idle = pace.limiter.getBytesPerSecond();
       pace.noteArrived(idle);
       pace.adjust(Duration.ofMillis(100), false);
-      long busy = pace.throttle.bytesPerSecond();
+      long busy = pace.limiter.getBytesPerSecond();
       pace.adjust(Duration.ofMillis(100), true);
-      assertThat(busy).isGreaterThan(idle).isLessThan(pace.throttle.bytesPerSecond());
+      assertThat(busy).isGreaterThan(idle).isLessThan(pace.limiter.getBytesPerSecond());
     }
-  }
-
-  /** A thread that waits in RocksDB's own rate limiter is not one that Java knows. */
-  @Test
-  @Timeout(60)
-  void aFlushWaitsForItsTurnOnTheMonotonicClock() throws IOException {
-    AtomicBoolean waited = new AtomicBoolean();
-    CompletableFuture<Void> watcher =
-        CompletableFuture.runAsync(() -> {
-          while (Thread.getAllStackTraces().values().stream()
-              .flatMap(Stream::of)
-              .noneMatch(frame -> frame.getClassName().equals(Throttle.class.getName()))) {
-            LockSupport.parkNanos(1_000_000);
-          }
-          waited.set(true);
-        });
-    while (!waited.get()) {
-      IntStream.range(0, KEYS).forEach(this::write);
-      Folders.delete(checkpoint());
-      assertThat(Thread.interrupted()).as("the test's time is up").isFalse();
-    }
-    assertThat(watcher).succeedsWithin(Duration.ofSeconds(10));
   }
 
   @Test
@@ -315,16 +195,12 @@ final class RocksEngineTest {
   }
 
   private List<File> blobs() {
-    return files(".blob");
-  }
-
-  private List<File> files(String ending) {
     return List.of(
         folder
             .resolve("live")
             .resolve(RocksEngine.FOLDER)
             .toFile()
-            .listFiles((_, name) -> name.endsWith(ending)));
+            .listFiles((_, name) -> name.endsWith(".blob")));
   }
 
   private long blobBytes() {

@@ -8,7 +8,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Compression;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.StorageFaults;
@@ -252,23 +251,6 @@ final class TabletMachineTest {
     Install install =
         new Install(Interval.at(KEY.position()), new Guard(new Token(token), new HolderId(1)));
     return apply(machine, new Changes(List.of(), List.of(install))).replies().getFirst();
-  }
-
-  @Test
-  void aCompressedValueIsStoredSoAndItsResendMayComeInEitherForm() {
-    Bytes compressed = Compression.compress(LARGE);
-
-    assertThat(write(one, 5, 2, compressed)).isEqualTo(APPLIED);
-    assertThat(write(one, 5, 2, LARGE)).isEqualTo(APPLIED);
-    assertThat(write(one, 5, 2, Compression.compress(Bytes.utf8("x".repeat(20_000)))))
-        .isNotEqualTo(APPLIED);
-    try (Records records = one.records()) {
-      assertThat(records.read(KEY).value()).isEqualTo(LARGE).matches(Compression::isCompressed);
-      assertThat(records.cut(Interval.ALL))
-          .matches(cut -> cut.lowerBytes() + cut.upperBytes() < 200);
-    }
-    assertThat(write(one, 5, 3, LARGE)).isEqualTo(APPLIED);
-    assertThat(write(one, 5, 3, compressed)).isEqualTo(APPLIED);
   }
 
   private static Reply write(

@@ -3,8 +3,11 @@ package dev.rangefence.bench.check;
 import dev.rangefence.bench.workload.Share;
 import dev.rangefence.bench.workload.Traffic;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Judges every answer, in the same way for every system, with no clock. Thread-safe.
@@ -15,9 +18,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * begins, and is stale if what it gets certainly precedes that write. Overlapping writes may thus
  * land in either order, and a write of unknown outcome at any later time.
  *
- * <p>For a key that a generator with another ledger writes, the floor is instead the highest
- * version that any read here has returned: that version was committed, so no later read may return
- * a lower one.
+ * <p>For a key that another generator writes, the floor is instead the highest version that any
+ * read here has returned: that version was committed, so no later read may return a lower one.
  */
 public final class FreshnessCheck {
   /** The version that a system without versions gives for every value. */
@@ -25,76 +27,68 @@ public final class FreshnessCheck {
 
   private static final int OPEN = 0;
   private static final int REFUSED = -1;
-  private static final int MAX_WRITES = 1 << 29;
-
-  // The ledger holds these two numbers, then three for each writable key, then each write's end.
-  private static final int WRITER = 0;
-  private static final int NEWEST_WRITE = 1;
-  private static final long FLOORS = 16;
+  private static final int PAGE_SIZE = 1 << 16;
 
   private final Traffic traffic;
   private final Share share;
   private final int writableKeys;
   private final Values values;
-  private final Ledger ledger;
-  private final long openDeletes;
-  private final long lastDeleteEnds;
-  private final long ends;
+  private final AtomicInteger newestWrite = new AtomicInteger();
+  private final Map<Integer, AtomicIntegerArray> endPages = new ConcurrentHashMap<>();
+  private final AtomicLongArray floors;
+  private final AtomicIntegerArray openDeletes;
+  private final AtomicIntegerArray lastDeleteEnds;
 
-  /** All that are given the same {@code ledgerFile} check as one, whatever process they are in. */
-  public FreshnessCheck(Traffic traffic, Share share, Path ledgerFile) {
+  public FreshnessCheck(Traffic traffic, Share share) {
     this.traffic = traffic;
     this.share = share;
+    values = new Values(traffic.hasJsonValues());
     writableKeys = traffic.writableKeys();
-    openDeletes = FLOORS + writableKeys;
-    lastDeleteEnds = openDeletes + writableKeys;
-    ends = lastDeleteEnds + writableKeys;
-    ledger = new Ledger(ledgerFile, ends + MAX_WRITES);
-    long writer = ledger.setOnce(WRITER, ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE));
-    values = new Values(traffic.hasJsonValues(), (int) writer);
+    floors = new AtomicLongArray(writableKeys);
+    openDeletes = new AtomicIntegerArray(writableKeys);
+    lastDeleteEnds = new AtomicIntegerArray(writableKeys);
   }
 
   /** Call before the write is sent. Returns its number. */
   public int begin(int key, boolean delete) {
     if (delete) {
-      ledger.add(openDeletes + key, 1);
+      openDeletes.incrementAndGet(key);
     }
-    return (int) ledger.add(NEWEST_WRITE, 1);
+    return newestWrite.incrementAndGet();
   }
 
   public byte[] value(int key, int write, int bytes) {
-    byte[] content = traffic.content(key);
-    return content == null ? values.make(key, write, bytes) : values.make(key, write, content);
+    return values.make(key, write, bytes);
   }
 
   public void acknowledged(int key, int write, boolean delete) {
-    long end = ledger.get(NEWEST_WRITE);
-    ledger.set(ends + write, end);
+    int end = newestWrite.get();
+    page(write).set(write % PAGE_SIZE, end);
     if (delete) {
-      ledger.raiseTo(lastDeleteEnds + key, end);
-      ledger.add(openDeletes + key, -1);
+      lastDeleteEnds.accumulateAndGet(key, end, Math::max);
+      openDeletes.decrementAndGet(key);
     }
-    ledger.raiseTo(FLOORS + key, write);
+    floors.accumulateAndGet(key, write, Math::max);
   }
 
   /** The write was certainly not applied. One of unknown outcome is simply left open. */
   public void refused(int key, int write, boolean delete) {
-    ledger.set(ends + write, REFUSED);
+    page(write).set(write % PAGE_SIZE, REFUSED);
     if (delete) {
-      ledger.add(openDeletes + key, -1);
+      openDeletes.decrementAndGet(key);
     }
   }
 
   /** Call before the read is sent, and pass the result back with its answer. */
   public long floor(int key) {
-    return key < writableKeys ? ledger.get(FLOORS + key) : 0;
+    return key < writableKeys ? floors.get(key) : 0;
   }
 
   /**
    * The latest value that {@code floor} knows of, as a look-aside cache's database would give it.
    */
   public byte[] valueAt(int key, long floor) {
-    return value(key, (int) floor, traffic.loadedBytes(key));
+    return values.make(key, (int) floor, traffic.loadedBytes(key));
   }
 
   public Verdict found(int key, long floor, ByteBuffer value, long version) {
@@ -103,7 +97,7 @@ public final class FreshnessCheck {
     }
     if (!share.writes(key)) {
       if (version > floor) {
-        ledger.raiseTo(FLOORS + key, version);
+        floors.accumulateAndGet(key, version, Math::max);
       }
       return version < floor ? Verdict.STALE : Verdict.FRESH;
     }
@@ -112,9 +106,9 @@ public final class FreshnessCheck {
       return Verdict.FRESH;
     }
     if (write == 0) {
-      return Verdict.STALE; // From before this ledger, which has written the key since.
+      return Verdict.STALE; // From before this process, which has written the key since.
     }
-    long end = ledger.get(ends + write);
+    int end = page(write).get(write % PAGE_SIZE);
     if (end == REFUSED) {
       return Verdict.WRONG;
     }
@@ -129,10 +123,12 @@ public final class FreshnessCheck {
       return Verdict.WRONG;
     }
     // Open deletes first: an acknowledgement records its end before it closes the delete.
-    return !share.writes(key)
-            || ledger.get(openDeletes + key) > 0
-            || ledger.get(lastDeleteEnds + key) >= floor
+    return !share.writes(key) || openDeletes.get(key) > 0 || lastDeleteEnds.get(key) >= floor
         ? Verdict.FRESH
         : Verdict.STALE;
+  }
+
+  private AtomicIntegerArray page(int write) {
+    return endPages.computeIfAbsent(write / PAGE_SIZE, _ -> new AtomicIntegerArray(PAGE_SIZE));
   }
 }

@@ -21,13 +21,10 @@ public record Cores(
     int serverCount, List<Integer> servers, List<Integer> clients, List<Integer> others) {
   private static final int LEAST_OTHERS = 2;
 
-  /** Read once, since {@link #keepThisProcessAside} narrows them. */
-  private static final List<Integer> ALLOWED = List.copyOf(allowed());
-
   /** Divides the cores that this process may use. */
   public static Cores divide(int serverCount, int clientCount) {
     return Peers.onPath("taskset")
-        ? divide(ALLOWED, Interrupts.byCore(), serverCount, clientCount)
+        ? divide(allowed(), Interrupts.byCore(), serverCount, clientCount)
         : unpinned(serverCount);
   }
 
@@ -73,11 +70,6 @@ public record Cores(
           }
         });
     return cores;
-  }
-
-  /** The same cores, shared by this many servers. */
-  public Cores withServers(int count) {
-    return new Cores(count, servers, clients, others);
   }
 
   /** For an application with linked servers, which does the work of both. */

@@ -18,8 +18,6 @@ public interface Deployment extends AutoCloseable {
   /** Starts moving ranges, in a system that has any. */
   default void startMoves() {}
 
-  default void stopMoves() {}
-
   /** Adds the moves since the last call to {@code moves}. */
   default void takeMoves(Latencies moves) {}
 

@@ -11,7 +11,6 @@ import dev.rangefence.cluster.JavaCommand;
 import dev.rangefence.cluster.Waiting;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
-import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
@@ -19,29 +18,26 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The handle on a {@link GeneratorMain} process. */
-final class GeneratorProcess implements Closeable {
+public final class GeneratorProcess implements AutoCloseable {
   private static final Duration EXIT_LIMIT = Duration.ofSeconds(3);
 
   private static final long BASE_HEAP_BYTES = 1536L << 20;
-  private static final long LEAST_HEAP_BYTES = 768L << 20;
 
   private final ObjectMapper json = new ObjectMapper();
   private final Process process;
   private final BufferedWriter orders;
 
-  GeneratorProcess(Setup setup, Cores cores, List<String> jvmOptions) throws IOException {
+  public GeneratorProcess(Setup setup, Cores cores, List<String> jvmOptions) throws IOException {
     // A heap that grows faults its pages in while queries wait, which stalled every system alike.
     Library library = setup.endpoint().library();
-    int processes = setup.clients().processes();
-    long heapBytes =
-        Math.max(LEAST_HEAP_BYTES, BASE_HEAP_BYTES / processes)
-            + 3 * setup.copyBytes() * setup.traffic().clients() / processes;
+    long heapBytes = BASE_HEAP_BYTES + 3 * setup.copyBytes() * setup.traffic().clients();
     List<String> words =
         new ArrayList<>(
             List.of(
                 "-Xms" + heapBytes, "-Xmx" + heapBytes, "-XX:+AlwaysPreTouch", "-XX:-ZProactive"));
     // Every client is quicker with huge pages, which ZGC cannot have everywhere. Peers' clients
-    // hold little for long, and do best with the parallel collector. Copies would make it pause.
+    // hold
+    // little for long, and do best with the parallel collector. Copies would make that one pause.
     if (library != Library.LINKED) {
       String collector = library == Library.RANGEFENCE ? "-XX:+UseG1GC" : "-XX:+UseParallelGC";
       words.addAll(List.of("-XX:-UseZGC", collector, "-XX:+UseTransparentHugePages"));
@@ -60,27 +56,12 @@ final class GeneratorProcess implements Closeable {
     send(setup);
   }
 
-  void prepare(Step step) throws IOException {
+  public Measurement run(Step step) throws IOException {
     send(step);
-  }
-
-  void awaitReady() throws IOException {
-    awaitLine(GeneratorMain.READY);
-  }
-
-  void begin() throws IOException {
-    send("begin");
-  }
-
-  Measurement result() throws IOException {
-    return json.readValue(awaitLine("{"), Measurement.class);
-  }
-
-  private String awaitLine(String start) throws IOException {
     BufferedReader output = process.inputReader();
     for (String line = output.readLine(); line != null; line = output.readLine()) {
-      if (line.startsWith(start)) {
-        return line;
+      if (line.startsWith("{")) {
+        return json.readValue(line, Measurement.class);
       }
       System.err.println(line); // The JVM's own log.
     }

@@ -42,7 +42,10 @@ public final class OwnCluster implements Deployment {
   private final @Nullable Path logFolder;
   private @Nullable LocalNode struck;
 
-  /** If {@code spec} has no cache server, the clients embed some. */
+  /**
+   * If {@code spec} has gateways, the clients go through them. If it has no cache server, they
+   * embed one.
+   */
   public OwnCluster(ClusterSpec spec, Cores cores, int movesPerMinute, @Nullable Path logFolder) {
     this.logFolder = logFolder;
     cluster =
@@ -55,11 +58,6 @@ public final class OwnCluster implements Deployment {
     running = new RunningCluster(cluster.access(), credentials, true, movesPerMinute);
   }
 
-  /** Limits each cache server's links together. The cluster needs the fault proxy for that. */
-  public void limitServers(long bytesPerSecond) {
-    cluster.nodes(Role.CACHE).forEach(node -> cluster.faults().limit(node.name(), bytesPerSecond));
-  }
-
   /** Whether its cache servers run inside the generator. */
   public boolean isLinked() {
     return cluster.nodes(Role.CACHE).isEmpty();
@@ -70,11 +68,9 @@ public final class OwnCluster implements Deployment {
     if (isLinked()) {
       return new Endpoint(Library.LINKED, cluster.addresses(Role.CONTROLLER), null);
     }
-    return running.endpoint();
-  }
-
-  public Endpoint gateways() {
-    return new Endpoint(Library.GATEWAY, cluster.addresses(Role.GATEWAY), null);
+    return cluster.nodes(Role.GATEWAY).isEmpty()
+        ? running.endpoint()
+        : new Endpoint(Library.GATEWAY, cluster.addresses(Role.GATEWAY), null);
   }
 
   @Override
@@ -96,11 +92,6 @@ public final class OwnCluster implements Deployment {
   @Override
   public void startMoves() {
     running.startMoves();
-  }
-
-  @Override
-  public void stopMoves() {
-    running.stopMoves();
   }
 
   @Override

@@ -4,12 +4,9 @@ import dev.rangefence.bench.driver.Endpoint;
 import dev.rangefence.bench.driver.Library;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.cluster.ClusterException;
-import dev.rangefence.cluster.Keyring;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Address;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.node.PortClaim;
-import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -21,7 +18,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 
 /** A peer's server processes, with their ports and folder. They do not outlive this process. */
 final class PeerProcesses implements Deployment {
@@ -31,26 +27,16 @@ final class PeerProcesses implements Deployment {
   private final PortClaim ports;
   private final List<Address> addresses;
   private final Path folder;
-  private final @Nullable TlsFolder certificates;
   private final List<Long> pids = new CopyOnWriteArrayList<>();
   private final List<Runnable> stops = new CopyOnWriteArrayList<>();
   private final Thread cleanUp = new Thread(this::stop);
 
-  PeerProcesses(Library library, int servers, boolean tls) throws IOException {
+  PeerProcesses(Library library, int servers) throws IOException {
     this.library = library;
     ports = PortClaim.any(servers);
     addresses = IntStream.range(0, servers).mapToObj(i -> Address.loopback(ports.port(i))).toList();
     folder = Files.createTempDirectory("rangefence-peer-");
     Runtime.getRuntime().addShutdownHook(cleanUp);
-    Keyring keyring = new Keyring(folder.resolve("tls"));
-    if (tls) {
-      keyring.issueCertificates(List.of(), Keyring.DEFAULT_LIFE);
-    }
-    certificates = tls ? keyring.of(Role.CACHE) : null;
-  }
-
-  @Nullable TlsFolder certificates() {
-    return certificates;
   }
 
   Path folder() {
@@ -81,7 +67,7 @@ final class PeerProcesses implements Deployment {
 
   @Override
   public Endpoint endpoint() {
-    return new Endpoint(library, addresses, certificates == null ? null : certificates.path());
+    return new Endpoint(library, addresses, null);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.rangefence.bench.deploy;
 
 import dev.rangefence.bench.driver.Library;
 import dev.rangefence.core.Address;
-import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.postgres.LocalPostgres;
 import java.io.File;
 import java.io.IOException;
@@ -18,9 +17,6 @@ public final class Peers {
   private static final String VALKEY = "valkey-server";
   private static final String MEMCACHED = "memcached";
 
-  /** A hundred idle Valkey processes spend half a core on their usual ten timer ticks a second. */
-  private static final int MANY = 16;
-
   private static final Path HUGE_PAGES = Path.of("/sys/kernel/mm/transparent_hugepage/enabled");
 
   private interface Starter {
@@ -34,56 +30,43 @@ public final class Peers {
    *
    * @param memoryBytes the limit of each, or 0 for none
    */
-  public static Deployment valkey(Cores cores, Library library, long memoryBytes, boolean tls)
+  public static Deployment valkey(Cores cores, Library library, long memoryBytes)
       throws IOException {
     return start(
         library,
         cores.serverCount(),
-        tls,
-        (peer, address) -> {
-          List<String> command =
-              words(
-                  Cores.pinTo(cores.servers()),
-                  "env",
-                  "MALLOC_CONF=thp:always",
-                  "JE_MALLOC_CONF=thp:always",
-                  VALKEY,
-                  "--disable-thp",
-                  "no",
-                  "--bind",
-                  address.host(),
-                  tls ? "--tls-port" : "--port",
-                  address.port(),
-                  "--save",
-                  "",
-                  "--appendonly",
-                  "no",
-                  "--maxmemory",
-                  memoryBytes,
-                  "--maxmemory-policy",
-                  memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
-                  "--tracking-table-max-keys",
-                  0);
-          if (cores.serverCount() > MANY) {
-            command.addAll(List.of("--hz", "1"));
-          }
-          TlsFolder keys = peer.certificates();
-          if (keys != null) {
-            command.addAll(List.of("--port", "0", "--tls-auth-clients", "no"));
-            command.addAll(List.of("--tls-cert-file", keys.certificate().toString()));
-            command.addAll(List.of("--tls-key-file", keys.key().toString()));
-          }
-          peer.start(command, () -> accepts(address));
-        });
+        (peer, address) ->
+            peer.start(
+                words(
+                    Cores.pinTo(cores.servers()),
+                    "env",
+                    "MALLOC_CONF=thp:always",
+                    "JE_MALLOC_CONF=thp:always",
+                    VALKEY,
+                    "--disable-thp",
+                    "no",
+                    "--bind",
+                    address.host(),
+                    "--port",
+                    address.port(),
+                    "--save",
+                    "",
+                    "--appendonly",
+                    "no",
+                    "--maxmemory",
+                    memoryBytes,
+                    "--maxmemory-policy",
+                    memoryBytes == 0 ? "noeviction" : "allkeys-lfu",
+                    "--tracking-table-max-keys",
+                    0),
+                () -> accepts(address)));
   }
 
-  /** A thread for each core. The threads and the memory are divided among {@code processes}. */
-  public static Deployment memcached(Cores cores, int processes, long memoryBytes, boolean tls)
-      throws IOException {
+  /** One process with a thread for each core. */
+  public static Deployment memcached(Cores cores, long memoryBytes) throws IOException {
     return start(
         Library.MEMCACHED,
-        processes,
-        tls,
+        1,
         (peer, address) -> {
           List<String> command =
               words(
@@ -91,18 +74,11 @@ public final class Peers {
                   MEMCACHED,
                   "--listen=" + address.host(),
                   "--port=" + address.port(),
-                  "--threads=" + cores.serverCount() / processes,
-                  "--memory-limit=" + Math.max(64, (memoryBytes / processes) >> 20),
+                  "--threads=" + cores.serverCount(),
+                  "--memory-limit=" + Math.max(64, memoryBytes >> 20),
                   "--max-item-size=17m",
                   "--conn-limit=4096",
                   "--user=nobody");
-          TlsFolder keys = peer.certificates();
-          if (keys != null) {
-            command.add("--enable-ssl");
-            command.add(
-                "--extended=ssl_chain_cert=%s,ssl_key=%s"
-                    .formatted(keys.certificate(), keys.key()));
-          }
           if (hasHugePages()) {
             command.add("--enable-largepages");
           }
@@ -115,7 +91,6 @@ public final class Peers {
     return start(
         Library.JDBC,
         1,
-        false,
         (peer, address) -> {
           var server =
               LocalPostgres.start(
@@ -150,9 +125,9 @@ public final class Peers {
         .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)));
   }
 
-  private static Deployment start(Library library, int servers, boolean tls, Starter starter)
+  private static Deployment start(Library library, int servers, Starter starter)
       throws IOException {
-    var peer = new PeerProcesses(library, servers, tls);
+    var peer = new PeerProcesses(library, servers);
     try {
       for (Address address : peer.endpoint().servers()) {
         starter.start(peer, address);

@@ -94,7 +94,7 @@ public final class RunningCluster implements Deployment {
 
   @Override
   public void startMoves() {
-    if (leading && movesPerMinute > 0 && churner == null) {
+    if (leading && movesPerMinute > 0) {
       churner =
           Churner.start(
               access, movesPerMinute, ThreadLocalRandom.current().nextLong(), moveNanos::add);
@@ -107,8 +107,7 @@ public final class RunningCluster implements Deployment {
     }
   }
 
-  @Override
-  public void stopMoves() {
+  void stopMoves() {
     if (churner != null) {
       churner.close();
       churner = null;

@@ -22,6 +22,9 @@ import java.util.List;
 
 /** One Rangefence client, read through its blocking {@code getAll}. Writes do not hold it up. */
 final class BlockingLoadClient implements LoadClient {
+  /** Of all clients together: about as many as a servlet container has. */
+  private static final int POOL_THREADS = 256;
+
   private final RangefenceClient client;
   private final Loop loop;
   private final Traffic traffic;
@@ -31,12 +34,12 @@ final class BlockingLoadClient implements LoadClient {
   private int dueKeys;
 
   BlockingLoadClient(
-      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int threads) {
+      RangefenceClient client, Loop loop, Traffic traffic, Caller caller, int clients) {
     this.client = client;
     this.loop = loop;
     this.traffic = traffic;
     this.caller = caller;
-    this.threads = threads;
+    this.threads = Math.max(1, POOL_THREADS / clients);
   }
 
   @Override
@@ -89,7 +92,7 @@ final class BlockingLoadClient implements LoadClient {
     }
   }
 
-  static void check(Query query, Iterator<Versioned> answers) {
+  private static void check(Query query, Iterator<Versioned> answers) {
     for (int index = 0; index < query.size(); index++) {
       Versioned answer = answers.next();
       if (answer.found()) {

@@ -3,7 +3,6 @@ package dev.rangefence.bench.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.rangefence.bench.load.Clients;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.Generator;
 import dev.rangefence.bench.load.Step;
@@ -14,7 +13,6 @@ import dev.rangefence.core.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -24,29 +22,22 @@ import java.util.List;
  */
 public final class GeneratorMain {
   /**
-   * @param ledger the file in which all processes of this system note their writes
    * @param copyBytes the room for copies in each client
    * @param linkedBytes the memory of each linked cache server
    */
   public record Setup(
       Endpoint endpoint,
       TrafficSpec traffic,
-      Clients clients,
-      Path ledger,
       Copies copies,
       long copyBytes,
       Caller caller,
       int linkedServers,
       long linkedBytes) {}
 
-  /** How the application calls the Java client, or a peer's. */
+  /** How the application calls the Java client. */
   public enum Caller {
-    /** {@code getAllAsync} on the client's own loop, as a Netty application would. */
-    ASYNC,
-    /** {@code getAllAsync} from a thread of the application, on a client with its own threads. */
-    PLAIN,
-    /** One {@code readEach} on the loop for all the queries that are due. */
-    IN_PLACE,
+    /** {@code readEach} on the client's own loop, as a Netty application would. */
+    ON_LOOP,
     /** {@code getAll}, one query at a time on each thread of a pool. */
     BLOCKING,
     /** The same with one thread for each client, behind which its queries queue. */
@@ -56,9 +47,6 @@ public final class GeneratorMain {
     /** {@code getAll}, each query on a virtual thread of its own. */
     VIRTUAL
   }
-
-  /** What it says when a step can begin. It then waits for a line. */
-  public static final String READY = "ready";
 
   private GeneratorMain() {}
 
@@ -78,30 +66,13 @@ public final class GeneratorMain {
             driver(setup, traffic),
             traffic,
             spec.share(),
-            setup.clients(),
-            setup.ledger(),
+            spec.clients(),
             line -> System.err.println("    " + line))) {
       for (String order = orders.readLine(); order != null; order = orders.readLine()) {
-        Step step = json.readValue(order, Step.class);
-        System.out.println(json.writeValueAsString(generator.run(step, () -> awaitOthers(orders))));
+        System.out.println(
+            json.writeValueAsString(generator.run(json.readValue(order, Step.class))));
       }
     }
-  }
-
-  private static void awaitOthers(BufferedReader orders) {
-    System.out.println(READY);
-    if (orders.lines().findFirst().isEmpty()) {
-      System.exit(1);
-    }
-  }
-
-  /** Unless its callers block, a peer's client pipelines all the queries that are due. */
-  private static Driver calledAs(Setup setup, Driver peer) {
-    return switch (setup.caller()) {
-      case BLOCKING -> () -> new PooledClient(peer, setup.clients().poolThreads());
-      case SERIAL -> () -> new PooledClient(peer, 1);
-      case ASYNC, PLAIN, IN_PLACE, BATCHED, VIRTUAL -> peer;
-    };
   }
 
   private static Driver driver(Setup setup, Traffic traffic) {
@@ -109,19 +80,16 @@ public final class GeneratorMain {
     return switch (setup.endpoint().library()) {
       case RANGEFENCE -> new RangefenceDriver(setup, traffic);
       case LINKED -> new LinkedDriver(setup, traffic);
-      case JEDIS -> calledAs(setup, new JedisDriver(setup.endpoint(), traffic, 0));
+      case JEDIS -> new JedisDriver(setup.endpoint(), traffic, 0);
       case GATEWAY -> {
         JedisDriver jedis = new JedisDriver(setup.endpoint(), traffic, 0);
         yield () -> new GatewayClient(jedis::connect);
       }
       case JEDIS_TRACKING -> new JedisDriver(setup.endpoint(), traffic, setup.copyBytes());
-      case LETTUCE -> new LettuceDriver(setup.endpoint(), traffic, 0);
-      case LETTUCE_TRACKING -> new LettuceDriver(setup.endpoint(), traffic, setup.copyBytes());
+      case LETTUCE -> new LettuceDriver(servers, traffic);
       case MEMCACHED -> {
         boolean namesFit = MemcachedClient.takesNamesOf(traffic);
-        PeerSockets sockets = new PeerSockets(setup.endpoint());
-        yield calledAs(
-            setup, () -> new MemcachedClient(setup.endpoint(), sockets, traffic, namesFit));
+        yield () -> new MemcachedClient(setup.endpoint(), traffic, namesFit);
       }
       case JDBC -> () -> new PostgresClient(servers.getFirst());
     };

@@ -1,5 +1,7 @@
 package dev.rangefence.bench.driver;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
@@ -14,27 +16,30 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.JedisSocketFactory;
+import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerContext;
 
 /**
  * The Redis protocol through Jedis, with one pipelined MGET for each query and server.
  *
- * <p>Given room for copies, it uses Valkey's client-side caching ({@code CLIENT TRACKING}).
+ * <p>Given room for copies, it uses Valkey's client-side caching ({@code CLIENT TRACKING}). Jedis's
+ * own cache is LRU, keeps whole MGET replies and cannot pipeline, so the copies are kept by key in
+ * Caffeine, which serves Valkey better.
  */
 final class JedisDriver implements Driver {
+  private static final byte[] NOT_FOUND = {};
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
   private final List<Address> servers;
-  private final PeerSockets sockets;
   private final Traffic traffic;
-  private final Endpoint endpoint;
+  private final boolean evicts;
   private final long copyBytes;
   private final LongAdder localReads = new LongAdder();
 
   JedisDriver(Endpoint endpoint, Traffic traffic, long copyBytes) {
     this.servers = endpoint.servers();
-    sockets = new PeerSockets(endpoint);
-    this.endpoint = endpoint;
+    this.evicts = endpoint.evicts();
     this.traffic = traffic;
     this.copyBytes = copyBytes;
     // With the default of 8 KB, a 20 KB value costs three system calls.
@@ -52,14 +57,21 @@ final class JedisDriver implements Driver {
   }
 
   private final class JedisClient extends PipelinedClient {
-    private final @Nullable TrackedCopies copies =
-        copyBytes == 0 ? null : new TrackedCopies(copyBytes);
+    private final @Nullable Cache<ByteBuffer, byte[]> copies =
+        copyBytes == 0
+            ? null
+            : Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumWeight(copyBytes)
+                .<ByteBuffer, byte[]>weigher(
+                    (name, value) -> ENTRY_OVERHEAD_BYTES + name.capacity() + value.length)
+                .build();
     private final List<Link> links =
-        servers.stream().map(server -> new Link(() -> sockets.open(server), copies)).toList();
+        servers.stream().map(server -> new Link(server, copies)).toList();
     private boolean batchOpen;
 
     JedisClient() {
-      super(endpoint);
+      super(evicts);
     }
 
     @Override
@@ -79,10 +91,15 @@ final class JedisDriver implements Driver {
       var shards = new Shards(query, traffic, links.size());
       int local = 0;
       for (int index = 0; index < query.size(); index++) {
-        if (copies != null && copies.answer(query, index, traffic.name(query.key(index)))) {
-          local++;
-        } else {
+        byte[] copy =
+            copies == null
+                ? null
+                : copies.getIfPresent(ByteBuffer.wrap(traffic.name(query.key(index))));
+        if (copy == null) {
           shards.ask(index);
+        } else {
+          local++;
+          query.answer(index, copy.length == 0 ? null : copy);
         }
       }
       localReads.add(local);
@@ -106,10 +123,10 @@ final class JedisDriver implements Driver {
           if (value == null) {
             missing(query, index);
           } else {
-            found(query, index, value);
+            query.answer(index, value);
           }
-          if (copies != null && (value != null || !endpoint.evicts())) {
-            copies.keep(shards.name(index), value);
+          if (copies != null && (value != null || !evicts)) {
+            copies.put(ByteBuffer.wrap(shards.name(index)), value == null ? NOT_FOUND : value);
           }
           index = shards.next(shard, index);
         }
@@ -124,7 +141,7 @@ final class JedisDriver implements Driver {
       if (write.deletes()) {
         link.sendCommand(Command.DEL, name);
       } else {
-        link.sendCommand(Command.SET, name, stored(write.newValue()));
+        link.sendCommand(Command.SET, name, write.newValue());
       }
       return () -> {
         link.getUnflushedObject();
@@ -146,8 +163,11 @@ final class JedisDriver implements Driver {
 
   /** Reaches the hooks that Jedis's own pipeline and cache use. */
   private static final class Link extends Connection {
-    Link(JedisSocketFactory socket, @Nullable TrackedCopies copies) {
-      super(socket, DefaultJedisClientConfig.builder().resp3().timeoutMillis(0).build());
+    /** With no timeouts the JDK reads by one system call, rather than by three. */
+    Link(Address server, @Nullable Cache<ByteBuffer, byte[]> copies) {
+      super(
+          new HostAndPort(server.host(), server.port()),
+          DefaultJedisClientConfig.builder().resp3().timeoutMillis(0).build());
       if (copies != null) {
         addPushConsumer(push -> invalidate(push, copies));
         sendCommand(Command.CLIENT, "TRACKING", "ON");
@@ -155,9 +175,10 @@ final class JedisDriver implements Driver {
       }
     }
 
-    private static PushConsumerContext invalidate(PushConsumerContext push, TrackedCopies copies) {
+    private static PushConsumerContext invalidate(
+        PushConsumerContext push, Cache<ByteBuffer, byte[]> copies) {
       for (Object name : (List<?>) push.getMessage().getContent().get(1)) {
-        copies.drop(ByteBuffer.wrap((byte[]) name));
+        copies.invalidate(ByteBuffer.wrap((byte[]) name));
       }
       push.drop();
       return push;

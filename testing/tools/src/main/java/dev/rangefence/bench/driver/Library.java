@@ -10,7 +10,6 @@ public enum Library {
   /** Jedis with copies in the client, which Valkey invalidates. */
   JEDIS_TRACKING,
   LETTUCE,
-  LETTUCE_TRACKING,
   MEMCACHED,
   JDBC
 }

@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLSocket;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.util.RedisInputStream;
@@ -43,13 +42,13 @@ final class MemcachedClient extends PipelinedClient {
   private final List<Link> links = new ArrayList<>();
 
   /** {@code namesFit} is what {@link #takesNamesOf} says, which is worth asking only once. */
-  MemcachedClient(Endpoint endpoint, PeerSockets sockets, Traffic traffic, boolean namesFit)
-      throws IOException {
-    super(endpoint);
+  MemcachedClient(Endpoint endpoint, Traffic traffic, boolean namesFit) throws IOException {
+    super(endpoint.evicts());
     this.traffic = traffic;
     this.namesFit = namesFit;
     for (Address server : endpoint.servers()) {
-      Socket socket = sockets.open(server);
+      Socket socket = new Socket(server.host(), server.port());
+      socket.setTcpNoDelay(true);
       links.add(
           new Link(
               socket,
@@ -116,7 +115,7 @@ final class MemcachedClient extends PipelinedClient {
         }
         byte[] value = new byte[size];
         in.readNBytes(value, 0, size);
-        found(query, index, value);
+        query.answer(index, value);
         in.readByte();
         in.readByte();
         line = in.readLineBytes();
@@ -134,7 +133,7 @@ final class MemcachedClient extends PipelinedClient {
     RedisInputStream in =
         write.deletes()
             ? send("delete ", write.key(), null)
-            : send("set ", write.key(), stored(write.newValue()));
+            : send("set ", write.key(), write.newValue());
     return () -> {
       String reply = in.readLine();
       switch (reply) {
@@ -156,9 +155,6 @@ final class MemcachedClient extends PipelinedClient {
       link.out.write(value);
     }
     link.out.write(LINE_END);
-    if (link.socket instanceof SSLSocket) {
-      link.out.flush(); // memcached 1.6.18 never reads what follows a value in the same TLS record.
-    }
     return link.in;
   }
 

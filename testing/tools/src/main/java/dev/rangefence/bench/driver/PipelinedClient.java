@@ -1,15 +1,10 @@
 package dev.rangefence.bench.driver;
 
-import dev.rangefence.bench.check.FreshnessCheck;
 import dev.rangefence.bench.load.LoadClient;
 import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
-import dev.rangefence.core.Bytes;
-import dev.rangefence.core.internal.Compression;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -30,33 +25,9 @@ abstract class PipelinedClient implements LoadClient {
   private final Queue<Awaited> awaited = new ArrayDeque<>();
   private final Queue<Map.Entry<Integer, byte[]>> refills = new ArrayDeque<>();
   private final boolean evicts;
-  private final boolean compresses;
 
-  PipelinedClient(Endpoint endpoint) {
-    this.evicts = endpoint.evicts();
-    this.compresses = endpoint.compresses();
-  }
-
-  /** What the server is to hold. A client that compresses appends a byte that says if it did. */
-  final byte[] stored(byte[] value) {
-    if (!compresses) {
-      return value;
-    }
-    Bytes shrunk = Compression.compress(Bytes.wrap(value));
-    byte[] form = Compression.stored(shrunk);
-    byte[] marked = Arrays.copyOf(form, form.length + 1);
-    marked[form.length] = (byte) (Compression.isCompressed(shrunk) ? 1 : 0);
-    return marked;
-  }
-
-  /** Answers with what was {@link #stored}. */
-  final void found(Query query, int index, byte[] stored) {
-    ByteBuffer form = ByteBuffer.wrap(stored, 0, stored.length - (compresses ? 1 : 0));
-    boolean compressed = compresses && stored[stored.length - 1] != 0;
-    query.found(
-        index,
-        compressed ? ByteBuffer.wrap(Compression.expand(form)) : form,
-        FreshnessCheck.NO_VERSION);
+  PipelinedClient(boolean evicts) {
+    this.evicts = evicts;
   }
 
   /** Buffers a write that puts an evicted value back, unless the key has one again. */
@@ -70,7 +41,7 @@ abstract class PipelinedClient implements LoadClient {
     }
     byte[] value = query.lookAside(index);
     if (value != null) {
-      refills.add(Map.entry(query.key(index), stored(value)));
+      refills.add(Map.entry(query.key(index), value));
     }
   }
 

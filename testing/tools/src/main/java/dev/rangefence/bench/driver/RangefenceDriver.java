@@ -6,7 +6,6 @@ import dev.rangefence.bench.load.Count;
 import dev.rangefence.bench.load.Driver;
 import dev.rangefence.bench.load.LoadClient;
 import dev.rangefence.bench.workload.Traffic;
-import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Loop;
@@ -28,45 +27,34 @@ final class RangefenceDriver implements Driver {
 
   private final Setup setup;
   private final Traffic traffic;
-  private final Loops loops;
+  private final Loops loops = new Loops("client", Runtime.getRuntime().availableProcessors());
   private final List<RangefenceClient> clients = new ArrayList<>();
 
   RangefenceDriver(Setup setup, Traffic traffic) {
     this.setup = setup;
     this.traffic = traffic;
-    loops = new Loops("client", setup.clients().cores());
   }
 
   @Override
   public LoadClient connect() {
     Loop loop = loops.next();
     Path credentials = setup.endpoint().credentials();
-    ClientBuilder builder =
+    RangefenceClient client =
         RangefenceClient.builder(setup.endpoint().servers())
-            .name(
-                "bench-%d-%d-%d"
-                    .formatted(
-                        setup.traffic().share().index(),
-                        ProcessHandle.current().pid(),
-                        clients.size()))
+            .name("bench-" + setup.traffic().share().index() + "-" + clients.size())
             .security(
                 credentials == null ? Security.none() : new TlsFolder(credentials).forClient())
+            .loop(loop)
             .readTimeout(TIMEOUT)
             .writeTimeout(TIMEOUT)
             .copies(setup.copies())
-            .copyMemoryBytes(setup.copyBytes());
-    RangefenceClient client =
-        (setup.caller() == Caller.PLAIN ? builder : builder.loop(loop)).build();
+            .copyMemoryBytes(setup.copyBytes())
+            .build();
     awaitReady(client);
     clients.add(client);
-    return switch (setup.caller()) {
-      case ASYNC -> new AsyncLoadClient(client, loop, traffic);
-      case PLAIN -> new AsyncLoadClient(client, null, traffic);
-      case IN_PLACE -> new RangefenceLoadClient(client, loop, traffic);
-      case BLOCKING, SERIAL, BATCHED, VIRTUAL ->
-          new BlockingLoadClient(
-              client, loop, traffic, setup.caller(), setup.clients().poolThreads());
-    };
+    return setup.caller() == Caller.ON_LOOP
+        ? new RangefenceLoadClient(client, loop, traffic)
+        : new BlockingLoadClient(client, loop, traffic, setup.caller(), setup.traffic().clients());
   }
 
   /** Many generators that start on one machine are slower than one read's timeout. */

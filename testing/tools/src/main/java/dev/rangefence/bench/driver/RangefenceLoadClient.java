@@ -18,7 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One Rangefence client, read in place. */
+/** One Rangefence client, used through its asynchronous calls. */
 final class RangefenceLoadClient implements LoadClient {
   private final RangefenceClient client;
   private final Loop loop;

@@ -3,7 +3,7 @@ package dev.rangefence.bench.linked;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.rangefence.bench.linked.TimedReader.Batch;
+import dev.rangefence.bench.linked.Lookups.Batch;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.cluster.ClusterSpec;
@@ -87,14 +87,14 @@ public final class LinkedCommand implements Callable<Integer> {
                 .join(cluster.addresses(Role.CONTROLLER).getFirst().toString());
         RangefenceClient client = cluster.clientBuilder().copies(Copies.NONE).build()) {
       // The drain is refused until the linked server has joined.
-      Waiting.until(JOIN_PATIENCE, () -> linked.ownerOf(TimedReader.key(0)).isPresent());
+      Waiting.until(JOIN_PATIENCE, () -> linked.ownerOf(Lookups.key(0)).isPresent());
       cluster.admin().drain("cache-1").join();
       load(client);
-      Map<String, TimedReader> ways = new LinkedHashMap<>();
-      ways.put("linked", TimedReader.linked(linked));
-      ways.put("caffeine", TimedReader.caffeine(keys, valueBytes));
-      ways.put("remote", TimedReader.remote(client));
-      ways.put("pipelined", TimedReader.pipelined(client));
+      Map<String, Lookups> ways = new LinkedHashMap<>();
+      ways.put("linked", Lookups.linked(linked));
+      ways.put("caffeine", Lookups.caffeine(keys, valueBytes));
+      ways.put("remote", Lookups.remote(client));
+      ways.put("pipelined", Lookups.pipelined(client));
       print(measure(ways));
       cluster.admin().undrain("cache-1").join();
     }
@@ -105,14 +105,14 @@ public final class LinkedCommand implements Callable<Integer> {
     command.commandLine().getErr().printf("writing %d keys%n", keys);
     for (int from = 0; from < keys; from += WRITES_AT_ONCE) {
       IntStream.range(from, Math.min(keys, from + WRITES_AT_ONCE))
-          .mapToObj(number ->
-              client.putAsync(TimedReader.key(number), TimedReader.value(number, valueBytes)))
+          .mapToObj(
+              number -> client.putAsync(Lookups.key(number), Lookups.value(number, valueBytes)))
           .toList()
           .forEach(CompletableFuture::join);
     }
   }
 
-  private List<Row> measure(Map<String, TimedReader> ways) {
+  private List<Row> measure(Map<String, Lookups> ways) {
     List<Batch> batches = Batch.draw(BATCHES, keys, maxQuery);
     Duration time = Duration.ofSeconds(seconds);
     ways.values().forEach(way -> Trial.run(way, batches, 1, time));

@@ -1,7 +1,7 @@
 package dev.rangefence.bench.linked;
 
 import com.sun.management.ThreadMXBean;
-import dev.rangefence.bench.linked.TimedReader.Batch;
+import dev.rangefence.bench.linked.Lookups.Batch;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  * @param garbageBytesPerRead what the whole process allocated
  */
 record Trial(double readsPerSecond, double readsPerCoreSecond, double garbageBytesPerRead) {
-  static Trial run(TimedReader lookups, List<Batch> batches, int threads, Duration time) {
+  static Trial run(Lookups lookups, List<Batch> batches, int threads, Duration time) {
     long startCpuNanos = cpuNanos();
     long startBytes = allocatedBytes();
     long startNanos = System.nanoTime();
@@ -38,8 +38,7 @@ record Trial(double readsPerSecond, double readsPerCoreSecond, double garbageByt
         (double) (allocatedBytes() - startBytes) / reads);
   }
 
-  private static long readUntil(
-      TimedReader lookups, List<Batch> batches, int first, long endNanos) {
+  private static long readUntil(Lookups lookups, List<Batch> batches, int first, long endNanos) {
     long reads = 0;
     for (int i = first; System.nanoTime() - endNanos < 0; i = (i + 1) % batches.size()) {
       Batch batch = batches.get(i);

@@ -40,18 +40,10 @@ public enum Count {
   CACHE_READS,
   CACHE_HITS,
   STORAGE_READS,
-  /** Times that a thread of the clients' process went to sleep, and so had to be woken. */
-  CLIENT_WAKE_UPS,
-  /** TCP segments with data. Over loopback that is one for each write of up to 64 KB. */
-  CLIENT_PACKETS_SENT,
-  CLIENT_WIRE_BYTES,
   CLIENT_CPU_NANOS,
   CACHE_CPU_NANOS,
   STORAGE_CPU_NANOS,
-  CONTROLLER_CPU_NANOS,
-  /** The time of all this machine's cores, and the part that its host gave to other machines. */
-  MACHINE_TICKS,
-  STOLEN_TICKS;
+  CONTROLLER_CPU_NANOS;
 
   public static Count slowQueries(Delay delay) {
     return valueOf("SLOW_" + delay);

@@ -38,7 +38,7 @@ public final class Latencies {
     failed += count;
   }
 
-  public void add(Latencies other) {
+  void add(Latencies other) {
     micros.add(other.micros);
     failed += other.failed;
   }

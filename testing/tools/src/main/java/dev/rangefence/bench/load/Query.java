@@ -105,7 +105,7 @@ public final class Query {
   private void settle(long nanos) {
     Tally tally = pacer.tally();
     synchronized (tally) {
-      pacer.recordQuery(dueNanos, nanos);
+      Pacer.record(tally.queries, nanos);
       if (watched) {
         Pacer.record(tally.watched, nanos);
       }

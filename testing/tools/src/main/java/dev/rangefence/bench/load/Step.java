@@ -1,16 +1,13 @@
 package dev.rangefence.bench.load;
 
-import dev.rangefence.bench.workload.Bursts;
 import dev.rangefence.core.Interval;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An order to the generator: offer this load for this long.
  *
  * @param floodDepth how many operations a flood keeps open in each client, or 0 for two batches
- * @param fromSecond where it begins on the clock that surges and bursts keep to
  * @param victim the positions of a server that is about to be killed, if any
  * @param crashesLinked whether the generator must stop that server itself, since it runs there
  */
@@ -20,8 +17,6 @@ public record Step(
     double queriesPerSecond,
     double seconds,
     int floodDepth,
-    int fromSecond,
-    @Nullable Bursts bursts,
     List<Interval> victim,
     boolean crashesLinked) {
 
@@ -40,35 +35,19 @@ public record Step(
   }
 
   public Step(String label, Mode mode, double queriesPerSecond, double seconds) {
-    this(label, mode, queriesPerSecond, seconds, 0, 0, null, List.of(), false);
+    this(label, mode, queriesPerSecond, seconds, 0, List.of(), false);
   }
 
   public Step withFloodDepth(int depth) {
-    return new Step(
-        label, mode, queriesPerSecond, seconds, depth, fromSecond, bursts, victim, crashesLinked);
-  }
-
-  public Step from(int second, @Nullable Bursts with) {
-    return new Step(
-        label, mode, queriesPerSecond, seconds, floodDepth, second, with, victim, crashesLinked);
+    return new Step(label, mode, queriesPerSecond, seconds, depth, victim, crashesLinked);
   }
 
   public Step withVictim(List<Interval> positions) {
-    return new Step(
-        label,
-        mode,
-        queriesPerSecond,
-        seconds,
-        floodDepth,
-        fromSecond,
-        bursts,
-        positions,
-        crashesLinked);
+    return new Step(label, mode, queriesPerSecond, seconds, floodDepth, positions, crashesLinked);
   }
 
   public Step crashingLinked() {
-    return new Step(
-        label, mode, queriesPerSecond, seconds, floodDepth, fromSecond, bursts, victim, true);
+    return new Step(label, mode, queriesPerSecond, seconds, floodDepth, victim, true);
   }
 
   boolean openLoop() {

@@ -39,23 +39,30 @@ public final class Write {
 
   public void committed() {
     check.acknowledged(key(), number, deletes());
-    pacer.settleWrite(System.nanoTime() - dueNanos);
+    settle(System.nanoTime() - dueNanos);
   }
 
   /** Another write came first. That is an answer, not a failure. */
   public void conflicted() {
     check.refused(key(), number, deletes());
-    pacer.settleWrite(System.nanoTime() - dueNanos);
+    settle(System.nanoTime() - dueNanos);
   }
 
   public void refused(Object reason) {
     check.refused(key(), number, deletes());
     pacer.explain("a write was refused: " + reason);
-    pacer.settleWrite(Long.MAX_VALUE);
+    settle(Long.MAX_VALUE);
   }
 
   public void unknown(Object reason) {
     pacer.explain("a write's outcome is unknown: " + reason);
-    pacer.settleWrite(Long.MAX_VALUE);
+    settle(Long.MAX_VALUE);
+  }
+
+  private void settle(long nanos) {
+    Tally tally = pacer.tally();
+    synchronized (tally) {
+      Pacer.record(tally.writes, nanos);
+    }
   }
 }

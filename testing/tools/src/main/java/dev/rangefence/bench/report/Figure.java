@@ -5,7 +5,6 @@ import static dev.rangefence.bench.load.Count.CACHE_HITS;
 import static dev.rangefence.bench.load.Count.CACHE_READS;
 import static dev.rangefence.bench.load.Count.CLIENT_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.CLIENT_QUERIES;
-import static dev.rangefence.bench.load.Count.CLIENT_WIRE_BYTES;
 import static dev.rangefence.bench.load.Count.CONTROLLER_CPU_NANOS;
 import static dev.rangefence.bench.load.Count.READS;
 import static dev.rangefence.bench.load.Count.READS_LOCAL;
@@ -22,7 +21,6 @@ import dev.rangefence.bench.load.Tally;
 import dev.rangefence.bench.report.RunResult.Faulted;
 import dev.rangefence.client.Delay;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.ToDoubleFunction;
@@ -47,19 +45,11 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                   new Figure(
                       "set_up_errors",
                       "of those, in loading and warm-up",
-                      RunResult::setUpFailures),
-                  new Figure(
-                      "loading_write_p99_ms",
-                      "write p99 in loading, ms",
-                      run -> run.loading().millisAt(99)))),
+                      RunResult::setUpFailures))),
           new Group(
               "At the highest load",
               List.of(
                   highest("queries_per_core_second", "queries/s per core", Figure::perCore),
-                  highest(
-                      "queries_per_core_second_in_all",
-                      "  with storage and controllers",
-                      step -> perCore(step, STORAGE_CPU_NANOS, CONTROLLER_CPU_NANOS)),
                   highest("queries_per_second", "queries/s", Measurement::answeredPerSecond),
                   highest("sustained", "sustained (1 is yes)", step -> step.sustained() ? 1 : 0),
                   highest(
@@ -78,12 +68,6 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "bytes_per_second",
                       "bytes/s read",
                       step -> step.tally().get(READ_BYTES) / step.seconds()),
-                  highest(
-                      "client_wire_bytes_per_query",
-                      "clients' bytes on the wire a query",
-                      step ->
-                          step.tally().get(CLIENT_WIRE_BYTES)
-                              / (double) step.tally().queries.answered()),
                   highest("client_cores", "client cores", step -> cores(step, CLIENT_CPU_NANOS)),
                   highest(
                       "cache_cores", "cache or server cores", step -> cores(step, CACHE_CPU_NANOS)),
@@ -143,10 +127,6 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                   timed("query_p99_ms", "query p99, ms", tally -> tally.queries.millisAt(99)),
                   timed("query_p999_ms", "query p99.9, ms", tally -> tally.queries.millisAt(99.9)),
                   timed(
-                      "worst_second_query_p99_ms",
-                      "worst second's query p99, ms",
-                      Tally::worstSecondMillis),
-                  timed(
                       "hot_key_read_p99_ms",
                       "hot key's read p99, ms",
                       tally -> tally.watched.millisAt(99)),
@@ -177,14 +157,7 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                   new Figure(
                       "common_load_queries_per_core_second",
                       "queries/s per core",
-                      run -> perCore(run.timed())),
-                  timed(
-                      "steal_percent",
-                      "time that the host stole, %",
-                      tally ->
-                          100.0
-                              * tally.get(Count.STOLEN_TICKS)
-                              / some(tally.get(Count.MACHINE_TICKS))))),
+                      run -> perCore(run.timed())))),
           new Group("Slow queries at the common load", slowQueries()),
           new Group(
               "Through the fault",
@@ -221,18 +194,6 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
                       "failed_writes_after_kill",
                       "failed writes",
                       steps -> steps.after().tally().writes.failed()))));
-
-  static Figure named(String name) {
-    return GROUPS.stream()
-        .flatMap(group -> group.figures().stream())
-        .filter(figure -> figure.name().equals(name))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  double of(RunResult run) {
-    return formula.applyAsDouble(run);
-  }
 
   /** This figure in each of the runs that it applies to, lowest first. */
   double[] sorted(List<RunResult> runs) {
@@ -291,12 +252,10 @@ record Figure(String name, String label, ToDoubleFunction<RunResult> formula) {
     return tally.get(SECOND_ROUNDS) / some(tally.get(CLIENT_QUERIES));
   }
 
-  private static double perCore(Measurement step, Count... others) {
+  private static double perCore(Measurement step) {
     Tally tally = step.tally();
     boolean serversSeen = tally.get(CACHE_CPU_NANOS) + tally.get(CONTROLLER_CPU_NANOS) > 0;
-    long otherNanos = Arrays.stream(others).mapToLong(tally::get).sum();
-    double cpuSeconds =
-        (tally.get(CLIENT_CPU_NANOS) + tally.get(CACHE_CPU_NANOS) + otherNanos) / 1e9;
+    double cpuSeconds = (tally.get(CLIENT_CPU_NANOS) + tally.get(CACHE_CPU_NANOS)) / 1e9;
     return serversSeen ? tally.queries.answered() / cpuSeconds : Double.NaN;
   }
 

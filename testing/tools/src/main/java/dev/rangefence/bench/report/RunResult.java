@@ -2,7 +2,6 @@ package dev.rangefence.bench.report;
 
 import dev.rangefence.bench.deploy.Contender;
 import dev.rangefence.bench.load.Count;
-import dev.rangefence.bench.load.Latencies;
 import dev.rangefence.bench.load.Measurement;
 import java.util.List;
 import java.util.stream.Stream;
@@ -16,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param curve the open-loop steps after the warm-up
  * @param staleReads over all steps, as are {@code wrongReads}: no load excuses either
  * @param setUpFailures operations that failed during loading and warm-up
- * @param loading the writes that loaded the data
  */
 public record RunResult(
     Contender contender,
@@ -26,17 +24,11 @@ public record RunResult(
     long staleReads,
     long wrongReads,
     long setUpFailures,
-    Latencies loading,
     long peakResidentBytes,
     @Nullable Faulted faulted) {
 
   /** Two steps at one load, with a fault that strikes early in the second. */
   public record Faulted(Measurement before, Measurement after) {}
-
-  /** Whether this is Rangefence, and it gave a stale or a wrong answer. */
-  public boolean breaksPromises() {
-    return contender == Contender.RANGEFENCE && staleReads + wrongReads > 0;
-  }
 
   /** The step that latencies are quoted from. */
   Measurement timed() {
@@ -56,9 +48,6 @@ public record RunResult(
 
   /** This and another generator's part of the same run at one load, as one. */
   public RunResult plus(RunResult other) {
-    Latencies bothLoading = new Latencies();
-    bothLoading.add(loading);
-    bothLoading.add(other.loading);
     return new RunResult(
         contender,
         highest.plus(other.highest),
@@ -67,7 +56,6 @@ public record RunResult(
         staleReads + other.staleReads,
         wrongReads + other.wrongReads,
         setUpFailures + other.setUpFailures,
-        bothLoading,
         Math.max(peakResidentBytes, other.peakResidentBytes),
         null);
   }

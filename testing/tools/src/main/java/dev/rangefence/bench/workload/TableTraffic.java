@@ -78,8 +78,7 @@ final class TableTraffic implements Traffic {
   }
 
   @Override
-  public Iterator<Operation> operations(
-      int client, double queriesPerSecond, double queriesSoFar, int fromSecond) {
+  public Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar) {
     return new Client(client, queriesPerSecond);
   }
 

@@ -93,8 +93,7 @@ public final class TraceTraffic implements Traffic {
   }
 
   @Override
-  public Iterator<Operation> operations(
-      int client, double offeredPerSecond, double queriesSoFar, int fromSecond) {
+  public Iterator<Operation> operations(int client, double offeredPerSecond, double queriesSoFar) {
     double nanosPerTraceSecond = 1e9 * queriesPerSecond / offeredPerSecond;
     List<Event> events = eventsByClient.get(client);
     return new Iterator<>() {

@@ -1,7 +1,6 @@
 package dev.rangefence.bench.workload;
 
 import java.util.Iterator;
-import org.jspecify.annotations.Nullable;
 
 /** A run's keys, numbered from 0, and what each client does with them. */
 public interface Traffic {
@@ -22,19 +21,12 @@ public interface Traffic {
    * One client's endless operations, when all clients together offer this load.
    *
    * @param queriesSoFar how many queries earlier steps offered, from where a recording goes on
-   * @param fromSecond the time at which they begin, on the clock that surges keep to
    */
-  Iterator<Operation> operations(
-      int client, double queriesPerSecond, double queriesSoFar, int fromSecond);
+  Iterator<Operation> operations(int client, double queriesPerSecond, double queriesSoFar);
 
   /** Whether values are JSON, which compresses as metadata does, instead of random bytes. */
   default boolean hasJsonValues() {
     return false;
-  }
-
-  /** What every value of the key holds, whatever size a write names. Null if it is generated. */
-  default byte @Nullable [] content(int key) {
-    return null;
   }
 
   default long totalBytes() {

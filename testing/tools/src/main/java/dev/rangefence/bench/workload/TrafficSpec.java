@@ -4,24 +4,11 @@ import java.nio.file.Path;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * All that a process needs to build one run's {@link Traffic}: a workload, or else a trace.
- *
- * @param values a folder whose files are the values, if they are not generated
- */
+/** All that a process needs to build one run's {@link Traffic}: a workload, or else a trace. */
 public record TrafficSpec(
-    @Nullable Workload workload,
-    @Nullable Path trace,
-    @Nullable Path values,
-    int clients,
-    Share share,
-    long seed) {
+    @Nullable Workload workload, @Nullable Path trace, int clients, Share share, long seed) {
 
   public Traffic build() {
-    return values == null ? generated() : new FileTraffic(generated(), values);
-  }
-
-  private Traffic generated() {
     if (workload == null) {
       return new TraceTraffic(Objects.requireNonNull(trace), seed);
     }
@@ -31,6 +18,6 @@ public record TrafficSpec(
   }
 
   public TrafficSpec withSeed(long seed) {
-    return new TrafficSpec(workload, trace, values, clients, share, seed);
+    return new TrafficSpec(workload, trace, clients, share, seed);
   }
 }

@@ -35,20 +35,13 @@ public record Workload(
   public enum Shape {
     /** 1 to 15 keys, each drawn by its rank. */
     RANKED,
-    /** One key, drawn by its rank. */
-    SINGLE,
     /** 1 to 3 keys, drawn by rank or now and then by a sweep. Sizes are log-uniform. */
     CROWD,
     /** Some keys of one table under its tag, and some that many tables share. Values are JSON. */
-    TABLES,
-    /** As {@link #RANKED}, with a {@link Flash}. */
-    FLASH,
-    /** As {@link #RANKED}, with the permission objects of {@link Revoke}. */
-    REVOKE
+    TABLES
   }
 
-  public static final String NAMES =
-      "catalog, contended, permissions, hot-key, crowd, tables, flash, revoke";
+  public static final String NAMES = "catalog, contended, permissions, hot-key, crowd, tables";
 
   /** The built-in workload of this name, if there is one. */
   public static Optional<Workload> named(String name) {
@@ -78,44 +71,8 @@ public record Workload(
           case "tables" ->
               new Workload(
                   Shape.TABLES, 200_000, 8_000, 1.0, 0.99, 0, 0.01, 0, true, 0, 1, false, 16);
-          case "flash" ->
-              new Workload(
-                  Shape.FLASH, 50_000, 20_000, 1.0, 0.99, 0.1, 0.01, 0, false, 0.05, 1, false, 320);
-          case "revoke" ->
-              new Workload(
-                  Shape.REVOKE,
-                  200_000,
-                  4_000,
-                  1.0,
-                  0.99,
-                  0.1,
-                  0.002,
-                  0,
-                  false,
-                  0.05,
-                  1,
-                  false,
-                  320);
           default -> null;
         });
-  }
-
-  /**
-   * What one server of a large fleet sees: reads that are spread over all its values, and come in
-   * messages of one key unless they share a tag.
-   */
-  public static Workload ofOneServer(boolean tagged, int objects, int clients) {
-    Shape shape = tagged ? Shape.RANKED : Shape.SINGLE;
-    return new Workload(shape, objects, 20_000, 1.0, 0.01, 0.1, 0, 0, false, 0, 1, false, clients);
-  }
-
-  /** A query has from one to this many keys. */
-  public int maxKeysPerQuery() {
-    return switch (shape) {
-      case SINGLE -> 1;
-      case CROWD -> 3;
-      default -> 15;
-    };
   }
 
   private static Workload catalog(boolean writesFollowReads, boolean hotKey, int clients) {
@@ -133,11 +90,6 @@ public record Workload(
         1,
         hotKey,
         clients);
-  }
-
-  /** Whether it is meant for a cluster that is cut into as many ranges as a large fleet has. */
-  public boolean hasFleetsRanges() {
-    return shape == Shape.FLASH || shape == Shape.REVOKE;
   }
 
   public Workload scaled(

@@ -44,11 +44,10 @@ public final class RecordedRead {
    * Notes a page of a listing, which is a look at every key that it could have shown. A key that is
    * out of order or beyond the page's bounds is noted as garbled, which no history allows.
    *
-   * @param candidates each key under the prefix that anybody may write, among any others
+   * @param candidates each key under the prefix that anybody may write
    */
   public synchronized void listed(ListCursor cursor, Listing page, List<Key> candidates) {
     NavigableSet<Key> unlisted = new TreeSet<>(candidates);
-    unlisted.removeIf(key -> !cursor.prefix().matches(key));
     Key previous = cursor.after().orElse(null);
     if (previous != null) {
       unlisted.headSet(previous, true).clear();
@@ -69,9 +68,6 @@ public final class RecordedRead {
       unlisted.tailSet(page.items().getLast().key()).clear();
     }
     unlisted.forEach(key -> answers.add(new Answer(key, Kind.CHECK, Values.NONE, Outcome.OK, 0)));
-    if (cursor.bringsValues()) {
-      saw(page.keys(), page.values());
-    }
   }
 
   /** Notes an outage of {@code keys}. A step that merely makes its function run again is none. */

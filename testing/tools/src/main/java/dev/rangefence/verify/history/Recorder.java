@@ -4,7 +4,6 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.RangefenceClient;
-import dev.rangefence.client.Reason;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
@@ -13,15 +12,11 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Notes each operation's start before it is sent and its end after it has returned, so that the
@@ -30,7 +25,7 @@ import java.util.stream.Stream;
 public final class Recorder {
   private final Clock clock;
   private final long originNanos;
-  private final OperationLog operations = new OperationLog();
+  private final List<Operation> operations = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private long lastId;
 
@@ -73,25 +68,13 @@ public final class Recorder {
       ListCursor cursor,
       List<Key> candidates,
       Supplier<CompletableFuture<Listing>> send) {
-    return listAll(client, List.of(cursor), candidates, () -> send.get().thenApply(List::of))
-        .thenApply(List::getFirst);
-  }
-
-  /** As {@link #list}, for pages that are to be of one instant. */
-  public CompletableFuture<List<Listing>> listAll(
-      String client,
-      List<ListCursor> cursors,
-      List<Key> candidates,
-      Supplier<CompletableFuture<List<Listing>>> send) {
     RecordedRead read = startRead(client, nanos());
     return send.get()
-        .whenComplete((pages, _) -> {
-          if (pages == null) {
+        .whenComplete((page, _) -> {
+          if (page == null) {
             read.failed(candidates);
           } else {
-            for (int i = 0; i < cursors.size(); i++) {
-              read.listed(cursors.get(i), pages.get(i), candidates);
-            }
+            read.listed(cursor, page, candidates);
           }
           read.finish();
         });
@@ -188,10 +171,11 @@ public final class Recorder {
    * Takes over what another process on this machine recorded. Processes share the monotonic clock,
    * so only the origins differ.
    */
-  public void adopt(History other, long otherOriginNanos) {
+  public synchronized void adopt(History other, long otherOriginNanos) {
     long shift = otherOriginNanos - originNanos;
     for (Operation operation : other.operations()) {
-      add(List.of(operation.between(operation.startNanos() + shift, operation.endNanos() + shift)));
+      operations.add(
+          operation.between(operation.startNanos() + shift, operation.endNanos() + shift));
     }
   }
 
@@ -200,26 +184,9 @@ public final class Recorder {
     return originNanos;
   }
 
-  /** All so far, on the heap. Writes that are still open have an unknown outcome. */
-  public History history() {
-    return new History(since(Long.MIN_VALUE).toList(), events());
-  }
-
-  /**
-   * The operations of {@link #history} that began at {@code fromNanos} or later, piece by piece.
-   */
-  public Stream<Operation> since(long fromNanos) {
-    return operations.view().since(fromNanos);
-  }
-
-  /** Writes the {@link #history} as a {@link HistoryFile}, piece by piece. */
-  public void save(Path file) throws IOException {
-    OperationLog.View all = operations.view();
-    HistoryFile.write(events(), all.size(), all.since(Long.MIN_VALUE), Files.newOutputStream(file));
-  }
-
-  private synchronized List<Event> events() {
-    return List.copyOf(events);
+  /** All so far. Writes that are still open have an unknown outcome. */
+  public synchronized History history() {
+    return new History(List.copyOf(operations), List.copyOf(events));
   }
 
   /** An operation that is about to be sent. Its outcome is unknown until it returns. */
@@ -253,8 +220,8 @@ public final class Recorder {
                 case WriteOutcome.Conflict(Version current) ->
                     open.ended(Outcome.CONFLICT, current.value(), endNanos);
                 case WriteOutcome.Refused _ -> open.ended(Outcome.REFUSED, 0, endNanos);
-                case WriteOutcome.Unknown(Reason why, _) -> open.unknown(why, endNanos);
-                case null -> open;
+                case WriteOutcome.Unknown _ -> open.ended(Outcome.UNKNOWN, 0, endNanos);
+                case null -> open.ended(Outcome.UNKNOWN, 0, endNanos);
               };
           replace(place, List.of(done));
         });
@@ -267,11 +234,14 @@ public final class Recorder {
   }
 
   /** Returns the place of the first, for {@link #replace}. */
-  int add(List<Operation> more) {
-    return operations.add(more);
+  synchronized int add(List<Operation> more) {
+    operations.addAll(more);
+    return operations.size() - more.size();
   }
 
-  void replace(int place, List<Operation> ended) {
-    operations.replace(place, ended);
+  synchronized void replace(int place, List<Operation> ended) {
+    for (int i = 0; i < ended.size(); i++) {
+      operations.set(place + i, ended.get(i));
+    }
   }
 }

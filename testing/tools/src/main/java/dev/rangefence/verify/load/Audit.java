@@ -6,6 +6,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
+import dev.rangefence.verify.history.Operation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,10 +24,9 @@ public final class Audit {
   /** Adds what it finds to the reader's history, and returns it. */
   public static Map<Key, Versioned> by(RecordedClient reader) {
     Map<Key, Versioned> stored = new LinkedHashMap<>();
-    reader
-        .recorder()
-        .since(Long.MIN_VALUE)
-        .forEach(done -> stored.put(done.key(), Versioned.ABSENT));
+    for (Operation operation : reader.recorder().history().operations()) {
+      stored.put(operation.key(), Versioned.ABSENT);
+    }
     long startNanos = reader.recorder().nanos();
     scan(reader.client(), stored::replace);
     reader

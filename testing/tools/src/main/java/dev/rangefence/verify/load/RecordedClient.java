@@ -72,10 +72,6 @@ public record RecordedClient(String name, RangefenceClient client, Recorder reco
     return recorder.list(name, cursor, candidates, () -> client.listAsync(cursor));
   }
 
-  public CompletableFuture<List<Listing>> listAll(List<ListCursor> cursors, List<Key> candidates) {
-    return recorder.listAll(name, cursors, candidates, () -> client.listAllAsync(cursors));
-  }
-
   public RecordedBatch newBatch() {
     return recorder.startBatch(name);
   }

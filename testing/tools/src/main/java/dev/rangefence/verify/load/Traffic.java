@@ -7,8 +7,7 @@ package dev.rangefence.verify.load;
  */
 public record Traffic(
     int clients, int keys, int queriesPerSecond, int writesPerSecond, int valueBytes) {
-  /** Every other value compresses to half, so the large ones travel as 20 KB on average. */
-  public static final Traffic USUAL = new Traffic(4, 4096, 1000, 200, 27_000);
+  public static final Traffic USUAL = new Traffic(4, 4096, 1000, 200, 20_000);
 
   public Traffic {
     if (clients < 1 || keys < KeySpace.MIN_KEYS || queriesPerSecond < 0 || writesPerSecond < 0) {

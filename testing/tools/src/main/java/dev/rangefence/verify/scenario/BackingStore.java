@@ -2,10 +2,15 @@ package dev.rangefence.verify.scenario;
 
 import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.postgres.PostgresAdmin;
+import dev.rangefence.postgres.PostgresStorage;
+import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.RefusedWrite;
 import dev.rangefence.store.directory.StorageAdmin;
 import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.store.replicated.ReplicatedStore;
 import java.util.Comparator;
 import java.util.List;
 
@@ -17,6 +22,14 @@ sealed interface BackingStore {
   static BackingStore of(LocalCluster cluster, StorageAdmin storage) {
     String url = cluster.spec().storeUrl();
     return url == null ? new Replicated(storage) : new Postgres(new PostgresAdmin(url, null));
+  }
+
+  /** Opens the cluster's store as a cache server would. */
+  static Store.Opener opener(LocalCluster cluster, Network network) {
+    String url = cluster.spec().storeUrl();
+    return url == null
+        ? ReplicatedStore.opener(network, cluster.addresses(Role.CONTROLLER))
+        : PostgresStorage.connect(url, null, cluster.name());
   }
 
   /** Makes every copy lose its guards, and the floor too where the store can lose that. */

@@ -9,10 +9,8 @@ import static dev.rangefence.verify.scenario.NodeFault.ROLL_BACK;
 import static dev.rangefence.verify.scenario.NodeFault.WIPE;
 
 import dev.rangefence.cluster.Churner;
-import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.faults.Party;
 import dev.rangefence.faults.Rule;
@@ -28,8 +26,8 @@ import java.util.function.Function;
 
 /**
  * Faults of every kind in a seeded order, while ranges move. They are dealt like cards, so that a
- * long run has them all; a second, lighter fault strikes in the middle of each, and some wall
- * clocks step. In the full form, every third is an episode of {@link Operators}.
+ * long run has them all; a second, lighter fault strikes in the middle of each. In the full form,
+ * every third is an episode of {@link Operators}.
  */
 final class Chaos implements Scenario {
   private static final List<String> ROLES = List.of("client", "cache", "storage", "controller");
@@ -40,16 +38,10 @@ final class Chaos implements Scenario {
   }
 
   @Override
-  public ClusterSpec cluster(ClusterSpec usual, Settings settings) {
-    return WallClocks.fit(Stall.loggingRefusals(usual), settings.folder());
-  }
-
-  @Override
   public void play(Run run) throws IOException {
     Duration duration = run.settings().duration(Duration.ofMinutes(10), Duration.ofSeconds(100));
     Deque<Episode> deck = new ArrayDeque<>();
     Deque<Episode> operations = new ArrayDeque<>();
-    WallClocks clocks = new WallClocks(run);
     int played = 0;
     try (LeasingClient holder = new LeasingClient(run);
         Churner churner = run.churn(Churn.MOVES_PER_MINUTE)) {
@@ -73,7 +65,6 @@ final class Chaos implements Scenario {
                 run,
                 () -> {
                   Waiting.sleep(third);
-                  clocks.stepNextRole();
                   aside.play(run, () -> Waiting.sleep(third));
                   Waiting.sleep(third);
                 });
@@ -81,7 +72,6 @@ final class Chaos implements Scenario {
       }
       run.expect("ranges move throughout", churner.completed() > 0, churner.completed() + " moves");
     }
-    clocks.report();
     run.figure("episodes", played);
   }
 
@@ -91,33 +81,11 @@ final class Chaos implements Scenario {
     episodes.add(Episode.of(KILL, ClusterQueries::controllerLeader));
     episodes.add(Episode.of(ROLL_BACK, any(Role.CONTROLLER)));
     episodes.add(Episode.of(PAUSE, any(Role.CACHE)));
-    episodes.add(Chaos::heldWrites);
     if (run.hasStorageNodes()) {
       episodes.add(Episode.of(WIPE, ClusterQueries::storageLeader));
       episodes.add(Episode.of(ROLL_BACK, any(Role.STORAGE)));
     }
     return episodes;
-  }
-
-  /** Two writes stay in the network while their ranges move. Both must be seen to arrive. */
-  private static void heldWrites(Run run, Runnable meanwhile) {
-    List<Key> keys = run.newKeys("held").limit(2).toList();
-    String owner = any(Role.CACHE).apply(run).name();
-    Stall beforeCache = Stall.betweenClientAndCache(run, keys.get(0), owner);
-    beforeCache.changeOwner(1);
-    Stall beforeStorage = Stall.betweenCacheAndStorage(run, keys.get(1), owner);
-    meanwhile.run();
-    List<Stall> stalls = new ArrayList<>(List.of(beforeCache, beforeStorage));
-    release(run, stalls);
-    beforeCache.expectRefused();
-    stalls.addAll(
-        Stall.untilOneMeetsTheGuard(run, beforeStorage, again -> release(run, List.of(again))));
-    stalls.forEach(Stall::expectUnchanged);
-  }
-
-  private static void release(Run run, List<Stall> stalls) {
-    stalls.forEach(Stall::beforeRelease);
-    run.fault("the held writes go on their way", run.faults()::heal);
   }
 
   private static List<Episode> others(Run run) {

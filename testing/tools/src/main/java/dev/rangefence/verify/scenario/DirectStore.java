@@ -24,7 +24,7 @@ final class DirectStore implements AutoCloseable {
 
   DirectStore(LocalCluster cluster, String name) {
     Identity identity = new Identity(cluster.name(), name, Role.CACHE);
-    opener = cluster.storeOpener(new NettyNetwork(identity, Security.none()));
+    opener = BackingStore.opener(cluster, new NettyNetwork(identity, Security.none()));
     store = opener.open(loop);
   }
 

@@ -27,7 +27,7 @@ final class LinkedServer {
         LinkedCache.builder(NAME, listen.toString())
             .advertise(Address.loopback(ports.port(1)).toString())
             .memoryBytes(64 << 20)
-            .store(cluster.storeOpener(new NettyNetwork(identity, Security.none())))
+            .store(BackingStore.opener(cluster, new NettyNetwork(identity, Security.none())))
             .join(cluster.addresses(Role.CONTROLLER).getFirst().toString());
     run.load().add(NAME, linked);
     ClusterQueries.awaitServer(run, NAME);

@@ -44,7 +44,7 @@ final class PausingOwner {
             new HostSettings(
                 identity, Security.none(), address, address, cluster.addresses(Role.CONTROLLER)),
             new SimpleMeterRegistry());
-    Store.Opener real = cluster.storeOpener(host.network());
+    Store.Opener real = BackingStore.opener(cluster, host.network());
     Predicate<Object> changesKey =
         argument -> argument instanceof Write write && write.changes().getFirst().key().equals(key);
     CacheNode.start(

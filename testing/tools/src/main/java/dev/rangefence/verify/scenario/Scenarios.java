@@ -25,8 +25,7 @@ public final class Scenarios implements Iterable<String> {
           new Overload(),
           new Surplus(),
           new Rebalance(),
-          new RollingRestart(),
-          new Upgrade());
+          new RollingRestart());
 
   public static Optional<Scenario> named(String name) {
     return ALL.stream().filter(scenario -> scenario.name().equals(name)).findFirst();

@@ -10,7 +10,6 @@ import dev.rangefence.core.time.Timer;
 import dev.rangefence.faults.Rule;
 import dev.rangefence.verify.history.Operation;
 import dev.rangefence.verify.load.Load;
-import dev.rangefence.verify.load.Memberships;
 import dev.rangefence.verify.load.RecordedClient;
 import java.time.Duration;
 import java.util.List;
@@ -20,12 +19,11 @@ import java.util.stream.Stream;
  * Two keys on two servers take 400 writes a second each, so that they have always changed by the
  * time that a read could confirm them. Reads of both must still end, and be of one instant: with a
  * slow server, with a dead or a paused one, with one that a client cannot reach, and while the keys
- * move. Beside each key lies a set that seldom changes, whose listing clients lease.
+ * move.
  */
 final class Snapshots implements Scenario {
   private static final int WRITES_PER_KEY = 400;
   private static final int READS = 200;
-  private static final int CHANGES_OF_SETS = 3;
   private static final Duration SLOWNESS = Duration.ofMillis(20);
   private static final Duration BETWEEN_MOVES = Duration.ofMillis(100);
 
@@ -57,9 +55,6 @@ final class Snapshots implements Scenario {
                 hot,
                 view ->
                     view.read(hot.subList(0, 1)).thenCompose(_ -> view.read(hot.subList(1, 2)))));
-    Memberships sets = new Memberships(load, hot);
-    load.stream(READS, sets::check);
-    load.stream(CHANGES_OF_SETS, sets::change);
     onePhase.run();
 
     Episode.onLinks(_ -> List.of(Rule.delay("client", caches.getFirst().name(), SLOWNESS)))
@@ -90,12 +85,6 @@ final class Snapshots implements Scenario {
     RecentOperations ofHot = RecentOperations.since(run.recorder(), startNanos).of(hot);
     long commits = ofHot.where(Operation::isCommit).operations().size();
     run.expectNoFailedRead();
-    long leased = load.total(stats -> stats.listings().local());
-    long revalidated = load.total(stats -> stats.listings().revalidated());
-    run.expect(
-        "listings are answered from copies",
-        leased > 0 && revalidated > 0,
-        "%,d leased, %,d revalidated".formatted(leased, revalidated));
     run.figure("hot_writes_per_second", commits * 1e9 / (run.recorder().nanos() - startNanos));
     run.figure(
         "slowest_hot_read_ms",

@@ -9,9 +9,7 @@ import dev.rangefence.bench.workload.Share;
 import dev.rangefence.bench.workload.SyntheticTraffic;
 import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.bench.workload.Workload;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 class FreshnessCheckTest {
@@ -20,10 +18,7 @@ class FreshnessCheckTest {
 
   private final Traffic traffic =
       new SyntheticTraffic(Workload.named("catalog").orElseThrow(), 1, 1, Share.ALL);
-  private final Path file = Ledger.newFile();
-  private final FreshnessCheck ledger = new FreshnessCheck(traffic, Share.ALL, file);
-
-  FreshnessCheckTest() throws IOException {}
+  private final FreshnessCheck ledger = new FreshnessCheck(traffic, Share.ALL);
 
   private record Put(int number, byte[] value) {}
 
@@ -104,19 +99,8 @@ class FreshnessCheckTest {
   }
 
   @Test
-  void aProcessWithTheSameLedgerKnowsThisOnesWrites() {
-    var reader = new FreshnessCheck(traffic, Share.ALL, file);
-    var first = ByteBuffer.wrap(commit(begin()).value());
-    assertThat(reader.found(KEY, reader.floor(KEY), first, 0)).isEqualTo(FRESH);
-
-    commit(begin());
-
-    assertThat(reader.found(KEY, reader.floor(KEY), first, 0)).isEqualTo(STALE);
-  }
-
-  @Test
-  void anotherGeneratorsKeyMayNeverGoBackToALowerVersion() throws IOException {
-    var reader = new FreshnessCheck(traffic, new Share(1, 2), Ledger.newFile());
+  void anotherGeneratorsKeyMayNeverGoBackToALowerVersion() {
+    var reader = new FreshnessCheck(traffic, new Share(1, 2));
     var value = ByteBuffer.wrap(begin().value());
 
     assertThat(reader.found(KEY, reader.floor(KEY), value, 7)).isEqualTo(FRESH);

@@ -1,0 +1,123 @@
+package dev.rangefence.client;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.protocol.Refusal;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.testkit.SimWorld;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Server a owns every key, and is slow for too short a time to be taken for silent. */
+class SecondReadsTest {
+  private static final Key X = Key.of("x");
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final SimWorld world = cluster.world;
+  private final RangefenceClient client = cluster.client(builder -> builder.copies(Copies.NONE));
+
+  @BeforeEach
+  void warmUp() {
+    cluster.set(X, "ex");
+    world.runFor(ofMillis(10));
+    world.await(client.getAsync(X));
+  }
+
+  @Test
+  void theBackupAnswersForASlowOwnerAndThenAtOnceUntilThatCatchesUp() {
+    cluster.process("a").pause();
+    CompletableFuture<Versioned> first = client.getAsync(X);
+    world.runUntil(first::isDone, ofMillis(55));
+    CompletableFuture<Versioned> second = client.getAsync(X);
+    world.runUntil(second::isDone, ofMillis(3));
+    assertThat(first.join()).isEqualTo(second.join()).isEqualTo(cluster.get(X));
+
+    cluster.process("a").resume();
+    world.runFor(ofMillis(3));
+    world.await(client.getAsync(X));
+    assertThat(keysAtBackups()).isEqualTo(2);
+  }
+
+  @Test
+  void aQuickOwnerIsAskedAlone() {
+    world.wires().delay("app", "a", ofMillis(5));
+    for (int i = 0; i < 500; i++) {
+      world.await(client.getAsync(X));
+    }
+    assertThat(keysAtBackups()).isZero();
+  }
+
+  @Test
+  void anOwnerThatStaysSlowCostsItsBackupsOneKeyInTwenty() {
+    int reads = 20_000;
+    readThroughStutters(reads);
+    assertThat(keysAtBackups()).isBetween(reads / 25, 256 + reads / 20);
+  }
+
+  private void readThroughStutters(int reads) {
+    for (int i = 0; i < reads; i++) {
+      if (i % 1000 == 0) {
+        cluster.process("a").resume();
+        world.runFor(ofMillis(2));
+        cluster.process("a").pause();
+      }
+      client.getAsync(Key.of("key-" + i));
+      world.runFor(ofMillis(1).dividedBy(10));
+    }
+  }
+
+  @Test
+  void backupsThatDoNotAnswerFirstAreAskedForOneKeyIn200() {
+    cluster.refusing.put("b", Refusal.UNAVAILABLE);
+    cluster.refusing.put("c", Refusal.UNAVAILABLE);
+    readThroughStutters(20_000);
+    assertThat(keysAtBackups()).isBetween(256, 256 + 20_000 / 200);
+  }
+
+  @Test
+  void anOwnerIsComplainedOfOnlyOnceItHasBeenSilentForASecond() {
+    for (int stall = 0; stall < 5; stall++) {
+      readWithOwnerPaused(900);
+      cluster.process("a").resume();
+      world.runFor(ofMillis(5));
+    }
+    assertThat(keysAtBackups()).isGreaterThan(50);
+    assertThat(cluster.heard(Request.Complaint.class)).isEmpty();
+
+    readWithOwnerPaused(4000);
+    assertThat(cluster.heard(Request.Complaint.class).mapToInt(Request.Complaint::keys).sum())
+        .isBetween(250, 400);
+  }
+
+  private void readWithOwnerPaused(int millis) {
+    cluster.process("a").pause();
+    for (int i = 0; i < millis / 10; i++) {
+      client.getAsync(X);
+      world.runFor(ofMillis(10));
+    }
+  }
+
+  @Test
+  void aBackupsRefusalDoesNotFailWhatTheOwnerThenAnswers() {
+    cluster.refusing.put("b", Refusal.STORAGE_ERROR);
+    cluster.refusing.put("c", Refusal.STORAGE_ERROR);
+    cluster.process("a").pause();
+    CompletableFuture<Versioned> read = client.getAsync(X);
+    world.runFor(ofMillis(100));
+    cluster.process("a").resume();
+
+    assertThat(world.await(read)).isEqualTo(cluster.get(X));
+    assertThat(keysAtBackups()).isEqualTo(1);
+  }
+
+  private int keysAtBackups() {
+    return cluster
+        .heard(Request.Read.class)
+        .filter(Request.Read::backup)
+        .mapToInt(read -> read.asks().size())
+        .sum();
+  }
+}

@@ -1,0 +1,97 @@
+package dev.rangefence.cache.keys;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.internal.Timeouts;
+import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's write, from its arrival to its reply. It may wait for a while, for its range or
+ * behind other writes. If it is not at storage when its time is up, it is refused, which is
+ * certain: a write that has had its reply is never sent.
+ */
+final class PendingWrite {
+  /** Longer than a recall can take, and short enough for a refusal to beat clients' timeouts. */
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Request.Write request;
+  private final Key anyKey;
+  private final Consumer<Reply> onReply;
+  private final Clock clock;
+  private final long deadlineNanos;
+  private final Timer timer;
+
+  /** Takes the write out of the place where it waits. Null while it is at storage. */
+  private @Nullable Runnable withdraw;
+
+  private boolean replied;
+
+  PendingWrite(
+      Request.Write request,
+      Consumer<Reply> onReply,
+      Clock clock,
+      Timeouts timeouts,
+      Consumer<PendingWrite> onTimeUp,
+      Runnable onStall) {
+    this.request = request;
+    this.anyKey = request.transaction().anyKey();
+    this.onReply = onReply;
+    this.clock = clock;
+    this.deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
+    this.timer = timeouts.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp, onStall));
+  }
+
+  private void timeUp(Consumer<PendingWrite> onTimeUp, Runnable onStall) {
+    if (withdraw != null) {
+      withdraw.run();
+      onTimeUp.accept(this);
+    } else {
+      onStall.run();
+    }
+  }
+
+  Transaction transaction() {
+    return request.transaction();
+  }
+
+  Key anyKey() {
+    return anyKey;
+  }
+
+  long position() {
+    return anyKey.position();
+  }
+
+  long routedEpoch() {
+    return request.mapEpoch();
+  }
+
+  /** By the clock and not by the timer, which runs late in a process that was paused. */
+  boolean isOverdue() {
+    return clock.nanos() - deadlineNanos >= 0;
+  }
+
+  /** Notes how to take the write out of the place where it now waits, if its time runs out. */
+  void waitAt(Runnable withdraw) {
+    this.withdraw = withdraw;
+  }
+
+  void goToStorage() {
+    Invariant.check(!replied, "a write that has had its reply is never sent");
+    withdraw = null;
+  }
+
+  void reply(Reply reply) {
+    Invariant.check(!replied, "a write gets one reply");
+    replied = true;
+    timer.cancel();
+    onReply.accept(reply);
+  }
+}

@@ -1,0 +1,100 @@
+package dev.rangefence.cache.warmup;
+
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.AnswerBatch;
+import dev.rangefence.protocol.AskBatch;
+import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Reply;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
+import dev.rangefence.protocol.map.RangeMap;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Keeps one server of a rehearsal busy, a request at a time, with every common kind of read and
+ * write: code that is compiled without a branch is compiled again when that branch is first taken.
+ */
+final class MadeUpClient implements Receiver<CacheMessage> {
+  private static final List<Key> KEYS =
+      IntStream.range(0, 1024)
+          .mapToObj(i -> Key.of(i % 4 == 0 ? "{" + i / 16 + "}" + i : "k".repeat(i % 40) + i))
+          .toList();
+  private static final List<Bytes> VALUES =
+      Stream.of(16, 200, 200, 1000, 3000, 30_000).map(n -> Bytes.wrap(new byte[n])).toList();
+  private static final int WRITE_ONE_IN = 8;
+  private static final int MAX_KEYS_PER_READ = 8;
+
+  private final Link<CacheMessage> link;
+  private final Supplier<RangeMap> map;
+  private final RandomGenerator random;
+  private final long[] versions = new long[KEYS.size()];
+  private final int[] asked = new int[MAX_KEYS_PER_READ];
+  private long lastCall;
+  private long epoch;
+
+  /** Call it on {@code loop}. */
+  MadeUpClient(Network network, Address server, Loop loop, Supplier<RangeMap> map) {
+    this.map = map;
+    this.random = loop.random();
+    this.link = network.connect(server, CacheMessage.PROTOCOL, loop, this);
+    link.send(++lastCall, new Request.AwaitMap(0));
+  }
+
+  long requests() {
+    return lastCall;
+  }
+
+  void close() {
+    link.close();
+  }
+
+  @Override
+  public void onMessage(long call, CacheMessage message) {
+    if (message instanceof Reply.Recall recall) {
+      link.send(new Request.Recalled(recall.number()));
+    } else if (call == lastCall) {
+      if (message instanceof Reply.Answers reply) {
+        learn(reply.answers());
+      }
+      link.send(++lastCall, next());
+    }
+  }
+
+  private void learn(AnswerBatch answers) {
+    for (int row = 0; row < answers.size(); row++) {
+      versions[asked[answers.index(row)]] = answers.version(row);
+    }
+  }
+
+  private Request next() {
+    if (map.get().epoch() > epoch) {
+      epoch = map.get().epoch();
+      link.send(new Request.AwaitMap(epoch - 1));
+      return new Request.Ping();
+    } else if (random.nextInt(WRITE_ONE_IN) == 0) {
+      // The last eighth of the keys is never written.
+      Key key = KEYS.get(random.nextInt(KEYS.size() * 7 / 8));
+      int choice = random.nextInt(VALUES.size() + 1);
+      Bytes value = choice < VALUES.size() ? VALUES.get(choice) : null;
+      return new Request.Write(epoch, Transaction.of(key, value));
+    }
+    int count = 1 + random.nextInt(MAX_KEYS_PER_READ);
+    AskBatch asks = new AskBatch(count);
+    for (int i = 0; i < count; i++) {
+      asked[i] = random.nextInt(KEYS.size());
+      long held = random.nextInt(4) == 0 ? versions[asked[i]] : 0;
+      asks.add(KEYS.get(asked[i]), held, random.nextInt(8) == 0);
+    }
+    return new Request.Read(epoch - 1, false, asks);
+  }
+}
