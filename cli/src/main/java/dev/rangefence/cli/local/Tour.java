@@ -19,13 +19,17 @@ import dev.rangefence.faults.Rule;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
 import dev.rangefence.store.directory.RefusedWrite;
+import dev.rangefence.store.directory.StorageAdmin;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The demo's scenes. Every figure is measured, and every claim is checked before it is printed. */
@@ -38,6 +42,9 @@ final class Tour {
   private static final int QUERIES = 5_000;
   private static final int KEYS_PER_QUERY = 8;
   private static final int MOVES_PER_MINUTE = 500;
+  private static final int STALL_ATTEMPTS = 4;
+  private static final Duration STALL = Duration.ofSeconds(2);
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final LocalCluster cluster;
   private final RangefenceClient admin;
@@ -129,34 +136,51 @@ final class Tour {
 
   private void stalledWrite() {
     scene("4. A write that stalls in the network, and arrives after its sender lost the range");
+    for (int attempt = 1; !isFencedAfterStalling(); attempt++) {
+      check(attempt < STALL_ATTEMPTS, "no stalled write met storage's guard");
+      say("It reached a storage node that had stopped leading, and met no guard. Once more:");
+    }
+    expect(DENY);
+  }
+
+  /** A write in the network is addressed to one storage node, so it needs that node to lead on. */
+  private boolean isFencedAfterStalling() {
+    StorageAdmin storage = cluster.access().storage();
+    check(
+        Waiting.until(PATIENCE, () -> storage.overview().join().settled()),
+        "storage's leaders never settled");
     RangeInfo before = locate();
     String owner = Objects.requireNonNull(before.owner());
-    Version committed = application.get(GRANT).version();
     Rule hold = Rule.hold(owner, Role.STORAGE.label());
-    cluster.faults().add(hold);
-    WriteOutcome outcome =
-        admin.write(GRANT, ALLOW, Condition.always(), Duration.ofMillis(500)).join();
+    cluster.faults().addAt(ALLOW, hold);
+    WriteOutcome outcome = admin.write(GRANT, ALLOW, Condition.always(), STALL).join();
     check(outcome instanceof WriteOutcome.Unknown, "the stalled write ended as " + outcome);
+    check(
+        Waiting.until(PATIENCE, () -> cluster.faults().rules().contains(hold)),
+        "the write never left for storage");
     say(
         "A write of allow stalls between %s and storage. Its client is told: outcome unknown.",
         owner);
     RangeInfo after = moveAway(before);
     say("The range moves to %s, with token %s.", after.owner(), after.token());
     cluster.faults().heal();
+    // Nobody has written the key since it was denied, and earlier attempts had lower tokens.
+    Version committed = application.get(GRANT).version();
+    Supplier<Stream<RefusedWrite>> refusals =
+        () ->
+            storage.refusedWrites(GRANT.position()).join().stream()
+                .filter(write -> write.sender().equals(owner) && write.version().isAbove(committed))
+                .filter(write -> write.version().token().compareTo(before.token()) >= 0);
     check(
-        Waiting.until(Duration.ofSeconds(20), () -> refusedAfter(committed)),
+        Waiting.until(PATIENCE, () -> refusals.get().findAny().isPresent()),
         "storage never saw the stalled write");
-    say(
-        "The network heals. The write reaches storage with token %s, and is refused.",
-        before.token());
-    expect(DENY);
-  }
-
-  private boolean refusedAfter(Version committed) {
-    List<RefusedWrite> refused = cluster.access().storage().refusedWrites(GRANT.position()).join();
-    return refused.stream()
-        .anyMatch(
-            write -> write.why() == RefusedWrite.Why.FENCED && write.version().isAbove(committed));
+    Optional<RefusedWrite> fenced =
+        refusals.get().filter(write -> write.why() == RefusedWrite.Why.FENCED).findFirst();
+    fenced.ifPresent(write ->
+        say(
+            "The network heals. The write reaches %s with token %s, and is refused: %s.",
+            write.node(), write.version().token(), write.why()));
+    return fenced.isPresent();
   }
 
   private RangeInfo locate() {
