@@ -51,7 +51,7 @@ public final class Races {
           new Thread(() -> {
             try {
               part.run();
-            } catch (RuntimeException failure) {
+            } catch (RuntimeException | AssertionError failure) {
               failures.add(failure);
             }
           });
