@@ -3,7 +3,6 @@ package dev.rangefence.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -13,7 +12,7 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.PortClaim;
-import java.io.File;
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -44,10 +43,7 @@ final class AlertsIT {
 
   @Test
   void eachOutagePagesAndASoundClusterDoesNot() throws IOException {
-    assumeTrue(
-        Stream.of(System.getenv("PATH").split(File.pathSeparator))
-            .anyMatch(bin -> new File(bin, "prometheus").canExecute()),
-        "Prometheus is not installed");
+    Installed.program("prometheus");
     ClusterSpec spec =
         ClusterSpec.defaults().withCount(Role.CONTROLLER, 1).withCount(Role.GATEWAY, 0);
     try (LocalCluster cluster = LocalCluster.temporary(spec)) {

@@ -2,7 +2,6 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -26,6 +25,7 @@ import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.postgres.PostgresStorage;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ final class BatchesIT {
 
   @Test
   void onPostgres(@TempDir Path folder) throws Exception {
-    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
     try (PortClaim port = PortClaim.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), port.port(0), List.of())) {

@@ -2,18 +2,16 @@ package dev.rangefence.acceptance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
 class ModelIT {
   @Test
   void spinFindsNoFlawInTheModelsAndEachPlantedOne() throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "command -v spin && command -v cc").start().waitFor() != 0) {
-      System.out.println("SKIPPED: the Spin models, as spin or a C compiler is not installed");
-      abort();
-    }
+    Installed.program("spin");
+    Installed.program("cc");
     Process check =
         new ProcessBuilder(Cli.CHECKOUT.resolve("model/check").toString())
             .redirectErrorStream(true)

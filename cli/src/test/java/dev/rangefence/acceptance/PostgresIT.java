@@ -2,7 +2,6 @@ package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.Condition;
@@ -23,6 +22,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.testkit.Installed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -51,7 +51,7 @@ final class PostgresIT {
 
   @Test
   void publishingFailingOverAndRestoring() throws Exception {
-    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
     database = start("first", 0, "synchronous_standby_names='*'");
     try {
       database.backUpTo(folder.resolve("second"), true);

@@ -1,12 +1,12 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.testkit.Installed;
 import dev.rangefence.verify.scenario.Scenarios;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,7 +73,7 @@ class ScenariosIT {
   private static DynamicTest ifPostgresIsInstalled(String title, Runnable scenario) {
     return LocalPostgres.available()
         ? started(title, scenario)
-        : dynamicTest(title, () -> assumeTrue(false, "PostgreSQL is not installed"));
+        : dynamicTest(title, () -> Installed.require(false, "PostgreSQL"));
   }
 
   private static DynamicTest started(String title, Runnable scenario) {

@@ -1,7 +1,6 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
@@ -11,12 +10,11 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
-import java.io.File;
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
@@ -84,7 +82,7 @@ class StatusPageIT {
   private static ChromeDriver startBrowser() {
     ChromeOptions options =
         new ChromeOptions()
-            .setBinary(onPath("chromium"))
+            .setBinary(Installed.program("chromium").toFile())
             .addArguments(
                 "--headless",
                 "--window-size=1250,1050",
@@ -99,18 +97,9 @@ class StatusPageIT {
       options.addArguments("--no-sandbox");
     }
     return new ChromeDriver(
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver")).build(),
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(Installed.program("chromedriver").toFile())
+            .build(),
         options);
-  }
-
-  private static File onPath(String program) {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(folder -> new File(folder, program))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElseGet(() -> {
-          System.err.println("Skipping the status page's test: " + program + " is not on the PATH");
-          return abort(program + " is not installed");
-        });
   }
 }

@@ -1,10 +1,10 @@
 package dev.rangefence.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.testkit.Installed;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -38,7 +38,7 @@ class StoreFromEnvironmentIT {
 
   @Test
   void nodesLogInWithThePasswordFromTheEnvironment(@TempDir Path folder) throws Exception {
-    assumeTrue(LocalPostgres.available(), "PostgreSQL is not installed");
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
     try (PortClaim claim = PortClaim.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of())) {

@@ -2,9 +2,9 @@ package dev.rangefence.acceptance.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.testkit.Installed;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
 import io.lettuce.core.RedisURI;
@@ -13,7 +13,6 @@ import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.protocol.CommandArgs;
 import java.io.BufferedReader;
-import java.io.File;
 import java.io.IOException;
 import java.io.Writer;
 import java.lang.ProcessBuilder.Redirect;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -72,7 +70,8 @@ enum StockClient {
   IOREDIS {
     @Override
     Optional<String> whyMissing() {
-      return onPath("node").isPresent() && Files.isDirectory(IOREDIS_FOLDER.resolve("node_modules"))
+      return Installed.onPath("node").isPresent()
+              && Files.isDirectory(IOREDIS_FOLDER.resolve("node_modules"))
           ? Optional.empty()
           : Optional.of("it needs Node.js, and 'npm install' in acceptance/" + IOREDIS_FOLDER);
     }
@@ -146,8 +145,7 @@ enum StockClient {
   }
 
   void assumeInstalled() {
-    whyMissing().ifPresent(why -> System.err.println("Skipping " + this + ": " + why));
-    assumeTrue(whyMissing().isEmpty(), () -> whyMissing().orElseThrow());
+    whyMissing().ifPresent(why -> Installed.require(false, this + ", but " + why));
   }
 
   private static String flatten(Object reply) {
@@ -160,14 +158,8 @@ enum StockClient {
   }
 
   private static Optional<String> commandLine() {
-    return onPath("redis-cli").or(() -> onPath("valkey-cli"));
-  }
-
-  private static Optional<String> onPath(String program) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .map(folder -> Path.of(folder, program))
-        .filter(Files::isExecutable)
-        .map(Path::toString)
-        .findFirst();
+    return Installed.onPath("redis-cli")
+        .or(() -> Installed.onPath("valkey-cli"))
+        .map(Path::toString);
   }
 }

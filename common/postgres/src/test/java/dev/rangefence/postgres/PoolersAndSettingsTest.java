@@ -16,6 +16,7 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -136,7 +137,7 @@ class PoolersAndSettingsTest {
 
   @Test
   void aPoolerThatSharesTwoSessionsAmongAllCallsChangesNoAnswer() throws Exception {
-    Servers.assumeInstalled("PgBouncer", Files.isExecutable(POOLER));
+    Installed.require(Files.isExecutable(POOLER), "PgBouncer");
     int port = Servers.freePort();
     Process pooler = startPooler(port);
     try (var _ = open(server.url().replace(":" + server.port(), ":" + port))) {

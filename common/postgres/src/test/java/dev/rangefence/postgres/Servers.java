@@ -1,10 +1,9 @@
 package dev.rangefence.postgres;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Ruling;
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -19,15 +18,8 @@ final class Servers {
   private Servers() {}
 
   static LocalPostgres start(Path folder, String... settings) throws IOException {
-    assumeInstalled("PostgreSQL", LocalPostgres.available());
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
     return LocalPostgres.start(folder, freePort(), List.of(), settings);
-  }
-
-  static void assumeInstalled(String program, boolean installed) {
-    if (!installed) {
-      System.out.println("SKIPPED: a test of the PostgreSQL store, for want of " + program);
-    }
-    assumeTrue(installed);
   }
 
   /** Waits for as long as the test's timeout lets it. */
