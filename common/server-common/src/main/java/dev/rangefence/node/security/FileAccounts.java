@@ -1,9 +1,7 @@
 package dev.rangefence.node.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.rangefence.core.Key;
-import dev.rangefence.core.internal.Raw;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
@@ -12,13 +10,12 @@ import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArraySet;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,31 +28,30 @@ public final class FileAccounts implements Accounts {
   /** Only the hash is looked up, so the time that it takes tells nothing of a secret. */
   private record Credentials(String user, String secretHash) {}
 
-  private static final class Account {
+  private static final class Account implements KeyScope {
     final Set<Right> liveRights = new CopyOnWriteArraySet<>();
-    private volatile List<byte[]> prefixes = List.of();
+    private volatile List<Bytes> prefixes = List.of();
 
     void follow(User user) {
       liveRights.retainAll(user.rights());
-      List<String> texts = user.prefixes().isEmpty() ? List.of("") : user.prefixes();
-      prefixes = texts.stream().map(text -> text.getBytes(UTF_8)).toList();
+      prefixes = user.reach().stream().map(Bytes::utf8).toList();
       liveRights.addAll(user.rights());
     }
 
-    boolean covers(Key key) {
-      for (byte[] prefix : prefixes) {
-        int length = prefix.length;
-        if (length <= key.length() && Arrays.equals(Raw.array(key), 0, length, prefix, 0, length)) {
-          return true;
-        }
-      }
-      return false;
+    @Override
+    public List<Bytes> prefixes() {
+      return prefixes;
     }
   }
 
   private final Path file;
+
+  /** An account outlives its line, so that open connections work again if that comes back. */
   private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
-  private boolean unreadable;
+
+  private Map<String, User> present = Map.of();
+  private @Nullable String textInForce;
+  private volatile Optional<String> problem = Optional.empty();
 
   FileAccounts(Path file) throws IOException {
     this.file = file;
@@ -69,33 +65,60 @@ public final class FileAccounts implements Accounts {
   }
 
   @Override
-  public Predicate<Key> keysOf(Login login) {
+  public KeyScope keysOf(Login login) {
     Account account = accountOf(login);
-    return account == null ? _ -> false : account::covers;
+    return account == null ? List::of : account;
   }
 
   private @Nullable Account accountOf(Login login) {
     return accounts.get(new Credentials(login.user(), UsersFile.hash(login.secret())));
   }
 
-  /** Reads the file again. If that fails, as it may in the middle of a copy, nothing changes. */
+  /** Why the file is not in force as it stands. Any thread may ask. */
+  public Optional<String> problem() {
+    return problem;
+  }
+
+  /** Reads the file again. If it is not whole, as in the middle of a copy, nothing changes. */
   public synchronized void reload() {
     try {
-      adopt(UsersFile.read(file));
-      unreadable = false;
-    } catch (IOException e) {
-      if (!unreadable) {
-        LOG.log(Level.WARNING, "keeping the present users, since the new list is unreadable: " + e);
+      String text = UsersFile.textOf(file);
+      if (!text.equals(textInForce)) {
+        follow(UsersFile.parse(file, text));
+        textInForce = text;
       }
-      unreadable = true;
+    } catch (IOException e) {
+      textInForce = null;
+      report("keeping the present users, since the new list is unreadable: " + e);
     }
   }
 
+  /** To ignore a file for one mistake would be to ignore its revocations too. */
+  private void follow(UsersFile.Contents contents) {
+    Map<String, User> users = contents.users();
+    if (contents.mistakes().isEmpty()) {
+      problem = Optional.empty();
+    } else {
+      users.replaceAll((name, user) -> user.narrowedBy(present.getOrDefault(name, User.NOBODY)));
+      report(
+          "the list withdraws rights, but grants none, until this is mended: "
+              + contents.mistakes().getFirst());
+    }
+    adopt(users);
+  }
+
+  private void report(String text) {
+    if (!problem.equals(Optional.of(text))) {
+      LOG.log(Level.WARNING, text);
+    }
+    problem = Optional.of(text);
+  }
+
   private void adopt(Map<String, User> users) {
+    present = users;
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
       if (now == null || !now.secretHashes().contains(credentials.secretHash())) {
-        accounts.remove(credentials);
         account.liveRights.clear();
       }
     });

@@ -1,7 +1,7 @@
 package dev.rangefence.node.security;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Security;
@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -23,6 +24,9 @@ import java.util.concurrent.ScheduledExecutorService;
 public final class TlsReloader implements AutoCloseable {
   private static final Logger LOG = System.getLogger(TlsReloader.class.getName());
 
+  /** A right must be gone within 2 s, and a gateway's command that has begun can take 1.75 s. */
+  private static final int PERIOD_MILLIS = 200;
+
   private final TlsFolder folder;
   private final Role role;
   private final Tls tls;
@@ -30,6 +34,7 @@ public final class TlsReloader implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("tls-files").daemon().factory());
   private List<String> lastSeen = List.of();
+  private boolean failing;
   private volatile Instant expiry;
 
   public TlsReloader(TlsFolder folder, Role role, Security security) {
@@ -44,14 +49,30 @@ public final class TlsReloader implements AutoCloseable {
     return expiry;
   }
 
-  /** Looks at the files each second, until it is closed. */
+  /** Why the list of users is not in force as it stands. Any thread may ask. */
+  public Optional<String> usersProblem() {
+    return tls.accounts() instanceof FileAccounts users ? users.problem() : Optional.empty();
+  }
+
+  /** Looks at the files again and again, until it is closed. */
   public void start() {
-    thread.scheduleWithFixedDelay(this::reload, 1, 1, SECONDS);
+    thread.scheduleWithFixedDelay(this::reloadOrWarn, PERIOD_MILLIS, PERIOD_MILLIS, MILLISECONDS);
   }
 
   @Override
   public void close() {
     thread.close();
+  }
+
+  /** An executor would take a failure for the end of all reloads, and tell nobody. */
+  private void reloadOrWarn() {
+    try {
+      reload();
+      failing = false;
+    } catch (RuntimeException | VirtualMachineError e) {
+      LOG.log(failing ? Level.DEBUG : Level.ERROR, "cannot read " + folder.path(), e);
+      failing = true;
+    }
   }
 
   private void reload() {

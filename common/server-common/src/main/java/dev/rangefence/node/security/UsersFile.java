@@ -2,6 +2,7 @@ package dev.rangefence.node.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import dev.rangefence.core.link.Right;
 import dev.rangefence.node.PrivateFiles;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,6 +30,9 @@ import java.util.stream.Stream;
  * The list of a cluster's users: a line for each, with its name, its rights, the hashes of its
  * secrets, and any prefixes of keys, URL-encoded. Secrets are 256 random bits and never chosen by
  * people, so a plain SHA-256 cannot be reversed.
+ *
+ * <p>A word that starts with {@code #} begins a comment. Any other word at the end of a line grants
+ * keys, so whatever could be read in two ways is a mistake.
  */
 public final class UsersFile {
   private static final String HEADER = "rangefence-users 1";
@@ -36,6 +42,21 @@ public final class UsersFile {
 
   private static final Pattern BLANKS = Pattern.compile("\\h+");
 
+  // Possessive, or a very long word would overflow the stack.
+  private static final Pattern RIGHTS = Pattern.compile("(?i)(?:,?(?:read|write|admin|monitor)\\b)++");
+  private static final Pattern HASHES = Pattern.compile("\\p{XDigit}{64}(?:,\\p{XDigit}{64})*+");
+
+  /** Marks of comments, lists and quotes, which encoding removes, and a broken escape or letter. */
+  private static final Pattern NO_PREFIX = Pattern.compile("^/[/*]|[#;,\"'()\uFFFD]|%(?!\\p{XDigit}{2})");
+
+  /**
+   * All that a whole file says.
+   *
+   * @param users each with no more than every one of its lines clearly grants
+   * @param mistakes each names its line
+   */
+  record Contents(SortedMap<String, User> users, List<String> mistakes) {}
+
   /**
    * What is known of one user.
    *
@@ -43,12 +64,39 @@ public final class UsersFile {
    * @param prefixes of the keys that its rights apply to; none stands for every key
    */
   public record User(Set<Right> rights, List<String> secretHashes, List<String> prefixes) {
+    static final User NOBODY = new User(Set.of(), List.of(), List.of());
+
     public static User of(Set<Right> rights, String secret) {
       return new User(EnumSet.copyOf(rights), List.of(hash(secret)), List.of());
     }
 
     public User within(List<String> newPrefixes) {
       return new User(rights, secretHashes, List.copyOf(newPrefixes));
+    }
+
+    /** Its prefixes, with the empty one for every key. */
+    List<String> reach() {
+      return prefixes.isEmpty() ? List.of("") : prefixes;
+    }
+
+    /** What both this and {@code other} allow. */
+    User narrowedBy(User other) {
+      List<String> common =
+          Stream.concat(
+                  reach().stream().filter(other::covers),
+                  other.reach().stream().filter(this::covers))
+              .distinct()
+              .toList();
+      return common.isEmpty()
+          ? NOBODY
+          : new User(
+              rights.stream().filter(other.rights::contains).collect(toSet()),
+              secretHashes.stream().filter(other.secretHashes::contains).toList(),
+              common);
+    }
+
+    private boolean covers(String prefix) {
+      return reach().stream().anyMatch(prefix::startsWith);
     }
 
     public boolean isRotating() {
@@ -71,34 +119,83 @@ public final class UsersFile {
 
   private UsersFile() {}
 
+  /** Fails on the first mistake. */
   public static SortedMap<String, User> read(Path file) throws IOException {
-    List<String> lines = Files.readString(file).replace("\uFEFF", "").strip().lines().toList();
-    if (lines.isEmpty()
-        || !lines.getFirst().strip().equals(HEADER)
-        || !lines.getLast().equals(END)) {
+    Contents contents = parse(file, textOf(file));
+    if (!contents.mistakes().isEmpty()) {
+      throw new IOException(contents.mistakes().getFirst());
+    }
+    return contents.users();
+  }
+
+  /** A comment in another encoding must not void the revocations around it. */
+  static String textOf(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8);
+  }
+
+  /** Fails only if the file is not whole. */
+  static Contents parse(Path file, String text) throws IOException {
+    List<String> lines = text.replace("\uFEFF", "").lines().map(UsersFile::tidy).toList();
+    List<String> filled = lines.stream().filter(line -> !line.isEmpty()).toList();
+    if (filled.isEmpty() || !filled.getFirst().equals(HEADER) || !filled.getLast().equals(END)) {
       throw new IOException(file + " does not run from '" + HEADER + "' to '" + END + "'");
     }
-    SortedMap<String, User> users = new TreeMap<>();
-    for (int number = 2; number < lines.size(); number++) {
-      String line = lines.get(number - 1).strip();
-      String[] words = BLANKS.split(line, -1);
-      if (line.isEmpty() || line.startsWith("#")) {
-        continue;
-      } else if (words.length < 3 || !words[1].matches("(?i)(,?(read|write|admin|monitor)\\b)+")) {
-        throw new IOException(
-            file + ", line " + number + ": expected NAME RIGHTS HASH[,HASH] [PREFIX...]");
-      }
-      Set<Right> rights = EnumSet.allOf(Right.class);
-      rights.removeIf(right -> !words[1].toUpperCase(Locale.ROOT).contains(right.name()));
-      try {
-        List<String> prefixes =
-            Stream.of(words).skip(3).map(word -> URLDecoder.decode(word, UTF_8)).toList();
-        users.put(words[0], new User(rights, List.of(words[2].split(",", -1)), prefixes));
-      } catch (IllegalArgumentException e) {
-        throw new IOException(file + ", line " + number + ": a prefix is not URL-encoded", e);
+    Contents contents = new Contents(new TreeMap<>(), new ArrayList<>());
+    for (int index = lines.indexOf(HEADER) + 1; index < lines.size(); index++) {
+      String place = file + ", line " + (index + 1) + ": ";
+      String line = lines.get(index);
+      if (!line.isEmpty() && !line.startsWith("#")) {
+        addLine(line, contents.users(), mistake -> contents.mistakes().add(place + mistake));
       }
     }
-    return users;
+    return contents;
+  }
+
+  private static String tidy(String line) {
+    return BLANKS.matcher(line).replaceAll(" ").strip();
+  }
+
+  private static void addLine(String line, Map<String, User> users, Consumer<String> mistakes) {
+    String[] beforeAndComment = line.split(" #", 2);
+    List<String> words = List.of(beforeAndComment[0].split(" ", -1));
+    User user = User.NOBODY;
+    try {
+      user = userOf(words);
+      if (beforeAndComment.length > 1 && user.prefixes().isEmpty()) {
+        mistakes.accept(
+            "a user with no prefix may use every key, and this comment could hide its only"
+                + " prefix: put the comment on a line of its own");
+      }
+    } catch (IllegalArgumentException e) {
+      mistakes.accept(String.valueOf(e.getMessage()));
+    }
+    if (users.containsKey(words.getFirst())) {
+      mistakes.accept("the user " + words.getFirst() + " has an earlier line too: keep only one");
+    }
+    users.merge(words.getFirst(), user, User::narrowedBy);
+  }
+
+  private static User userOf(List<String> words) {
+    if (words.size() < 3
+        || !RIGHTS.matcher(words.get(1)).matches()
+        || !HASHES.matcher(words.get(2)).matches()) {
+      throw new IllegalArgumentException("expected NAME RIGHTS HASH[,HASH] [PREFIX...]");
+    }
+    Set<Right> rights = EnumSet.allOf(Right.class);
+    rights.removeIf(right -> !words.get(1).toUpperCase(Locale.ROOT).contains(right.name()));
+    return new User(
+        rights,
+        List.of(words.get(2).toLowerCase(Locale.ROOT).split(",", -1)),
+        words.stream().skip(3).map(UsersFile::prefixOf).toList());
+  }
+
+  private static String prefixOf(String word) {
+    if (NO_PREFIX.matcher(word).find()) {
+      throw new IllegalArgumentException(
+          "'%s' is not a URL-encoded prefix: put spaces between prefixes, and ' #' before a comment"
+              .formatted(word));
+    }
+    return URLDecoder.decode(word, UTF_8);
   }
 
   public static void write(Path file, Map<String, User> users) throws IOException {

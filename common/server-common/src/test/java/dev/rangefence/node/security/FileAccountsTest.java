@@ -1,18 +1,25 @@
 package dev.rangefence.node.security;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Login;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileAccountsTest {
   private Path file;
@@ -40,6 +47,105 @@ class FileAccountsTest {
     accounts.reload();
     assertThat(open).isEmpty();
     assertThat(accounts.rightsOf(new Login("ada", "second"))).containsExactly(Right.ADMIN);
+  }
+
+  /** Each line is given with H for the hash of ada's secret. */
+  private void edit(String... lines) throws IOException {
+    String body = String.join("\n", lines).replace("H", UsersFile.hash("first"));
+    Files.writeString(file, "rangefence-users 1\n" + body + "\n# end\n");
+    accounts.reload();
+  }
+
+  private List<String> keysOf(String user) {
+    Login login = new Login(user, "first");
+    return Stream.of("sales/1", "sales/eu/1", "hr/1", "no", "#1")
+        .filter(
+            key -> !accounts.rightsOf(login).isEmpty() && accounts.keysOf(login).test(Key.of(key)))
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {" # no longer hr/", "\t#hr/", "\u00a0# hr/ ", " #"})
+  void aCommentGrantsNothing(String comment) throws IOException {
+    edit("  # ada read H hr/", "ada read H sales/" + comment);
+
+    assertThat(keysOf("ada")).containsExactly("sales/1", "sales/eu/1");
+    assertThat(accounts.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ada read H # no longer hr/",
+        "ada read H sales/# no longer hr/",
+        "ada read H sales/ // no longer hr/",
+        "ada read H sales/ ; no longer hr/",
+        "ada read H sales/ (no longer hr/ )",
+        "ada read H sales/, hr/",
+        "ada read H 100% hr/",
+        "ada read write H hr/",
+        "ada read H sales/\nada read H hr/",
+        "ada read H sales/\n ada read H"
+      })
+  void whatCouldBeReadInTwoWaysIsNamedAndGrantsNothing(String lines) throws IOException {
+    edit("ada read H sales/");
+    edit(lines);
+
+    assertThat(keysOf("ada")).isSubsetOf("sales/1", "sales/eu/1");
+    String line = ", line " + (1 + lines.lines().count()) + ": ";
+    assertThat(accounts.problem()).get().asString().contains(line);
+    assertThatThrownBy(() -> UsersFile.read(file)).hasMessageContaining(line);
+  }
+
+  @Test
+  void aFileWithAMistakeStillWithdrawsWhatItWithdraws() throws IOException {
+    edit("ada read,write H", "bob read H", "cy read H", "dee read H hr/");
+    edit("ada read,write H", "ada read H sales/eu/ hr/", "cy read H", "dee read H", "eve read H");
+
+    assertThat(open).containsExactly(Right.READ);
+    assertThat(keysOf("ada")).containsExactly("sales/eu/1", "hr/1");
+    assertThat(keysOf("bob")).isEmpty();
+    assertThat(keysOf("cy")).hasSize(5);
+    assertThat(keysOf("dee")).containsExactly("hr/1");
+    assertThat(keysOf("eve")).isEmpty();
+
+    edit("eve read H");
+    assertThat(keysOf("eve")).hasSize(5);
+    assertThat(accounts.problem()).isEmpty();
+  }
+
+  @Test
+  void aVeryLongLineHoldsUpNoRevocation() throws IOException {
+    edit("bob " + "read,".repeat(100_000) + "read H" + ",H".repeat(20_000));
+
+    assertThat(open).isEmpty();
+    assertThat(keysOf("bob")).hasSize(5);
+  }
+
+  @Test
+  void norDoesACommentInAnotherEncoding() throws IOException {
+    Files.writeString(file, "rangefence-users 1\n# ada est allée\n# end\n", ISO_8859_1);
+    accounts.reload();
+
+    assertThat(open).isEmpty();
+  }
+
+  @Test
+  void aUserWhoComesBackHasItsRightsOnOpenConnectionsAgain() throws IOException {
+    edit("bob read H");
+    assertThat(open).isEmpty();
+    assertThat(keysOf("ada")).isEmpty();
+
+    edit("ada read H");
+    assertThat(open).containsExactly(Right.READ);
+  }
+
+  @Test
+  void anyPrefixIsReadAsItWasWritten() throws IOException {
+    List<String> prefixes = List.of("#1", "a #b", "// c", "100%", "{d},e;(f)", "\"g+h'", "/*é");
+    UsersFile.write(file, Map.of("ada", User.of(Set.of(Right.READ), "first").within(prefixes)));
+
+    assertThat(UsersFile.read(file).get("ada").prefixes()).isEqualTo(prefixes);
   }
 
   @Test

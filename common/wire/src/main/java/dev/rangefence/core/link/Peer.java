@@ -23,7 +23,7 @@ public record Peer(
     @Nullable String user,
     String host,
     Predicate<Key> keys) {
-  public static final Predicate<Key> ALL_KEYS = key -> true;
+  public static final KeyScope ALL_KEYS = new KeyScope.Fixed(KeyScope.EVERY_KEY);
 
   /** Only the empty prefix covers it, and that covers every key. */
   private static final Key EMPTY = Key.of("");

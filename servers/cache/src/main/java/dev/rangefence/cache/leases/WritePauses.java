@@ -1,12 +1,17 @@
 package dev.rangefence.cache.leases;
 
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * term. So the pauses of slow readers hold each write just before it goes to storage. There the
  * writers' turn lasts as long as they have waited, up to {@link #TERM}, or they would get only one
  * commit for each pause.
+ *
+ * <p>A pause holds only the writes of keys that its user may read. Its positions cannot show that,
+ * since a tag can put a key with any prefix at any position. So each list of prefixes has gates of
+ * its own, and a write waits at all that cover it, side by side.
  *
  * <p>No answer's truth depends on this: a held write is like one that is slow in the network.
  */
@@ -50,10 +59,12 @@ public final class WritePauses {
     private final long[] positions;
     private final Duration term;
     private final Stage stage;
+    private final Predicate<Key> keys;
     private long number;
 
     /** A position may be named twice, and is then paused twice. */
-    public Pause(long[] positions, int wantedMillis) {
+    public Pause(long[] positions, int wantedMillis, Predicate<Key> keys) {
+      this.keys = keys;
       this.positions = positions;
       term = Duration.ofMillis(Math.clamp(wantedMillis, TERM.toMillis(), LONGEST_TERM.toMillis()));
       stage = term.compareTo(SLOW_READERS_TERM) < 0 ? Stage.ARRIVED : Stage.READY_FOR_STORAGE;
@@ -88,7 +99,7 @@ public final class WritePauses {
     }
   }
 
-  private final Map<Place, Gate> gates = new HashMap<>();
+  private final Map<Place, Map<Predicate<Key>, Gate>> gates = new HashMap<>();
   private volatile boolean any;
   private long lastNumber;
 
@@ -96,35 +107,53 @@ public final class WritePauses {
    * Says whether a write must wait for the writers' turn. If so, {@code goOn} is then run on {@code
    * loop}.
    */
-  public boolean holds(long position, Stage stage, Loop loop, Runnable goOn) {
-    return any && hold(new Place(position, stage), loop, goOn);
+  public boolean holds(Transaction write, Stage stage, Loop loop, Runnable goOn) {
+    return any && hold(write, stage, loop, goOn);
   }
 
-  private synchronized boolean hold(Place place, Loop loop, Runnable goOn) {
-    Gate gate = gates.get(place);
+  private synchronized boolean hold(Transaction write, Stage stage, Loop loop, Runnable goOn) {
+    int[] closedGates = {0};
+    Runnable pass =
+        () -> {
+          if (--closedGates[0] == 0) {
+            loop.execute(goOn);
+          }
+        };
+    gates
+        .getOrDefault(new Place(write.anyKey().position(), stage), Map.of())
+        .forEach((keys, gate) -> {
+          if (!gate.isWritersTurn(loop.clock().nanos())
+              && write.changes().stream().map(Change::key).anyMatch(keys)) {
+            closedGates[0]++;
+            waitAt(gate, stage, loop, pass);
+          }
+        });
+    return closedGates[0] > 0;
+  }
+
+  private void waitAt(Gate gate, Stage stage, Loop loop, Runnable pass) {
     long sinceNanos = loop.clock().nanos();
-    if (gate == null || gate.isWritersTurn(sinceNanos)) {
-      return false;
-    }
     if (gate.held.isEmpty()) {
       gate.awaited = gate.pauses;
       gate.lastAwaited = lastNumber;
     }
-    if (gate.held.isEmpty() && place.stage == Stage.READY_FOR_STORAGE) {
+    if (gate.held.isEmpty() && stage == Stage.READY_FOR_STORAGE) {
       gate.held.add(() -> {
         long nowNanos = loop.clock().nanos();
         gate.writersTurn = new Turn(nowNanos, Math.min(nowNanos - sinceNanos, TERM.toNanos()));
       });
     }
-    gate.held.add(() -> loop.execute(goOn));
-    return true;
+    gate.held.add(pass);
   }
 
   /** The caller must {@link #end} it, once, within its term. */
   public synchronized void begin(Pause pause) {
     pause.number = ++lastNumber;
     for (long position : pause.positions) {
-      gates.computeIfAbsent(new Place(position, pause.stage), _ -> new Gate()).pauses++;
+      gates
+          .computeIfAbsent(new Place(position, pause.stage), _ -> new LinkedHashMap<>())
+          .computeIfAbsent(pause.keys, _ -> new Gate())
+          .pauses++;
     }
     any = !gates.isEmpty();
   }
@@ -132,12 +161,16 @@ public final class WritePauses {
   public synchronized void end(Pause pause) {
     for (long position : pause.positions) {
       Place place = new Place(position, pause.stage);
-      Gate gate = Objects.requireNonNull(gates.get(place));
+      Map<Predicate<Key>, Gate> here = Objects.requireNonNull(gates.get(place));
+      Gate gate = Objects.requireNonNull(here.get(pause.keys));
       if (pause.number <= gate.lastAwaited && --gate.awaited == 0) {
         gate.held.forEach(Runnable::run);
         gate.held.clear();
       }
       if (--gate.pauses == 0) {
+        here.remove(pause.keys);
+      }
+      if (here.isEmpty()) {
         gates.remove(place);
       }
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.leases.WritePauses;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Request;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** The pauses that one link has asked for (S5). It bounds and ends them. On that link's loop. */
 final class ClientPauses {
@@ -28,9 +30,10 @@ final class ClientPauses {
     this.loop = loop;
   }
 
-  void pause(Request.Pause request) {
+  void pause(Request.Pause request, Predicate<Key> keys) {
     long reader = request.reader();
-    WritePauses.Pause pause = new WritePauses.Pause(request.positions(), request.termMillis());
+    WritePauses.Pause pause =
+        new WritePauses.Pause(request.positions(), request.termMillis(), keys);
     if (pause.size() > 0 && positions + pause.size() <= MAX_POSITIONS) {
       positions += pause.size();
       pauses.begin(pause);

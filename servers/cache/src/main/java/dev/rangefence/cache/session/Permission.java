@@ -1,31 +1,164 @@
 package dev.rangefence.cache.session;
 
+import dev.rangefence.cache.leases.ReadLeaseHolder;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Audit;
+import dev.rangefence.core.link.KeyScope;
+import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.Transaction;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Holds one link's requests to its user's prefixes, and logs what the user is denied. */
+/**
+ * Holds one link to its user's rights and prefixes, and logs what the user is denied. Both can
+ * change while the link is open. So whatever waits is judged again when its answer is sent, and
+ * whatever was granted under other prefixes is ended. On the link's loop.
+ */
 final class Permission {
+  private static final int REMEMBERED_POSITIONS = 256;
+
+  /** With a read lease's term, this keeps a withdrawal within 2 s. */
+  private static final long UNLISTED_TERM_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Link<CacheMessage> link;
+  private final ReadLeaseHolder leases;
+  private final Runnable endPauses;
   private final Set<Class<?>> denied = new HashSet<>();
 
-  /** A read is judged key by key, in {@link ReadCall}, since it carries several callers' keys. */
-  static boolean coversKeys(Peer peer, Request request) {
-    return Peer.coversAll(peer.keys())
-        || switch (request) {
-          case Request.ListKeys list -> peer.keys().test(list.page().prefix().asKey());
-          case Request.Write write ->
-              write.transaction().keysAndPrefixes().stream().allMatch(peer.keys());
-          case Request.Scan _ -> false;
-          default -> true;
-        };
+  /** Every judgement goes by this, so no grant can slip in between two looks at the user's. */
+  private Predicate<Key> scope = new KeyScope.Fixed(List.of());
+
+  /** Null if an application's own accounts choose the keys, and name no prefixes. */
+  private @Nullable List<Bytes> prefixes = List.of();
+
+  private long recalledNanos;
+  private boolean coversAll;
+
+  /** Where a user with prefixes has lately read a key from this server as a backup. */
+  private long @Nullable [] backupPositions;
+
+  private Request.@Nullable Complaint earlyComplaint;
+
+  Permission(Link<CacheMessage> link, ReadLeaseHolder leases, Runnable endPauses) {
+    this.link = link;
+    this.leases = leases;
+    this.endPauses = endPauses;
+  }
+
+  /**
+   * The user's keys as they are now. Leases are known by their keys' hashes alone, so a change
+   * recalls them all. Where a change cannot be seen, one is assumed every second.
+   */
+  Predicate<Key> scope() {
+    Predicate<Key> keys = link.peer().keys();
+    List<Bytes> now = prefixesOf(keys);
+    if (!Objects.equals(now, prefixes)) {
+      scope = now == null ? keys : new KeyScope.Fixed(now);
+      coversAll = now != null && now.contains(Bytes.EMPTY);
+      backupPositions = null;
+      earlyComplaint = null;
+      endPauses.run();
+      recallLeases();
+    } else if (now == null && link.loop().clock().nanos() - recalledNanos > UNLISTED_TERM_NANOS) {
+      recallLeases();
+    }
+    prefixes = now;
+    return scope;
+  }
+
+  private static @Nullable List<Bytes> prefixesOf(Predicate<Key> keys) {
+    if (keys instanceof KeyScope listed) {
+      return listed.prefixes();
+    }
+    return Peer.coversAll(keys) ? KeyScope.EVERY_KEY : null;
+  }
+
+  private void recallLeases() {
+    recalledNanos = link.loop().clock().nanos();
+    leases.recallAll();
+  }
+
+  /** Whether it may read some keys. Ask before extending read leases. */
+  boolean mayRead() {
+    scope();
+    return link.peer().may(Right.READ);
+  }
+
+  boolean mayReadEveryKey() {
+    return mayRead() && coversAll;
+  }
+
+  boolean mayRead(Key key) {
+    return mayRead() && scope.test(key);
+  }
+
+  /** A read is also judged key by key, in {@link ReadCall}, as it carries several callers' keys. */
+  boolean allows(Request request) {
+    return switch (request) {
+      case Request.Read _, Request.Complaint _, Request.Pause _, Request.RelayPause _ -> mayRead();
+      case Request.ListKeys list -> mayRead(list.page().prefix().asKey());
+      case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();
+      case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());
+      case Request.Reserve _, Request.Relay _ -> link.peer().may(Right.WRITE);
+      case Request.Stats _ -> link.peer().mayLook();
+      case Request.Ping _,
+          Request.AskTime _,
+          Request.Recalled _,
+          Request.AwaitMap _,
+          Request.Farewell _,
+          Request.Resume _,
+          Request.Unsupported _ ->
+          true;
+    };
+  }
+
+  private boolean covers(Transaction transaction) {
+    Predicate<Key> keys = scope();
+    return coversAll || transaction.keysAndPrefixes().stream().allMatch(keys);
+  }
+
+  /**
+   * A complaint names a position, which tells nothing of a prefix. So that of a user with prefixes
+   * counts only beside a backup read of one of its keys there. Either may arrive first.
+   */
+  boolean isBorneOut(Request.Complaint complaint) {
+    long position = complaint.position();
+    boolean borneOut =
+        mayReadEveryKey()
+            || (backupPositions != null && backupPositions[slotOf(position)] == position);
+    earlyComplaint = borneOut ? null : complaint;
+    return borneOut;
+  }
+
+  /** Notes a backup read that is allowed, and returns the complaint that it bears out, if any. */
+  Request.@Nullable Complaint noteBackupRead(long position) {
+    if (backupPositions == null) {
+      backupPositions = new long[REMEMBERED_POSITIONS];
+      Arrays.setAll(backupPositions, slot -> slot + 1); // No position belongs in such a slot.
+    }
+    backupPositions[slotOf(position)] = position;
+    return earlyComplaint != null && earlyComplaint.position() == position ? earlyComplaint : null;
+  }
+
+  private static int slotOf(long position) {
+    return (int) position & (REMEMBERED_POSITIONS - 1);
   }
 
   /** Only the first denial of each kind is logged, so that a loop cannot fill the disk. */
-  void noteDenial(Peer peer, Request request) {
+  void noteDenial(Request request) {
     if (denied.add(request.getClass())) {
-      Audit.denial(peer.describe(), request.getClass().getSimpleName());
+      Audit.denial(link.peer().describe(), request.getClass().getSimpleName());
     }
   }
 }

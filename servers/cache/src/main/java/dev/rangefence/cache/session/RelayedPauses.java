@@ -2,7 +2,10 @@ package dev.rangefence.cache.session;
 
 import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
@@ -16,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Passes one client's pauses on to the owners that it cannot reach (S5). Their writes would
@@ -36,7 +40,11 @@ final class RelayedPauses {
     this.loop = loop;
   }
 
-  void pause(Request.Pause pause) {
+  void pause(Request.Pause pause, Predicate<Key> keys) {
+    if (!(keys instanceof KeyScope scope)) {
+      return; // The owner could not be told which writes to hold.
+    }
+    List<Bytes> prefixes = scope.prefixes();
     RangeMap map = ownership.map();
     Map<Address, List<Long>> byOwner = new LinkedHashMap<>();
     for (long position : pause.positions()) {
@@ -45,14 +53,16 @@ final class RelayedPauses {
         byOwner.computeIfAbsent(owner.address(), _ -> new ArrayList<>()).add(position);
       }
     }
-    byOwner.forEach((address, positions) ->
-        owners
-            .computeIfAbsent(address, OwnerLink::new)
-            .tell(
-                new Request.Pause(
-                    pause.reader(),
-                    pause.termMillis(),
-                    positions.stream().mapToLong(Long::longValue).toArray())));
+    byOwner.forEach((address, positions) -> {
+      Request.Pause part =
+          new Request.Pause(
+              pause.reader(),
+              pause.termMillis(),
+              positions.stream().mapToLong(Long::longValue).toArray());
+      owners
+          .computeIfAbsent(address, OwnerLink::new)
+          .tell(prefixes.contains(Bytes.EMPTY) ? part : new Request.PauseWithin(prefixes, part));
+    });
   }
 
   void resume(long reader) {

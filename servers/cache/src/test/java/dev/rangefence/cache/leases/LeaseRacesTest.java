@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.CacheMessage;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.Races;
 import org.junit.jupiter.api.Test;
 
@@ -49,13 +50,15 @@ final class LeaseRacesTest {
   void aWriteThatMeetsTheEndOfAPauseRunsOnce() {
     Races.explore(() -> {
       WritePauses pauses = Races.shared(new WritePauses());
-      WritePauses.Pause pause = new WritePauses.Pause(new long[] {7}, 0);
+      Transaction put = Transaction.of(Key.of("k"), null);
+      WritePauses.Pause pause =
+          new WritePauses.Pause(new long[] {put.anyKey().position()}, 0, Peer.ALL_KEYS);
       Races.HeldLoop loop = new Races.HeldLoop();
       int[] runs = {0};
       pauses.begin(pause);
       Runnable write =
           () -> {
-            if (!pauses.holds(7, WritePauses.Stage.ARRIVED, loop, () -> runs[0]++)) {
+            if (!pauses.holds(put, WritePauses.Stage.ARRIVED, loop, () -> runs[0]++)) {
               runs[0]++;
             }
           };

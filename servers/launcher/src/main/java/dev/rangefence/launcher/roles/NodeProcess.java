@@ -81,6 +81,7 @@ final class NodeProcess {
     http.listen(httpAddress);
     if (reloader != null) {
       reloader.start();
+      host.addHealthNote("users", reloader::usersProblem);
       host.addHealthNote(
           "certificate",
           () ->
