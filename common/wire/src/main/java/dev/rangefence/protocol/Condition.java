@@ -27,4 +27,16 @@ public sealed interface Condition {
       return current.equals(version);
     }
   }
+
+  /**
+   * Is decided by storage's stamp of the key (S2), which a delete changes too. The stamp then
+   * stands for the current version, also in the conflict.
+   */
+  @Tag(4)
+  record IfStamp(Version stamp) implements Condition {
+    @Override
+    public boolean allows(Version current) {
+      return current.equals(stamp);
+    }
+  }
 }

@@ -1,22 +1,33 @@
 package dev.rangefence.protocol;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.UnknownCaseException;
 import dev.rangefence.core.internal.Raw;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
- * Stands for a set of keys and their versions. It depends on nothing else, so one server can check
- * a listing that another gave. Two different sets of one size match with a chance of 1 in 2^64.
+ * Stands for a list of keys and their versions. It depends on nothing else, so one server can check
+ * a listing that another gave. Nobody can find two lists that match, even by choosing the keys.
  *
  * @param keys how many there are
- * @param hash the sum of their hashes
+ * @param digest the SHA-256 of the digest before the last key, that key's version, and that key
  */
-public record Fingerprint(int keys, long hash) {
-  public static final Fingerprint EMPTY = new Fingerprint(0, 0);
+public record Fingerprint(int keys, Bytes digest) {
+  public static final Fingerprint EMPTY = new Fingerprint(0, Bytes.wrap(new byte[Long.BYTES]));
 
-  private static final Hasher64 HASHER = Hashing.xxh3_64();
+  /** The number of keys, negated, and the digest. */
+  static final Codec<Fingerprint> CODEC =
+      Codec.of(
+          (print, out) -> out.writeInt(-print.keys).writeBytes(Raw.array(print.digest)),
+          Fingerprint::readFrom);
+
+  private static final int DIGEST_BYTES = 32;
 
   public Fingerprint {
     if (keys < 0) {
@@ -24,9 +35,30 @@ public record Fingerprint(int keys, long hash) {
     }
   }
 
-  /** The fingerprint of this set with one more key. */
+  /** A positive number of keys comes with a hash that can be fooled, so its write is refused. */
+  private static Fingerprint readFrom(ByteBuf in) {
+    int negatedKeys = in.readInt();
+    if (negatedKeys > 0) {
+      throw new UnknownCaseException("Fingerprint", negatedKeys);
+    }
+    byte[] digest = new byte[negatedKeys == 0 ? Long.BYTES : DIGEST_BYTES];
+    in.readBytes(digest);
+    return new Fingerprint(-negatedKeys, Bytes.wrap(digest));
+  }
+
+  /** The fingerprint of this list with one more key at its end. */
   public Fingerprint plus(Key key, Version version) {
-    long ofKey = HASHER.hashBytesToLong(Raw.array(key));
-    return new Fingerprint(keys + 1, hash + HASHER.hashLongLongToLong(ofKey, version.value()));
+    MessageDigest sha;
+    try {
+      sha = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+    sha.update(
+        ByteBuffer.allocate(DIGEST_BYTES + Long.BYTES)
+            .put(Raw.array(digest))
+            .putLong(DIGEST_BYTES, version.value())
+            .array());
+    return new Fingerprint(keys + 1, Bytes.wrap(sha.digest(Raw.array(key))));
   }
 }

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.Transaction;
@@ -51,6 +52,19 @@ public final class Batch {
     if (!(condition instanceof Condition.Always)) {
       keyChecks.add(new KeyCheck(key, onWire(condition)));
     }
+    return this;
+  }
+
+  /**
+   * Requires that nothing has written {@code key}, not even a delete, since it had this stamp. The
+   * conflict gives the key's present stamp in place of its version, and no stamp is {@link
+   * Version#ABSENT}, so a check for that one asks for the stamp. The stamp of a key with no value
+   * also changes when its range moves. Each such check costs a read of storage.
+   */
+  public Batch checkStamp(Key key, Version stamp) {
+    Objects.requireNonNull(stamp, "the stamp is null");
+    admit(key);
+    keyChecks.add(new KeyCheck(key, new dev.rangefence.protocol.Condition.IfStamp(stamp)));
     return this;
   }
 

@@ -80,11 +80,11 @@ public final class Listing {
   }
 
   private @Nullable Fingerprint fingerprintSoFar() {
-    Fingerprint sum = cursor.earlier();
-    for (int i = 0; sum != null && i < items.size(); i++) {
-      sum = sum.plus(items.get(i).key(), items.get(i).version());
+    Fingerprint all = cursor.earlier();
+    for (int i = 0; all != null && i < items.size(); i++) {
+      all = all.plus(items.get(i).key(), items.get(i).version());
     }
-    return sum;
+    return all;
   }
 
   @Override

@@ -15,6 +15,8 @@ import dev.rangefence.protocol.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -325,15 +327,17 @@ final class BatchesTest extends Story {
 
   @Test
   void aListingOfManyPagesIsUnchangedUntilAnyOfItsKeysIsWritten() {
-    Fingerprint listed = Fingerprint.EMPTY;
+    SortedMap<String, Version> written = new TreeMap<>();
     for (int first = 0; first < 3000; first += 1000) {
       List<String> keys = IntStream.range(first, first + 1000).mapToObj(i -> TABLES + i).toList();
       Draft draft = new Draft();
       keys.forEach(key -> draft.put(key, ""));
       Version version = committed(send(draft));
-      for (String key : keys) {
-        listed = listed.plus(Key.of(key), version);
-      }
+      keys.forEach(key -> written.put(key, version));
+    }
+    Fingerprint listed = Fingerprint.EMPTY;
+    for (String key : written.keySet()) {
+      listed = listed.plus(Key.of(key), written.get(key));
     }
     move(a, b);
     RawClient next = clientOf(b);
@@ -343,6 +347,21 @@ final class BatchesTest extends Story {
     committed(next.put(TABLES + "999", ""));
 
     assertThat(await(next.write(seal.done()))).isInstanceOf(Reply.Conflict.class);
+  }
+
+  @Test
+  void aStampShowsThatAKeyWasCreatedAndDeletedAgain() {
+    Draft ask = new Draft().check(X, new Condition.IfStamp(Version.ABSENT));
+    Version stamp = ((Reply.Conflict) await(send(ask))).current();
+    Draft guarded = new Draft().check(X, new Condition.IfStamp(stamp)).put(Y, "v");
+    committed(send(guarded));
+
+    committed(client.put(X, "granted"));
+    committed(send(new Draft().delete(X)));
+
+    assertThat(await(send(guarded))).isInstanceOf(Reply.Conflict.class);
+    move(a, b);
+    assertThat(await(clientOf(b).write(guarded.done()))).isInstanceOf(Reply.Conflict.class);
   }
 
   private static Draft both(String value) {

@@ -5,6 +5,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
@@ -182,7 +183,7 @@ final class BackupReads {
     /** S2: the age comes from an earlier sight of the same state, if there was one. */
     private long sinceNanos(Stamp stamp) {
       if (!stamp.present()) {
-        return shard.sightings().sinceNanos(key, key.length(), stamp, 0);
+        return shard.sightings().sinceNanos(key, key.length(), stamp, Fingerprint.EMPTY);
       }
       Entry copy = copy();
       return copy != null && copy.version().equals(stamp.version())

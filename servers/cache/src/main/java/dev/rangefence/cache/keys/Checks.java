@@ -7,12 +7,14 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.CacheStats.Count;
+import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.Transaction.KeyCheck;
 import dev.rangefence.protocol.Transaction.PrefixCheck;
 import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -92,8 +94,16 @@ final class Checks {
       return;
     }
     open++;
+    List<KeyCheck> ofStamps = new ArrayList<>(0);
     for (KeyCheck check : transaction.keyChecks()) {
-      findVersion(check.key(), version -> decide(check, version));
+      if (check.condition() instanceof Condition.IfStamp) {
+        ofStamps.add(check);
+      } else {
+        findVersion(check.key(), version -> decide(check, version));
+      }
+    }
+    if (!over && !ofStamps.isEmpty()) {
+      checkStamps(ofStamps);
     }
     for (Key key : reportedDeletes) {
       findVersion(key, version -> noteDelete(key, version));
@@ -145,21 +155,43 @@ final class Checks {
 
   /** Many keys' values could be more than the server can read in a write's time, or hold. */
   private void readVersions(List<Key> keys) {
-    shard.counters().add(Count.STORAGE_READS, keys.size());
-    Futures.whenDone(
-        shard.store().versions(keys),
-        shard.loop(),
-        (versions, failure) -> {
-          if (versions == null) {
-            Decline why = shard.storageFailed(keys.getFirst().position(), failure);
-            end(() -> listener.undecided(why));
-            return;
-          }
-          if (versions.contains(Version.ABSENT)) {
+    askStorage(
+        keys,
+        stamps -> {
+          if (!stamps.stream().allMatch(Stamp::present)) {
             shard.keySetLoader().readFoundNothing();
           }
-          Iterator<Version> each = versions.iterator();
-          missed.values().forEach(onFound -> onFound.accept(each.next()));
+          Iterator<Stamp> each = stamps.iterator();
+          missed.values().forEach(onFound -> onFound.accept(each.next().version()));
+        });
+  }
+
+  /** Only storage knows of a delete. It has no stamp for an absence while its guard is missing. */
+  private void checkStamps(List<KeyCheck> checks) {
+    askStorage(
+        checks.stream().map(KeyCheck::key).toList(),
+        stamps -> {
+          if (stamps.stream().allMatch(Stamp::isKnown)) {
+            Iterator<Stamp> each = stamps.iterator();
+            checks.forEach(check -> decide(check, each.next().lastWrite()));
+          } else {
+            end(() -> listener.undecided(Decline.UNAVAILABLE));
+          }
+        });
+  }
+
+  private void askStorage(List<Key> keys, Consumer<List<Stamp>> onFound) {
+    shard.counters().add(Count.STORAGE_READS, keys.size());
+    Futures.whenDone(
+        shard.store().stamps(keys),
+        shard.loop(),
+        (stamps, failure) -> {
+          if (stamps == null) {
+            Decline why = shard.storageFailed(keys.getFirst().position(), failure);
+            end(() -> listener.undecided(why));
+          } else {
+            onFound.accept(stamps);
+          }
         });
   }
 

@@ -149,7 +149,7 @@ final class PageFetches {
       Key after = request.after();
       int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
       long sinceNanos =
-          shard.sightings().sinceNanos(request, bytes, answer.absences(), contents.hash());
+          shard.sightings().sinceNanos(request, bytes, answer.absences(), contents);
       end(reader -> reader.found(page, sinceNanos));
     }
 

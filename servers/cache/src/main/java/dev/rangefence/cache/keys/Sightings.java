@@ -1,6 +1,7 @@
 package dev.rangefence.cache.keys;
 
 import dev.rangefence.core.time.Clock;
+import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.store.Stamp;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -14,7 +15,7 @@ final class Sightings {
   private static final int MAX_BYTES = 2 << 20;
   private static final int OVERHEAD_BYTES = 200;
 
-  private record Sighting(Stamp stamp, long contents, long sinceNanos, int bytes) {}
+  private record Sighting(Stamp stamp, Fingerprint contents, long sinceNanos, int bytes) {}
 
   private final Clock clock;
 
@@ -37,13 +38,13 @@ final class Sightings {
    * @param subject what was asked, of about {@code subjectBytes}
    * @param contents whatever else must be equal, besides the stamp
    */
-  long sinceNanos(Object subject, int subjectBytes, Stamp stamp, long contents) {
+  long sinceNanos(Object subject, int subjectBytes, Stamp stamp, Fingerprint contents) {
     Sighting seen = bySubject.remove(subject);
     bytes -= seen == null ? 0 : seen.bytes();
     if (seen == null
         || !stamp.isKnown()
         || !seen.stamp().equals(stamp)
-        || seen.contents() != contents) {
+        || !seen.contents().equals(contents)) {
       seen = new Sighting(stamp, contents, clock.nanos(), OVERHEAD_BYTES + subjectBytes);
     }
     bySubject.put(subject, seen);
