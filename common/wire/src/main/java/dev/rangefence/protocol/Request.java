@@ -1,11 +1,13 @@
 package dev.rangefence.protocol;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.internal.Limits;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** From a client to a cache server. Any of these that has a reply may get {@link Reply.Refused}. */
@@ -126,6 +128,13 @@ public sealed interface Request extends CacheMessage {
    */
   @Tag(21)
   record RelayPause(Pause pause) implements Request {}
+
+  /**
+   * What a server makes of the {@link RelayPause} of a user with prefixes. It holds only the writes
+   * of keys that start with one of them. No reply.
+   */
+  @Tag(31)
+  record PauseWithin(List<Bytes> prefixes, Pause pause) implements Request {}
 
   /**
    * The owner of {@code position} has not answered this client for a second or more, and {@code

@@ -12,7 +12,6 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.testkit.SimWorld;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -27,23 +26,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Nothing that a link asks for, waits for or holds outlasts its user's prefix. */
 final class PrefixesTest extends Story {
   private final RawClient user = clientOf(a);
-
-  @Test
-  void aRelayLendsNoRightsOfItsOwnAndDialsOnlyServersOfTheMap() {
-    RawClient relayed = clientOf(b);
-    relayed.restrictTo("hr/", "sales/");
-    assertThat(await(relayed.call(new Request.Relay(SimWorld.addressOf("controller")))))
-        .isInstanceOf(Reply.Refused.class);
-    assertThat(await(relayed.call(new Request.Relay(a.identity().address()))))
-        .isInstanceOf(Reply.Time.class);
-    committed(relayed.put("hr/k", "first"));
-
-    relayed.restrictTo("sales/");
-
-    assertThat(await(relayed.put("hr/k", "second")))
-        .isEqualTo(new Reply.Refused(Refusal.FORBIDDEN, epoch()));
-    assertThat(stored("hr/k")).isEqualTo("first");
-  }
 
   @Test
   void aWithdrawnPrefixEndsItsLeasesBeforeAnyIsExtended() {

@@ -3,8 +3,12 @@ package dev.rangefence.cache;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
 import dev.rangefence.protocol.CacheMessage;
@@ -21,8 +25,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** One link to one server, with no routing, retries or copies to hide what the server does. */
 final class RawClient implements Receiver<CacheMessage> {
@@ -113,6 +119,17 @@ final class RawClient implements Receiver<CacheMessage> {
           }
         });
     return answers;
+  }
+
+  /** Makes it a user who may read and write the keys with these prefixes, as of now. */
+  void restrictTo(String... prefixes) {
+    restrictTo(new KeyScope.Fixed(Arrays.stream(prefixes).map(Bytes::utf8).toList()));
+  }
+
+  void restrictTo(Predicate<Key> keys) {
+    Set<Right> rights = Set.of(Right.READ, Right.WRITE);
+    process.appearAs(
+        new Peer("simulated", null, process.name(), Role.CLIENT, rights, "user", "", keys));
   }
 
   void close() {

@@ -13,6 +13,7 @@ import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ final class ScriptedOwner implements Ownership {
   private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
   boolean mayFallBack;
+  final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
   private volatile Token token;
   private volatile RangeMap map = RangeMap.EMPTY;
@@ -168,7 +170,9 @@ final class ScriptedOwner implements Ownership {
   public void recordLoad(long position, int weight) {}
 
   @Override
-  public void ownerSilent(long position, int keys) {}
+  public void ownerSilent(long position, int keys) {
+    complaints.add(position);
+  }
 
   @Override
   public CompletableFuture<Void> leave() {

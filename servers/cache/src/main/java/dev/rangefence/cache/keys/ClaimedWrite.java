@@ -150,7 +150,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   private void awaitTurn() {
     if (!shard
         .pauses()
-        .holds(write.position(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
+        .holds(write.transaction(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
       send();
     }
   }

@@ -154,7 +154,7 @@ public final class Shards {
     Shard shard = shards.get(numberOf(position));
     WriteTurns itsTurns = turns.get(numberOf(position));
     Runnable accept = () -> itsTurns.pass(position, () -> shard.writes().accept(write, counted));
-    if (!shared.pauses().holds(position, Stage.ARRIVED, shard.loop(), accept)) {
+    if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
   }

@@ -158,6 +158,13 @@ public final class ReadLeaseHolder {
     completeRecalls(lastNumber);
   }
 
+  /** Recalls every lease, in a later turn. No reply extends any until then (R4). */
+  public void recallAll() {
+    if (granted.size() > 0) {
+      recall(granted.take(granted.size()));
+    }
+  }
+
   /** No reply will renew the leases now, so they are given up as soon as they lapse. */
   public void onClosed() {
     closed = true;

@@ -7,14 +7,16 @@ import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Closure;
+import dev.rangefence.core.link.KeyScope;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
+import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Receiver;
-import dev.rangefence.core.link.Right;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.CacheStats;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -25,6 +27,7 @@ import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Serves one client's link, on that link's loop. */
@@ -40,7 +43,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private final StatsGatherer stats;
   private final ReadLeaseHolder holder;
   private final ClientPauses pauses;
-  private final Permission permission = new Permission();
+  private final Permission permission;
   private final RelayedPauses relayedPauses;
   private final LateAnswers lateAnswers = new LateAnswers(this);
 
@@ -69,22 +72,23 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     this.pauses = new ClientPauses(shared.pauses(), link.loop());
     this.relayedPauses = new RelayedPauses(shared.ownership(), network, link.loop());
     this.holder = new ReadLeaseHolder(shared.leases(), link, shared.counters());
+    this.permission = new Permission(link, holder, this::endPauses);
   }
 
   @Override
   public void onMessage(long call, CacheMessage message) {
     if (!(message instanceof Request request)) {
       link.close();
-    } else if (isAllowed(request) && Permission.coversKeys(link.peer(), request)) {
+    } else if (permission.allows(request)) {
       serve(call, request);
     } else {
-      noteDenial(request);
-      refuse(call, Refusal.FORBIDDEN);
+      forbid(call, request);
     }
   }
 
-  void noteDenial(Request request) {
-    permission.noteDenial(link.peer(), request);
+  void forbid(long call, Request request) {
+    permission.noteDenial(request);
+    refuse(call, Refusal.FORBIDDEN);
   }
 
   @Override
@@ -103,27 +107,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     refuse(call, Refusal.OVERLOADED);
   }
 
-  private boolean isAllowed(Request request) {
-    return switch (request) {
-      case Request.Read _,
-          Request.ListKeys _,
-          Request.Scan _,
-          Request.Complaint _,
-          Request.Pause _,
-          Request.RelayPause _ ->
-          link.peer().may(Right.READ);
-      case Request.Write _, Request.Reserve _ -> link.peer().may(Right.WRITE);
-      case Request.Stats _ -> link.peer().mayLook();
-      case Request.Ping _,
-          Request.Recalled _,
-          Request.AwaitMap _,
-          Request.Farewell _,
-          Request.Resume _,
-          Request.Unsupported _ ->
-          true;
-    };
-  }
-
   private void serve(long call, Request request) {
     switch (request) {
       case Request.Read read -> new ReadCall(this, call, read).start();
@@ -133,13 +116,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Reserve(int bytes) -> reserve(call, bytes);
       case Request.Ping _ -> pong(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
-      case Request.Pause pause -> {
-        shards.notePause(pause.positions());
-        pauses.pause(pause);
-      }
-      case Request.RelayPause(Request.Pause pause) -> relayedPauses.pause(pause);
-      case Request.Complaint(long position, int keys) ->
-          shared.ownership().ownerSilent(position, Math.max(0, keys));
+      case Request.Pause pause -> pause(pause, permission.scope());
+      case Request.PauseWithin(List<Bytes> prefixes, Request.Pause pause) ->
+          pause(pause, new KeyScope.Fixed(prefixes));
+      case Request.RelayPause(Request.Pause pause) ->
+          relayedPauses.pause(pause, permission.scope());
+      case Request.Complaint complaint -> complain(complaint);
       case Request.Resume(long reader) -> {
         pauses.resume(reader);
         relayedPauses.resume(reader);
@@ -153,6 +135,24 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       case Request.Scan scan -> scan(call, scan);
       case Request.Stats _ ->
           stats.gather().thenAcceptAsync(all -> sendStats(call, all), link.loop());
+    }
+  }
+
+  private void pause(Request.Pause pause, Predicate<Key> keys) {
+    if (Peer.coversAll(keys)) {
+      shards.notePause(pause.positions()); // Bursts hold every key at a position.
+    }
+    pauses.pause(pause, keys);
+  }
+
+  private void endPauses() {
+    pauses.resumeAll();
+    relayedPauses.close();
+  }
+
+  void complain(Request.@Nullable Complaint complaint) {
+    if (complaint != null && permission.isBorneOut(complaint)) {
+      shared.ownership().ownerSilent(complaint.position(), Math.max(0, complaint.keys()));
     }
   }
 
@@ -172,7 +172,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   }
 
   private void sendStats(long call, CacheStats all) {
-    link.send(call, link.peer().mayReadEveryKey() ? all : all.withoutKeys());
+    link.send(call, permission.mayReadEveryKey() ? all : all.withoutKeys());
   }
 
   private void awaitMap(long call, Request.AwaitMap await) {
@@ -201,11 +201,13 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     } else {
       Cursor whole = Cursor.over(interval);
       scanFrom(
-          call, after != null && interval.contains(after.position()) ? whole.past(after) : whole);
+          call,
+          scan,
+          after != null && interval.contains(after.position()) ? whole.past(after) : whole);
     }
   }
 
-  private void scanFrom(long call, Cursor cursor) {
+  private void scanFrom(long call, Request.Scan scan, Cursor cursor) {
     openScans++;
     Futures.whenDone(
         shards.storeOf(link.loop()).scan(cursor),
@@ -215,8 +217,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           Cursor next = page == null ? null : page.next();
           if (page == null || closed) {
             refuse(call, Decline.after(failure));
+          } else if (!permission.allows(scan)) {
+            forbid(call, scan);
           } else if (page.entries().isEmpty() && next != null) {
-            scanFrom(call, next);
+            scanFrom(call, scan, next);
           } else if (!link.hasRoomFor(page.bytes())) {
             shed(call);
           } else {
@@ -252,14 +256,13 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     awaitingRoom.forEach(ReadCall::resume); // Each finds the link closed, and lets its memory go.
     awaitingRoom.clear();
     holder.onClosed();
-    pauses.resumeAll();
-    relayedPauses.close();
+    endPauses();
     watchers.remove(this);
   }
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
-    return link.peer().may(Right.READ) ? holder.extend(ownerNanosLeft) : 0;
+    return permission.mayRead() ? holder.extend(ownerNanosLeft) : 0;
   }
 
   /**
@@ -298,6 +301,10 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   LateAnswers lateAnswers() {
     return lateAnswers;
+  }
+
+  Permission permission() {
+    return permission;
   }
 
   ReadLeaseHolder holder() {

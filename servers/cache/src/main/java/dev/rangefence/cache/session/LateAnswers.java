@@ -66,7 +66,9 @@ final class LateAnswers {
     for (Late late = arrived.poll(); late != null; late = arrived.poll()) {
       chargedBytes += late.chargedBytes();
       Version version = late.stored().version();
-      if (version.isAbsent() || version.equals(late.miss().held())) {
+      if (late.miss().declineIfForbidden()) {
+        late.miss().done();
+      } else if (version.isAbsent() || version.equals(late.miss().held())) {
         late.miss().deliver(late.stored(), ageNanos(late));
         late.miss().done();
       } else {

@@ -11,7 +11,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
 import dev.rangefence.protocol.AskBatch;
@@ -92,23 +91,27 @@ final class ReadCall {
     timed = nextSample == 0;
     startNanos = shared.clock().nanos();
     toLookUp.set(0, size);
-    if (!Peer.coversAll(link.peer().keys())) {
-      declineForbidden();
-    }
     resume();
   }
 
+  /** Before each frame, since a read may have waited for room while its user lost a right. */
   private void declineForbidden() {
+    if (session.permission().mayReadEveryKey()) {
+      return;
+    }
     AnswerBatch refusals = new AnswerBatch(0);
     List<Key> keys = asks.keys();
-    for (int index = 0; index < keys.size(); index++) {
-      if (!link.peer().keys().test(keys.get(index))) {
+    for (int index = toLookUp.nextSetBit(0); index >= 0; index = toLookUp.nextSetBit(index + 1)) {
+      Key key = keys.get(index);
+      if (!session.permission().mayRead(key)) {
         toLookUp.clear(index);
         refusals.declined(index, Refusal.FORBIDDEN);
+      } else if (request.backup()) {
+        session.complain(session.permission().noteBackupRead(key.position()));
       }
     }
     if (refusals.size() > 0) {
-      session.noteDenial(request);
+      session.permission().noteDenial(request);
       send(refusals, false, 0, Trace.of(startNanos));
     }
   }
@@ -132,7 +135,10 @@ final class ReadCall {
         && missesOut < missesAllowed
         && !awaitingRoom
         && !session.isClosed()) {
-      if (link.writable()) {
+      declineForbidden();
+      if (toLookUp.isEmpty()) {
+        break;
+      } else if (link.writable()) {
         sendFrame();
       } else if (mayWait()) {
         awaitingRoom = true;
@@ -350,6 +356,16 @@ final class ReadCall {
 
     Key key() {
       return key;
+    }
+
+    /** Refuses it, and says so, if its user has lost the key while it waited. */
+    boolean declineIfForbidden() {
+      boolean forbidden = !session.permission().mayRead(key);
+      if (forbidden) {
+        session.permission().noteDenial(request);
+        send(new AnswerBatch(1).declined(index, Refusal.FORBIDDEN), false, 0, trace());
+      }
+      return forbidden;
     }
 
     /** For a reply that is about to be sent. */
