@@ -7,6 +7,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public interface Store extends AutoCloseable {
   interface Opener extends AutoCloseable {
     /** Returns at once, on any thread, without waiting for storage to be reachable. */
     Store open(Loop loop);
+
+    /** Says so if the process cannot report what it has seen of storage (G11). For any thread. */
+    default Optional<String> witnessTrouble() {
+      return Optional.empty();
+    }
 
     @Override
     default void close() {}

@@ -1,10 +1,8 @@
 package dev.rangefence.control;
 
 import dev.rangefence.core.Address;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import dev.rangefence.core.link.KnownControllers;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,18 +14,23 @@ public final class ControllerFinder {
   private static final int TURNS_TO_SHUN = 20;
 
   private final List<Address> seeds;
-  private List<Address> known;
+  private final KnownControllers known;
   private Address current;
   private @Nullable Address shunned;
   private int shunnedTurns;
 
-  public ControllerFinder(List<Address> seeds) {
+  public ControllerFinder(KnownControllers known, List<Address> seeds) {
     if (seeds.isEmpty()) {
       throw new IllegalArgumentException("no address to find the controllers by");
     }
     this.seeds = List.copyOf(seeds);
-    this.known = this.seeds;
+    this.known = known;
     this.current = this.seeds.getFirst();
+  }
+
+  /** The list that this finder goes by, for its caller to feed. */
+  public KnownControllers known() {
+    return known;
   }
 
   /** The address to try now. */
@@ -37,14 +40,7 @@ public final class ControllerFinder {
 
   /** How many addresses there are to try. */
   public int count() {
-    return known.size();
-  }
-
-  /** Takes note of who the controllers are, so that replaced ones can be followed. */
-  public void learn(List<Address> controllers) {
-    Set<Address> all = new LinkedHashSet<>(controllers);
-    all.addAll(seeds);
-    known = new ArrayList<>(all);
+    return known.and(seeds).size();
   }
 
   /** {@code tried} is down or does not lead. It may have named a {@code leader}. */
@@ -60,7 +56,7 @@ public final class ControllerFinder {
       return;
     }
     current = after(tried);
-    if (current.equals(shunned) && known.size() > 2) {
+    if (current.equals(shunned) && count() > 2) {
       current = after(current);
     }
   }
@@ -73,6 +69,7 @@ public final class ControllerFinder {
   }
 
   private Address after(Address address) {
-    return known.get((known.indexOf(address) + 1) % known.size());
+    List<Address> all = known.and(seeds);
+    return all.get((all.indexOf(address) + 1) % all.size());
   }
 }

@@ -231,6 +231,9 @@ public final class Controller {
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
       sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
     }
+    if (replica.leader().isPresent() && replica.status().trouble() == null) {
+      affiliation.controllers().replace(addresses());
+    }
     StorageWitness leading = witness;
     if (witnessState.halt() == null && witnessState.vouchedTerm() == replica.status().term()) {
       absentVoters.forget();

@@ -127,6 +127,8 @@ public final class ControllerNode implements RunningNode {
     if (node.placement != null) {
       Placement own = node.placement;
       host.addHealthCheck("placement", () -> own.trouble().filter(_ -> !unfounded.getAsBoolean()));
+      host.addHealthNote(
+          "witness", () -> storage.witnessTrouble().filter(_ -> !unfounded.getAsBoolean()));
       ControllerMeters.watchBackups(host.meters(), node::storage);
     }
     host.addHealthNote(

@@ -81,6 +81,7 @@ public final class StorageNode implements RunningNode {
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     host.addHealthCheck("cluster", tracker::trouble);
     host.addHealthCheck("replicas", server::trouble);
+    host.addHealthNote("witness", server::witnessTrouble);
   }
 
   public static RunningNode start(Host host, StorageSettings settings) {

@@ -110,6 +110,11 @@ public final class StorageServer {
         .or(() -> groups.all().stream().flatMap(group -> group.trouble().stream()).findFirst());
   }
 
+  /** Says so if this node cannot report what it has seen of the groups (G11). */
+  public Optional<String> witnessTrouble() {
+    return witnessReporter.trouble();
+  }
+
   /** Gives up the lead of every group, once its peers can do without this node. */
   public CompletableFuture<?> handOver() {
     return reporter
@@ -119,7 +124,7 @@ public final class StorageServer {
                 groups.all().stream().map(Group::handOver).toArray(CompletableFuture<?>[]::new)));
   }
 
-  /** The controllers as last heard of. Call it on the first of the links' loops. */
+  /** The controllers as last heard of. */
   public List<Address> controllers() {
     return placement.controllers();
   }

@@ -61,6 +61,9 @@ final class SimStorage {
   boolean faultTesting = true;
   boolean floorsAvailable = true;
 
+  /** How many of the controllers a storage node is told of at its start. */
+  int seeds = CONTROLLERS.size();
+
   private final List<Address> controllers = CONTROLLERS.stream().map(SimWorld::addressOf).toList();
   private final SimProcess cache;
   private final Store store;
@@ -117,7 +120,7 @@ final class SimStorage {
                     zones.getOrDefault(name, "")),
                 process,
                 new StorageServer.Threads(List.of(process.loop()), List.of(process.newLoop())),
-                controllers,
+                controllers.subList(0, seeds),
                 new SimpleMeterRegistry()));
       }
     });

@@ -100,15 +100,34 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  void withAVoterAndTheControllersDownOnlyOneWriteWaitsForThem() {
+  void withAVoterAndTheControllersDownNothingIsAcknowledgedAndHealthSaysWhy() {
     storage.crash(asker);
     SimStorage.CONTROLLERS.forEach(name -> storage.processes.get(name).pause());
-    write(1);
-    long start = world.nowNanos();
+
+    assertThat(storage.write(KEY, Version.of(token, 1), OPEN)).isNotEqualTo(APPLIED);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(storage.write(KEY, Version.of(token, 2), OPEN)).isNotEqualTo(APPLIED);
+    StorageServer node = storage.servers.get(leader);
+    assertThat(node.trouble().orElseThrow()).contains("takes no writes while a voter is missing");
+    assertThat(node.witnessTrouble().orElseThrow()).contains("cannot tell the controllers");
+
+    SimStorage.CONTROLLERS.forEach(name -> storage.processes.get(name).resume());
+    world.runFor(Duration.ofSeconds(2));
+    write(3);
+    assertThat(node.trouble()).isEmpty();
+    assertThat(node.witnessTrouble()).isEmpty();
+  }
+
+  @Test
+  void aVoterThatComesBackLetsWritesGoOnWithNoController() {
+    SimStorage.CONTROLLERS.forEach(name -> storage.processes.get(name).pause());
+    storage.crash(asker);
+    assertThat(storage.write(KEY, Version.of(token, 1), OPEN)).isNotEqualTo(APPLIED);
+
+    storage.start(asker);
+    world.runFor(Duration.ofSeconds(2));
 
     write(2);
-
-    assertThat(Duration.ofNanos(world.nowNanos() - start)).isLessThan(Duration.ofMillis(20));
   }
 
   @Test

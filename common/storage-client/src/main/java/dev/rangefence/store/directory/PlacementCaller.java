@@ -2,6 +2,7 @@ package dev.rangefence.store.directory;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
+import dev.rangefence.core.link.KnownControllers;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.directory.PlacementMessage.Duties;
@@ -10,13 +11,12 @@ import dev.rangefence.store.directory.PlacementMessage.Routes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** Calls one of the controllers, and learns from each result which to call next. One loop only. */
 public final class PlacementCaller implements AutoCloseable {
   private final Caller<PlacementMessage> caller;
   private final List<Address> seeds;
-  private List<Address> candidates;
+  private final KnownControllers known;
   private Address next;
 
   public PlacementCaller(Network network, Loop loop, List<Address> controllers) {
@@ -25,7 +25,7 @@ public final class PlacementCaller implements AutoCloseable {
     }
     caller = new Caller<>(network, PlacementMessage.PROTOCOL, loop);
     seeds = List.copyOf(controllers);
-    candidates = seeds;
+    known = network.controllers();
     next = seeds.getFirst();
   }
 
@@ -38,16 +38,16 @@ public final class PlacementCaller implements AutoCloseable {
           switch (reply) {
             case null -> passOver(asked);
             case NotLeader(Address leader, List<Address> controllers) -> {
-              learn(controllers);
+              known.add(controllers);
               passOver(asked);
               next = leader == null || leader.equals(asked) ? next : leader;
             }
             case Routes routes -> {
-              learn(routes.controllers());
+              known.add(routes.controllers());
               // Any replica answers a lookup, even one that is cut off and hears nothing new.
               passOver(asked);
             }
-            case Duties duties -> learn(duties.controllers());
+            case Duties duties -> known.replace(duties.controllers());
             default -> {}
           }
         });
@@ -55,17 +55,12 @@ public final class PlacementCaller implements AutoCloseable {
 
   /** The controllers last heard of, and those known from the start. */
   public List<Address> controllers() {
-    return candidates;
-  }
-
-  private void learn(List<Address> controllers) {
-    if (!controllers.isEmpty()) {
-      candidates = Stream.concat(controllers.stream(), seeds.stream()).distinct().toList();
-    }
+    return known.and(seeds);
   }
 
   private void passOver(Address asked) {
     if (next.equals(asked)) {
+      List<Address> candidates = controllers();
       next = candidates.get((candidates.indexOf(asked) + 1) % candidates.size());
     }
   }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 public final class WitnessReporter implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** By then placement has dropped the witness. */
+  private static final Duration SILENCE = Duration.ofSeconds(6);
+
   private static final int MAX_UNASKED_MARKS = 64;
 
   private final Witness witness;
@@ -29,6 +34,7 @@ public final class WitnessReporter implements AutoCloseable {
   private final Map<Integer, GroupMark> reported = new HashMap<>();
   private List<GroupMark> asked = List.of();
   private @Nullable Receipt receipt;
+  private volatile long answeredNanos;
   private volatile boolean closed;
 
   private WitnessReporter(Witness witness, PlacementCaller placement, Loop loop, Duration pause) {
@@ -36,6 +42,7 @@ public final class WitnessReporter implements AutoCloseable {
     this.placement = placement;
     this.loop = loop;
     this.pause = pause;
+    this.answeredNanos = loop.clock().nanos();
   }
 
   /**
@@ -48,6 +55,16 @@ public final class WitnessReporter implements AutoCloseable {
     WitnessReporter reporter = new WitnessReporter(witness, placement, loop, pause);
     loop.execute(reporter::report);
     return reporter;
+  }
+
+  /** Says so if this witness cannot report. For any thread. */
+  public Optional<String> trouble() {
+    return loop.clock().nanos() - answeredNanos < SILENCE.toNanos()
+        ? Optional.empty()
+        : Optional.of(
+            "this node cannot tell the controllers how far storage has come: none of "
+                + placement.controllers()
+                + " answers as the leader of placement");
   }
 
   @Override
@@ -79,6 +96,7 @@ public final class WitnessReporter implements AutoCloseable {
     if (receipt == null || receipt.leader() != promises.receipt().leader()) {
       reported.clear(); // The new leader may lack what the last one heard.
     }
+    answeredNanos = loop.clock().nanos();
     receipt = promises.receipt();
     asked = promises.groups();
     asked.forEach(question -> witness.promise(question.group(), question.promisedTerm()));

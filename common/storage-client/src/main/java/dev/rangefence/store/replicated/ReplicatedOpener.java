@@ -5,23 +5,29 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.directory.PlacementCaller;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.directory.WitnessReporter;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** One process's stores. They share a witness, which reports on the loop of the oldest open one. */
+/**
+ * One process's stores. They share a witness and a watch on the routes, which run on the loop of
+ * the oldest open one.
+ */
 final class ReplicatedOpener implements Store.Opener {
   private static final Duration REPORT_PAUSE = Duration.ofMillis(250);
 
   private final Network network;
   private final List<Address> controllers;
   private final Witness witness = new Witness();
-  private final SequencedMap<Store, Loop> open = new LinkedHashMap<>();
+  private final SequencedMap<ReplicatedStore, Loop> open = new LinkedHashMap<>();
   private @Nullable WitnessReporter reporter;
+  private @Nullable RouteWatch routes;
 
   ReplicatedOpener(Network network, List<Address> controllers) {
     this.network = network;
@@ -30,10 +36,15 @@ final class ReplicatedOpener implements Store.Opener {
 
   @Override
   public synchronized Store open(Loop loop) {
-    Store store = new ReplicatedStore(network, loop, controllers, witness, this::closed);
+    ReplicatedStore store = new ReplicatedStore(network, loop, controllers, witness, this::closed);
     open.put(store, loop);
     keepReporting();
     return store;
+  }
+
+  @Override
+  public synchronized Optional<String> witnessTrouble() {
+    return reporter == null ? Optional.empty() : reporter.trouble();
   }
 
   @Override
@@ -56,13 +67,22 @@ final class ReplicatedOpener implements Store.Opener {
       reporter =
           WitnessReporter.start(
               witness, new PlacementCaller(network, loop, controllers), loop, REPORT_PAUSE);
+      routes = new RouteWatch(loop, new PlacementCaller(network, loop, controllers), this::share);
     }
+  }
+
+  private synchronized void share(PlacementMessage.Routes page) {
+    open.keySet().forEach(store -> store.learn(page));
   }
 
   private void stopReporting() {
     if (reporter != null) {
       reporter.close();
       reporter = null;
+    }
+    if (routes != null) {
+      routes.close();
+      routes = null;
     }
   }
 }

@@ -25,6 +25,7 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.directory.Directory;
+import dev.rangefence.store.directory.PlacementMessage;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
@@ -79,6 +80,11 @@ public final class ReplicatedStore implements Store {
    */
   public static Opener opener(Network network, List<Address> controllers) {
     return new ReplicatedOpener(network, controllers);
+  }
+
+  /** For any thread. */
+  void learn(PlacementMessage.Routes page) {
+    loop.execute(() -> router.routes.learn(page));
   }
 
   @Override

@@ -16,7 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * A store's copy of the directory. It is fetched whole at the start, so that a controller outage
- * finds it complete, and after that a page at a time, only where it has proved wrong.
+ * finds it complete, and after that a page at a time where it has proved wrong. A {@link
+ * RouteWatch} keeps the rest current.
  */
 final class Routes {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
@@ -67,7 +68,7 @@ final class Routes {
     }
   }
 
-  private boolean learn(PlacementMessage.Routes page) {
+  boolean learn(PlacementMessage.Routes page) {
     page.groups().forEach(onGroup);
     boolean news = false;
     for (TabletRoute route : page.tablets()) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Affiliation {
   private final Set<Runnable> watchers = new LinkedHashSet<>();
+  private final KnownControllers controllers = new KnownControllers();
   private volatile @Nullable ClusterId id;
   private volatile boolean adopting = true;
   private volatile SignOfLife signOfLife = SignOfLife.NONE;
@@ -45,6 +46,11 @@ public final class Affiliation {
     return signOfLife;
   }
 
+  /** The controllers of this cluster, as far as this process has heard. */
+  public KnownControllers controllers() {
+    return controllers;
+  }
+
   synchronized ClusterQuery.Member describe() {
     return new ClusterQuery.Member(id, signOfLife);
   }
@@ -53,6 +59,7 @@ public final class Affiliation {
   public synchronized void note(ClusterId cluster, SignOfLife sign) {
     if (cluster.equals(id) && sign.wallMillis() > signOfLife.wallMillis()) {
       signOfLife = sign;
+      controllers.onSignOfLife(sign.controllers());
     }
   }
 
@@ -106,6 +113,9 @@ public final class Affiliation {
       }
       id = to;
       signOfLife = SignOfLife.NONE;
+      if (from != null) {
+        controllers.forget();
+      }
       told = List.copyOf(watchers);
     }
     told.forEach(Runnable::run);

@@ -123,7 +123,7 @@ public final class ClusterTracker implements AutoCloseable {
       all.add(seeds.get((firstSeed + i) % seeds.size()));
     }
 
-    affiliation.signOfLife().controllers().stream().limit(SAMPLE).forEach(all::add);
+    affiliation.controllers().and(List.of()).stream().limit(SAMPLE).forEach(all::add);
     follower.servers().stream().limit(SAMPLE).forEach(all::add);
     return List.copyOf(all);
   }

@@ -13,4 +13,9 @@ public interface Network {
 
   /** The cluster that these links are confined to. */
   Affiliation affiliation();
+
+  /** That cluster's controllers, as far as this process has heard. */
+  default KnownControllers controllers() {
+    return affiliation().controllers();
+  }
 }

@@ -56,7 +56,7 @@ public final class AdminClient implements AutoCloseable {
     this(
         new Caller<>(network, AdminMessage.PROTOCOL, loop),
         loop,
-        new ControllerFinder(nodes),
+        new ControllerFinder(network.controllers(), nodes),
         DEFAULT_TIMEOUT);
   }
 
@@ -224,11 +224,11 @@ public final class AdminClient implements AutoCloseable {
 
     private void onReply(Address from, AdminMessage reply) {
       if (reply instanceof Status(ClusterStatus status)) {
-        finder.learn(status.controllers());
+        finder.known().replace(status.controllers());
       }
       switch (reply) {
         case NotLeader(@Nullable Address leader, List<Address> controllers) -> {
-          finder.learn(controllers);
+          finder.known().add(controllers);
           finder.missed(from, leader);
           retry("no controller leads; most of " + controllers + " must be up, with their data");
         }

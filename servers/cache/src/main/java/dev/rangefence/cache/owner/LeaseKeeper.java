@@ -113,7 +113,7 @@ final class LeaseKeeper {
       Listener listener) {
     this.storageRenewals = storageRenewals;
     this.self = self;
-    this.finder = new ControllerFinder(controllers);
+    this.finder = new ControllerFinder(network.controllers(), controllers);
     this.network = network;
     this.loop = loop;
     this.listener = listener;
@@ -323,7 +323,7 @@ final class LeaseKeeper {
           extend(answered, renewed.term(), renewed.controllers(), renewed.vouched());
         }
         case NotLeader notLeader -> {
-          finder.learn(notLeader.controllers());
+          finder.known().add(notLeader.controllers());
           miss(notLeader.leader());
         }
         case LeaseEnded _ -> {
@@ -353,7 +353,7 @@ final class LeaseKeeper {
         asked = null;
         backoff.reset();
         dropScout();
-        finder.learn(controllers);
+        finder.known().replace(controllers);
         noteValidity();
         listener.onRenewed();
       }

@@ -2,6 +2,7 @@ package dev.rangefence.cache.warmup;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.KnownControllers;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Protocol;
@@ -20,6 +21,7 @@ import java.util.function.Function;
  * becomes part of each protocol's name, so nothing here can meet a real client or server.
  */
 final class PrivateLinks implements Network {
+  private final KnownControllers controllers = new KnownControllers();
   private final Network network;
   private final Server server;
   private final Address address;
@@ -55,6 +57,12 @@ final class PrivateLinks implements Network {
   @Override
   public Affiliation affiliation() {
     return network.affiliation();
+  }
+
+  /** The made-up controller must not pass for one of the process's own. */
+  @Override
+  public KnownControllers controllers() {
+    return controllers;
   }
 
   /** Accepts no more links, and lets go of the parties. */

@@ -8,6 +8,7 @@ import dev.rangefence.store.directory.GroupMark;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,13 +17,14 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>An entry on two disks of three is lost unnoticed if one of the two is rolled back, the other
  * is down, and all who knew of it have crashed. The third voter is nearly always a moment behind,
- * so the controllers are asked only when it is not. If they do not answer either, the leader goes
- * on without, and only live witnesses cover its entries until they do.
+ * so the controllers are asked only when it is not. If they do not answer either, nothing is
+ * acknowledged until one of the two does.
  */
 final class AcknowledgementGate {
   private static final long LEAST_GRACE_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MOST_GRACE_NANOS = Duration.ofMillis(50).toNanos();
   private static final Duration PATIENCE = Duration.ofMillis(500);
+  private static final long TROUBLE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
   private record Held(GroupMark position, long sinceNanos, CompletableFuture<Void> released) {}
@@ -36,7 +38,7 @@ final class AcknowledgementGate {
   private boolean watching;
   private boolean voterLags;
   private boolean saving;
-  private boolean controllersSilent;
+  private volatile boolean stuck;
 
   AcknowledgementGate(int group, Loop loop, Replica<?, ?> replica, PlacementQueries placement) {
     this.group = group;
@@ -60,6 +62,15 @@ final class AcknowledgementGate {
     return entry.released();
   }
 
+  /** Says so if acknowledgements have been held back for seconds. For any thread. */
+  Optional<String> trouble() {
+    return stuck
+        ? Optional.of(
+            "takes no writes while a voter is missing and no controller answers, since one"
+                + " rolled-back disk could then lose them unnoticed: start either")
+        : Optional.empty();
+  }
+
   private void advance() {
     if (held.isEmpty()) {
       return;
@@ -67,11 +78,7 @@ final class AcknowledgementGate {
     if (!watching) {
       watch(held.element().position());
     } else if (voterLags) {
-      GroupMark newest = held.getLast().position();
-      save(newest);
-      if (controllersSilent) {
-        release(newest);
-      }
+      save(held.getLast().position());
     }
   }
 
@@ -105,7 +112,6 @@ final class AcknowledgementGate {
         .thenAcceptAsync(
             saved -> {
               if (saved) {
-                controllersSilent = false;
                 saving = false;
                 release(position);
                 advance();
@@ -118,13 +124,13 @@ final class AcknowledgementGate {
 
   private void retry() {
     saving = false;
-    controllersSilent |=
-        !held.isEmpty() && loop.clock().nanos() - held.element().sinceNanos() >= PATIENCE.toNanos();
+    stuck = !held.isEmpty() && loop.clock().nanos() - held.element().sinceNanos() >= TROUBLE_NANOS;
     advance();
   }
 
   private void release(GroupMark through) {
     while (!held.isEmpty() && through.reaches(held.element().position())) {
+      stuck = false;
       held.remove().released().complete(null);
     }
   }

@@ -80,7 +80,7 @@ public final class Group {
   private final Caller<TransferMessage> transfers;
   private final BackupViews backups;
   private final CompletableFuture<Replica<Command, Result>> replica = new CompletableFuture<>();
-  private @Nullable Leading leading;
+  private volatile @Nullable Leading leading;
   private volatile @Nullable LeaderReport leaderReport;
 
   /** Opens the replica. {@code peers} is as for {@link Consensus#open}. */
@@ -208,7 +208,9 @@ public final class Group {
   }
 
   public Optional<String> trouble() {
-    return Optional.ofNullable(replica().status().trouble()).map(why -> nameOf(id) + ": " + why);
+    return Optional.ofNullable(replica().status().trouble())
+        .or(() -> Optional.ofNullable(leading).flatMap(now -> now.term().trouble()))
+        .map(why -> nameOf(id) + ": " + why);
   }
 
   /** Passes on where the controllers last heard from this group's other nodes. */

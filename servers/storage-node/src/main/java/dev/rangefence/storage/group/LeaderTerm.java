@@ -14,6 +14,7 @@ import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -55,6 +56,11 @@ final class LeaderTerm {
 
   boolean isOver() {
     return over;
+  }
+
+  /** Why this leader acknowledges nothing, if so. For any thread. */
+  Optional<String> trouble() {
+    return gate.trouble();
   }
 
   GroupMark position() {
