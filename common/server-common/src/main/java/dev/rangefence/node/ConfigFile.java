@@ -19,8 +19,8 @@ import java.util.regex.Pattern;
  * silence.
  */
 public final class ConfigFile {
-  private static final Pattern SETTING = Pattern.compile("-{0,2}(\\w[\\w-]*)\\h*[=:]\\h*(.*)");
-  private static final Pattern QUOTED = Pattern.compile("([\"'])(.*?)\\1(\\h+#.*)?");
+  private static final Pattern SETTING = Pattern.compile("-{0,2}(\\w[\\w-]*)\\h*[=:](.*)");
+  private static final Pattern QUOTED = Pattern.compile("\\h*([\"'])(.*?)\\1(\\h+#.*)?");
   private static final Pattern COMMENT = Pattern.compile("(?<!\\h)\\h+#.*");
 
   /** A value, and the line that it stands on. */
@@ -54,7 +54,9 @@ public final class ConfigFile {
 
   private static String valueOf(String written) {
     Matcher quoted = QUOTED.matcher(written);
-    return quoted.matches() ? quoted.group(2) : COMMENT.matcher(written).replaceFirst("");
+    return quoted.matches()
+        ? quoted.group(2)
+        : COMMENT.matcher(written).replaceFirst("").replaceFirst("^\\h+", "");
   }
 
   private static List<String> lines(Path file) {

@@ -47,6 +47,12 @@ class ConfigFileTest {
   }
 
   @Test
+  void aCommentIsNeverTheValue() throws IOException {
+    assertThat(read("data =   # comment").get("data").value()).isEmpty();
+    assertThat(read("data =#1").get("data").value()).isEqualTo("#1");
+  }
+
+  @Test
   void mistakesAreNamedWithoutQuotingTheLine() throws IOException {
     assertThatThrownBy(() -> read("a = 1\n\nA = 2")).hasMessageContainingAll("line 3", "line 1");
     assertThatThrownBy(() -> read("a = 1\nhunter2"))

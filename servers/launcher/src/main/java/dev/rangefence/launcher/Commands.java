@@ -2,6 +2,7 @@ package dev.rangefence.launcher;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,9 +27,15 @@ public final class Commands {
   private static final char UNDECODABLE = 0xFFFD;
 
   private final List<Class<?>> commands;
+  private final Map<String, String> environment;
 
   public Commands(List<Class<?>> commands) {
+    this(commands, System.getenv());
+  }
+
+  Commands(List<Class<?>> commands, Map<String, String> environment) {
     this.commands = List.copyOf(commands);
+    this.environment = environment;
   }
 
   /** Runs the command that {@code given} names, and returns its exit code. */
@@ -58,11 +65,12 @@ public final class Commands {
     }
     words.addAll(depth, placeFlags);
     try {
-      LayeredSettings.install(command, words, System.getenv(), this::allCommands);
-    } catch (IllegalArgumentException e) {
+      LayeredSettings.install(command, words, environment, this::allCommands);
+      return root.execute(words.toArray(String[]::new));
+    } catch (IllegalArgumentException | Error e) {
+      // Left to the JVM, an Error would exit with 1, which says that nothing was found or done.
       return Failures.report(e);
     }
-    return root.execute(words.toArray(String[]::new));
   }
 
   private static void takePlaceFlags(List<String> words, int at, List<String> taken) {
@@ -89,6 +97,7 @@ public final class Commands {
     addHelp(root);
     Converters.register(root);
     return root.setExpandAtFiles(false)
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setAllowSubcommandsAsOptionParameters(true)
         .setUsageHelpWidth(100)
@@ -104,13 +113,21 @@ public final class Commands {
     } catch (IllegalArgumentException e) {
       return Failures.report(e);
     }
-    return new CommandLine.RunLast().execute(typed);
+    CommandLine.ParseResult last = typed.asCommandLineList().getLast().getParseResult();
+    int exitCode = new CommandLine.RunLast().execute(typed);
+    // Beside a key or a value, "--help" may have been meant as another, and the job is not done.
+    boolean hasOperands = !last.matchedPositionals().isEmpty() || !last.unmatched().isEmpty();
+    return last.isUsageHelpRequested() && hasOperands ? Exit.USAGE : exitCode;
   }
 
   private static void addHelp(CommandLine command) {
     var spec = command.getCommandSpec();
     if (spec.findOption("--help") == null) {
-      spec.addOption(OptionSpec.builder("-h", "--help").usageHelp(true).hidden(true).build());
+      OptionSpec.Builder help =
+          spec.positionalParameters().isEmpty()
+              ? OptionSpec.builder("-h", "--help")
+              : OptionSpec.builder("--help");
+      spec.addOption(help.usageHelp(true).hidden(true).build());
     }
     spec.usageMessage().abbreviateSynopsis(true).sortOptions(false);
     command.getSubcommands().values().forEach(Commands::addHelp);

@@ -25,14 +25,33 @@ public final class LayeredSettings implements IDefaultValueProvider {
 
   /** Those flags. People also put them before the command's name. */
   static final List<String> PLACE_FLAGS =
-      List.of("--dir", "--connect", "--credentials", "--config");
+      List.of("--dir", "--connect", "--credentials", "--cluster", "--config");
 
   private static final String CONFIG = "--config";
 
   /** Marks a command that takes all its flags from the environment and the config file too. */
   public interface Configurable {}
 
-  private record Found(String value, String origin) {}
+  /** Where a setting comes from, weakest first. */
+  public enum Layer {
+    DEFAULT("defaults"),
+    FILE("in the config file"),
+    ENVIRONMENT("in the environment"),
+    FLAG("flags");
+
+    private final String words;
+
+    Layer(String words) {
+      this.words = words;
+    }
+
+    @Override
+    public String toString() {
+      return words;
+    }
+  }
+
+  private record Found(String value, String origin, Layer layer) {}
 
   private final Map<String, Found> found = new HashMap<>();
 
@@ -59,7 +78,7 @@ public final class LayeredSettings implements IDefaultValueProvider {
           .forEach((name, setting) -> {
             String origin = file + ", line " + setting.line();
             if (flags.contains("--" + name)) {
-              settings.found.put("--" + name, new Found(setting.value(), origin));
+              settings.found.put("--" + name, new Found(setting.value(), origin, Layer.FILE));
             } else if (!isLayeredAnywhere("--" + name, allCommands.get())) {
               throw new IllegalArgumentException(origin + ": there is no setting '" + name + "'");
             }
@@ -68,7 +87,7 @@ public final class LayeredSettings implements IDefaultValueProvider {
     for (String flag : flags) {
       String value = environment.getOrDefault(variable(flag), "");
       if (!value.isEmpty()) {
-        settings.found.put(flag, new Found(value, variable(flag)));
+        settings.found.put(flag, new Found(value, variable(flag), Layer.ENVIRONMENT));
       }
     }
     command.setDefaultValueProvider(settings);
@@ -111,7 +130,19 @@ public final class LayeredSettings implements IDefaultValueProvider {
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
     Found setting = lookUp(argument);
-    return setting == null ? null : setting.value();
+    // Picocli expands ${...} in a default, and reads $$ as one dollar.
+    return setting == null ? null : setting.value().replace("$", "$$");
+  }
+
+  public static Layer layerOf(CommandSpec command, String flag) {
+    if (command.commandLine().getParseResult().hasMatchedOption(flag)) {
+      return Layer.FLAG;
+    }
+    Found setting =
+        command.defaultValueProvider() instanceof LayeredSettings layers
+            ? layers.found.get(flag)
+            : null;
+    return setting == null ? Layer.DEFAULT : setting.layer();
   }
 
   private @Nullable Found lookUp(@Nullable ArgSpec argument) {

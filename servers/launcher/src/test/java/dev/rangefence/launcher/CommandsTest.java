@@ -3,9 +3,13 @@ package dev.rangefence.launcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 class CommandsTest {
@@ -17,6 +21,51 @@ class CommandsTest {
     public Integer call() {
       return text.length();
     }
+  }
+
+  @Command(name = "node")
+  static final class Node implements Callable<Integer>, LayeredSettings.Configurable {
+    @Option(names = "--store")
+    String store;
+
+    @Option(names = "--expected")
+    String expected;
+
+    @Override
+    public Integer call() {
+      return store.equals(expected) ? Exit.DONE : Exit.NO;
+    }
+  }
+
+  @Command(name = "break")
+  static final class Break implements Callable<Integer> {
+    @Override
+    public Integer call() {
+      throw new StackOverflowError();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"pa$$word", "$$$$", "${HOME}", "$${HOME}", "${sys:user.dir}$", "${", "${a:-b}"})
+  void aSettingIsReadAsWritten(String value) {
+    Commands commands = new Commands(List.of(Node.class), Map.of("RANGEFENCE_STORE", value));
+
+    assertThat(commands.run(List.of("node", "--expected", value))).isEqualTo(Exit.DONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-h", "-hX9", "key -h", "key --help", "--help key"})
+  void aKeyThatLooksLikeACallForHelpIsNotDone(String arguments) {
+    Commands commands = new Commands(List.of(Length.class));
+
+    assertThat(commands.run(List.of(("length " + arguments).split(" ")))).isEqualTo(Exit.USAGE);
+    assertThat(commands.run(List.of("length", "--help"))).isEqualTo(Exit.DONE);
+  }
+
+  @Test
+  void anErrorLeavesTheOutcomeUnknown() {
+    assertThat(new Commands(List.of(Break.class)).run(List.of("break"))).isEqualTo(Exit.UNKNOWN);
   }
 
   @Test
