@@ -38,6 +38,12 @@ public final class Target {
 
   @Mixin private ConnectOptions remote;
 
+  @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description = "With --connect: refuse a cluster of any other name.")
+  private String cluster = "";
+
   @Option(names = "--config", paramLabel = "FILE", description = "A file that sets the above.")
   @SuppressWarnings({"UnusedVariable", "PMD.UnusedPrivateField"}) // LayeredSettings reads it.
   private @Nullable Path config;
@@ -48,13 +54,17 @@ public final class Target {
   private @Nullable LocalCluster local;
   private @Nullable ClusterAccess access;
 
-  /** A flag wins over the other flag's value from the environment or a file. */
+  /** Of a folder and addresses, the one from the stronger place counts. */
   public boolean isLocal() {
-    var typed = command.commandLine().getParseResult();
-    if (typed.hasMatchedOption("--dir") && typed.hasMatchedOption("--connect")) {
-      throw new IllegalArgumentException("give either --dir or --connect, not both");
+    LayeredSettings.Layer ofFolder = LayeredSettings.layerOf(command, "--dir");
+    LayeredSettings.Layer ofAddresses = LayeredSettings.layerOf(command, "--connect");
+    if (usedFolder || !remote.isGiven()) {
+      return true;
+    } else if (ofFolder == ofAddresses) {
+      throw new IllegalArgumentException(
+          "give either --dir or --connect, not both: both are " + ofFolder);
     }
-    return usedFolder || typed.hasMatchedOption("--dir") || !remote.isGiven();
+    return ofFolder.compareTo(ofAddresses) > 0;
   }
 
   /** The folder of a local cluster, which need not exist yet. */
@@ -77,7 +87,7 @@ public final class Target {
     if (access == null) {
       TlsFolder user = remote.credentials();
       if (!isLocal()) {
-        access = remote.open();
+        access = remote.open(cluster);
       } else {
         access = user == null ? local().access() : local().accessWith(user.forClient());
       }
@@ -95,13 +105,17 @@ public final class Target {
     return access().storage();
   }
 
-  /** A client for a process that ends soon, and so must hold no lease that a writer waits for. */
+  /**
+   * A client for a process that ends soon, and so must hold no lease that a writer waits for. It
+   * stays with the cluster that the command began on.
+   */
   public RangefenceClient client(Duration timeout) {
     requireRunning();
     if (timeout.isZero()) {
       throw new IllegalArgumentException("--timeout must be above zero");
     }
     ClientBuilder builder = access().clientBuilder();
+    access().clusterId().ifPresent(builder::onlyClusterId);
     return builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
   }
 

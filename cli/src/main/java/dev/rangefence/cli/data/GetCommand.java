@@ -16,6 +16,9 @@ import picocli.CommandLine.Option;
 /** Prints exactly a value's bytes, so that they can be piped. */
 @Command(name = "get", description = "Print a key's value.")
 public final class GetCommand extends TargetedCommand {
+  /** The launcher script picks a code that it can tell from that of a JVM which does not start. */
+  private static final int NOT_FOUND = Integer.getInteger("rangefence.not-found", Exit.NO);
+
   @Mixin private KeyArgument argument;
 
   @Option(names = "--json", description = "Print key, value and version as JSON.")
@@ -28,7 +31,7 @@ public final class GetCommand extends TargetedCommand {
     Key key = argument.key();
     Versioned answer = target.client(timeout.duration).get(key);
     if (!answer.found()) {
-      throw new CommandFailure(Exit.NO, "not found");
+      throw new CommandFailure(NOT_FOUND, "not found");
     } else if (json) {
       Output.json(Line.of(key, answer.value(), answer.version()));
     } else {

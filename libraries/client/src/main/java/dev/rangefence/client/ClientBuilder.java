@@ -32,6 +32,7 @@ public final class ClientBuilder {
       Math.min(DEFAULT_COPY_MEMORY_BYTES, Runtime.getRuntime().maxMemory() / 8);
   private long readMemoryBytes = Runtime.getRuntime().maxMemory() / 4;
   private @Nullable ClusterId clusterId;
+  private boolean followsSuccessor = true;
   private @Nullable Loop loop;
   private @Nullable Network network;
 
@@ -65,6 +66,15 @@ public final class ClientBuilder {
   public ClientBuilder clusterId(String id) {
     clusterId = ClusterId.parse(id);
     return this;
+  }
+
+  /**
+   * As {@link #clusterId}, but calls fail once the cluster has been created anew. It is for a job
+   * whose earlier calls must still hold when it ends, such as a bulk load.
+   */
+  public ClientBuilder onlyClusterId(String id) {
+    followsSuccessor = false;
+    return clusterId(id);
   }
 
   /** TLS and credentials, from {@link Security#client}. By default there are none. */
@@ -171,7 +181,9 @@ public final class ClientBuilder {
 
   private Network links() {
     Network links = network != null ? network : new NettyNetwork(identity, security);
-    if (clusterId != null) {
+    if (!followsSuccessor) {
+      links.affiliation().keepOn(unused -> {}, clusterId);
+    } else if (clusterId != null) {
       links.affiliation().start(clusterId, System.currentTimeMillis());
     }
     return links;

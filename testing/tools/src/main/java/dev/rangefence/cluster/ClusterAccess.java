@@ -21,8 +21,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +33,7 @@ public final class ClusterAccess implements AutoCloseable {
 
   private final Loops loops = new Loops("tool", 1);
   private final String cluster;
+  private final boolean local;
   private final Supplier<List<Address>> cacheServers;
   private final Supplier<Optional<ClusterId>> idOnDisks;
   private final Security security;
@@ -46,7 +45,7 @@ public final class ClusterAccess implements AutoCloseable {
 
   /** Connects lazily. {@code nodes} may be of any role but the gateway. */
   public ClusterAccess(List<Address> nodes, Security security) {
-    this("", nodes, List::of, Optional::empty, security);
+    this("", nodes, List::of, Optional::empty, security, false);
   }
 
   /** A local cluster knows its cache servers, and so serves keys while its controllers are down. */
@@ -55,7 +54,9 @@ public final class ClusterAccess implements AutoCloseable {
       List<Address> nodes,
       Supplier<List<Address>> cacheServers,
       Supplier<Optional<ClusterId>> idOnDisks,
-      Security security) {
+      Security security,
+      boolean local) {
+    this.local = local;
     this.idOnDisks = idOnDisks;
     this.cluster = cluster;
     this.cacheServers = cacheServers;
@@ -102,10 +103,10 @@ public final class ClusterAccess implements AutoCloseable {
    * too.
    */
   public List<Address> controllers() {
-    if (!cluster.isEmpty()) {
+    if (local) {
       return nodes;
     }
-    About.Answer first = firstAnswer(nodes, _ -> true);
+    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(!cluster.isEmpty());
     List<Address> given = first.role() == Role.CONTROLLER ? nodes : List.of();
     return Stream.concat(given.stream(), first.controllers().stream()).distinct().toList();
   }
@@ -126,10 +127,10 @@ public final class ClusterAccess implements AutoCloseable {
     if (!cacheServers.get().isEmpty()) {
       return clientBuilder(cacheServers.get()).cluster(cluster);
     }
-    About.Answer first = firstAnswer(nodes, _ -> true);
+    About.Answer first = Poll.of(nodes, this::about).agreedAnswer(!cluster.isEmpty());
     List<Address> seeds = first.cacheServers();
     if (seeds.isEmpty()) {
-      seeds = firstAnswer(first.controllers(), it -> !it.cacheServers().isEmpty()).cacheServers();
+      seeds = Poll.of(first.controllers(), this::about).cacheServers();
     }
     return clientBuilder(seeds).cluster(first.cluster());
   }
@@ -138,28 +139,6 @@ public final class ClusterAccess implements AutoCloseable {
     ClientBuilder builder = RangefenceClient.builder(seeds).security(security);
     ClusterId id = network.affiliation().id();
     return id == null ? builder : builder.clusterId(id.toString());
-  }
-
-  /** Asks all at once, so that a silent node costs no time. */
-  private About.Answer firstAnswer(List<Address> candidates, Predicate<About.Answer> useful) {
-    CompletableFuture<About.Answer> first = new CompletableFuture<>();
-    AtomicInteger open = new AtomicInteger(candidates.size());
-    for (Address node : candidates) {
-      about(node)
-          .whenComplete((answer, failure) -> {
-            if (answer != null && useful.test(answer)) {
-              first.complete(answer);
-            } else if (open.decrementAndGet() == 0) {
-              first.completeExceptionally(
-                  new ClusterException(
-                      failure == null
-                          ? "the controllers know of no cache server"
-                          : "cannot reach a controller, storage node or cache server: "
-                              + messageOf(failure)));
-            }
-          });
-    }
-    return first.join();
   }
 
   /** The message of what a future failed with. */

@@ -6,6 +6,7 @@ import dev.rangefence.node.security.TlsFolder;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -37,7 +38,18 @@ public final class ConnectOptions {
 
   /** Opens the cluster that {@code --connect} names. */
   public ClusterAccess open() {
+    return open("");
+  }
+
+  /** Refuses a cluster of another name than {@code cluster}, unless that is empty. */
+  public ClusterAccess open(String cluster) {
     TlsFolder login = credentials();
-    return new ClusterAccess(addresses(), login == null ? Security.none() : login.forClient());
+    return new ClusterAccess(
+        cluster,
+        addresses(),
+        List::of,
+        Optional::empty,
+        login == null ? Security.none() : login.forClient(),
+        false);
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FolderProcess {
   private static final Duration DEATH_LIMIT = Duration.ofMinutes(1);
+  private static final String MARK = "-Drangefence.folder=";
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final Path folder;
@@ -53,14 +54,26 @@ final class FolderProcess {
           .filter(line -> line.matches("[0-9]{1,18}"))
           .findFirst()
           .flatMap(pid -> ProcessHandle.of(Long.parseLong(pid)))
-          .filter(process -> process.info().commandLine().orElse("").contains(mark() + " "));
+          .filter(this::isOurs);
     } catch (IOException neverStarted) {
       return Optional.empty();
     }
   }
 
+  /** Once the folder has been renamed, only the process's working folder still leads there. */
+  private boolean isOurs(ProcessHandle process) {
+    String words = process.info().commandLine().orElse("");
+    try {
+      return words.contains(mark() + " ")
+          || (words.contains(MARK)
+              && Files.isSameFile(Path.of("/proc", Long.toString(process.pid()), "cwd"), folder));
+    } catch (IOException goneOrAnotherUsers) {
+      return false;
+    }
+  }
+
   private String mark() {
-    return "-Drangefence.folder=" + folder;
+    return MARK + folder;
   }
 
   /**

@@ -274,7 +274,12 @@ public final class LocalCluster implements AutoCloseable {
   /** New connections with other credentials, which the caller closes. */
   public ClusterAccess accessWith(Security security) {
     return new ClusterAccess(
-        name(), addresses(Role.CONTROLLER), () -> addresses(Role.CACHE), this::idOnDisks, security);
+        name(),
+        addresses(Role.CONTROLLER),
+        () -> addresses(Role.CACHE),
+        this::idOnDisks,
+        security,
+        true);
   }
 
   /** The id that most of the nodes' folders have. */

@@ -1,0 +1,22 @@
+# A command exits with 0 on the wrong cluster, or without doing anything
+
+Found by a model that tested the operator's tools.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With one stale address in `--connect`, 10 of 10 deletes reached staging, and production kept its grants | The first answer won, and the `cluster` setting was ignored | `Poll` needs most addresses to agree. Commands heed `cluster` |
+| A file's `connect` beat the environment's `dir` | Only "typed or not" was known of a setting | The stronger place wins, and a tie is refused |
+| `delete -hX9` prints the help | Clustered short options, and a `-h` on every command | Commands with operands have no `-h`. `--help` beside an operand exits with 2 |
+| By reading: `get` exits with 1, "not found", when its JVM cannot start | The JVM's own code for that is 1 | The script runs `get` as a child and maps the codes. An `Error` in any command exits with 4 |
+
+Tests: `WholeJobIT` and the launcher's `CommandsTest`.
+
+## A wrong guess
+
+The first fix refused only if the addresses disagreed. Writing its test showed the likelier case: production is paused or cut off, only the stranger answers, and nobody disagrees.
+Requiring answers from most addresses would make `status` useless with two of three controllers down. So an address also counts if a node that answered lists it.
+
+## Cost and limits
+
+When most addresses are silent a command waits 5 s for them. If the node that answers does not list them, as with storage nodes or other spellings, it needs `--cluster`.
+A single address without `--cluster` cannot be checked against anything. The script cannot run writing commands as children, since killing it would leave the write running. For those, exit code 1 says "not applied", which is true of a JVM that never started.
