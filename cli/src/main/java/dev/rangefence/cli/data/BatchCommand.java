@@ -132,10 +132,10 @@ public final class BatchCommand extends TargetedCommand {
     }
     deletes.forEach(key -> batch.delete(once(KeyArgument.parse(key))));
     if (lines != null && lines.toString().equals("-")) {
-      putAll(new LineReader("standard input", System.in));
+      putAll(new LineReader("standard input", System.in, false));
     } else if (lines != null) {
       try (InputStream in = Files.newInputStream(lines)) {
-        putAll(new LineReader(lines.toString(), in));
+        putAll(new LineReader(lines.toString(), in, false));
       }
     }
   }

@@ -1,11 +1,10 @@
 package dev.rangefence.cli.data;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.raft.Folders;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -14,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
 import picocli.CommandLine.Command;
@@ -23,6 +23,8 @@ import picocli.CommandLine.Parameters;
 /** A file gets its name only once it is whole, and its ends are marked in case it is cut later. */
 @Command(name = "export", description = "Write every key to a JSON Lines file.")
 public final class ExportCommand extends TargetedCommand {
+  private static final int MAX_LINKS = 40;
+
   @Parameters(
       paramLabel = "FILE",
       arity = "0..1",
@@ -41,27 +43,48 @@ public final class ExportCommand extends TargetedCommand {
   protected void run() throws IOException {
     if (file.toString().equals("-")) {
       export(new FileOutputStream(FileDescriptor.out));
-    } else if (Files.exists(file) && !Files.isRegularFile(file)) {
-      try (OutputStream device = Files.newOutputStream(file)) {
+      return;
+    }
+    Path place = behindLinks(file);
+    if (Files.isSymbolicLink(place) || (Files.exists(place) && !Files.isRegularFile(place))) {
+      try (OutputStream device = Files.newOutputStream(place, StandardOpenOption.APPEND)) {
         export(device);
       }
     } else {
-      exportWholeOrNothing();
+      exportWholeOrNothing(place);
     }
   }
 
-  private void exportWholeOrNothing() throws IOException {
-    Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
+  /**
+   * Follows links, also to a file that is yet to be made. It stops at an open file of a process,
+   * such as /dev/stdout, which is a stream to write to and no name to replace.
+   */
+  private static Path behindLinks(Path name) throws IOException {
+    Path place = name.toAbsolutePath();
+    for (int links = 0; Files.isSymbolicLink(place); links++) {
+      Path folder = Objects.requireNonNull(place.getParent()).toRealPath();
+      if (folder.startsWith("/proc")) {
+        break;
+      } else if (links == MAX_LINKS) {
+        throw new IllegalArgumentException(name + " is a link that leads back to itself");
+      }
+      place = folder.resolve(Files.readSymbolicLink(place));
+    }
+    return place;
+  }
+
+  private void exportWholeOrNothing(Path place) throws IOException {
+    Path folder = Objects.requireNonNull(place.getParent());
     if (!Files.isDirectory(folder)) {
       throw new NoSuchFileException(folder.toString());
     }
-    Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".partial");
+    Path draft = Files.createTempFile(folder, place.getFileName() + ".", ".partial");
     draft.toFile().deleteOnExit();
     try (FileOutputStream out = new FileOutputStream(draft.toFile())) {
       export(out);
       out.getFD().sync();
     }
-    Files.move(draft, file, ATOMIC_MOVE);
+    Folders.rename(draft, place);
   }
 
   private void export(OutputStream sink) throws IOException {
@@ -71,14 +94,20 @@ public final class ExportCommand extends TargetedCommand {
     Progress progress = new Progress("exported", 0);
     Scan scan = new Scan(client);
     String mark = Line.BEGIN;
+    String lastMark = Line.WHOLE;
     Page.Item item = scan.next();
+    if (item == null) {
+      out.write(json.writeValueAsBytes(Line.NO_KEYS));
+      out.write('\n');
+    }
     while (item != null) {
       Page.Item next = scan.next();
       Line line = Line.of(item.key(), item.value(), item.version());
-      out.write(json.writeValueAsBytes(line.marked(next == null ? Line.END : mark)));
+      out.write(json.writeValueAsBytes(line.marked(next == null ? lastMark : mark)));
       out.write('\n');
       progress.add(item.value().length());
       mark = null;
+      lastMark = Line.END;
       item = next;
     }
     out.flush();

@@ -1,29 +1,37 @@
 package dev.rangefence.cli.data;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.LineReader.Entry;
 import dev.rangefence.client.BulkWriter;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
-import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
+import java.util.function.Predicate;
+import org.apache.commons.io.input.CloseShieldInputStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks a whole file before it writes any of it. A pipe can be read only once, so it is not. */
+/** Checks a whole file before it writes any of it. A pipe can be read only once. */
 @Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
 public final class ImportCommand extends TargetedCommand {
+  private static final String NOTHING_WRITTEN = "Nothing was written";
+
   @Parameters(
       paramLabel = "FILE",
       arity = "0..1",
@@ -43,31 +51,81 @@ public final class ImportCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
-  @Option(names = "--partial", description = "Accept an export whose last line is missing.")
+  @Option(names = "--partial", description = "Accept empty input, or an export without its end.")
   private boolean partial;
 
   private long leftAlone;
-  private String failure = "";
-  private int exitCode;
+  private @Nullable String failure;
+
+  /** Opens the input from its start. */
+  private interface Input {
+    InputStream open() throws IOException;
+  }
 
   @Override
   protected void run() throws IOException {
-    long total = !isPiped() && Files.isRegularFile(file) ? read(_ -> {}, "Nothing was written") : 0;
+    Input given = () -> isPiped() ? System.in : Files.newInputStream(file);
+    if (!isPiped() && Files.isRegularFile(file)) {
+      checkAndWrite(given);
+    } else if (ifAbsent) {
+      checkAndWriteCopyOf(given);
+    } else {
+      write(given, 0, _ -> true);
+    }
+  }
+
+  /** With --if-absent a key is written once, so a pipe's end must be seen before its start is. */
+  private void checkAndWriteCopyOf(Input pipe) throws IOException {
+    Path scratch = Files.createTempFile("rangefence-import-", "");
+    try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
+        InputStream in = pipe.open()) {
+      in.transferTo(Channels.newOutputStream(copy));
+      checkAndWrite(() -> CloseShieldInputStream.wrap(Channels.newInputStream(copy.position(0))));
+    }
+  }
+
+  private void checkAndWrite(Input input) throws IOException {
+    long total = read(input, _ -> {}, NOTHING_WRITTEN);
+    Predicate<Entry> counts = _ -> true;
+    if (ifAbsent) {
+      LastLines last = new LastLines(total);
+      read(input, last::note, NOTHING_WRITTEN);
+      counts = last::isLast;
+    }
+    if (write(input, total, counts) != total) {
+      throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
+    }
+  }
+
+  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
     Progress progress = new Progress("imported", total);
-    try (BulkWriter writer = BulkWriter.of(target.client(timeout))) {
-      read(
-          entry ->
-              writer.put(entry.key(), entry.value(), condition, end -> note(entry, end, progress)),
-          "Its lines are in");
-    } catch (BulkWriter.Stopped e) {
+    RangefenceClient client = target.client(timeout);
+    try (BulkWriter writer = BulkWriter.of(client)) {
+      return read(
+          input,
+          entry -> {
+            if (counts.test(entry)) {
+              writer.put(entry.key(), entry.value(), condition, end -> note(entry, end, progress));
+            }
+          },
+          "The lines before that are in");
+    } catch (RuntimeException | IOException e) {
+      // A write that fails while the writer closes matters more than the bad line that closed it.
+      if (failure == null && e instanceof IllegalArgumentException wrongInput) {
+        throw wrongInput;
+      }
       throw new CommandFailure(
-          exitCode, failure + ". All lines before it are in, and some after it may be.", e);
+          Exit.UNKNOWN,
+          failure == null
+              ? e.getMessage() + ". Some lines may be in."
+              : failure + ". All lines before it are in, and some after it may be.",
+          e);
     } finally {
       progress.report();
-    }
-    if (leftAlone > 0) {
-      System.err.println("left alone " + leftAlone + " keys that had a value");
+      if (leftAlone > 0) {
+        System.err.println("left alone " + leftAlone + " keys that had a value");
+      }
     }
   }
 
@@ -75,15 +133,15 @@ public final class ImportCommand extends TargetedCommand {
     switch (outcome) {
       case WriteOutcome.Committed _ -> progress.add(entry.value().length());
       case WriteOutcome.Conflict _ -> leftAlone++;
-      case WriteOutcome.Refused no -> noteFailure(Exit.REFUSED, entry, "refused: " + no.detail());
-      case WriteOutcome.Unknown doubt ->
-          noteFailure(Exit.UNKNOWN, entry, "outcome unknown: " + doubt.detail());
+      case WriteOutcome.Refused no -> noteFailure(entry, "refused: " + no.detail());
+      case WriteOutcome.Unknown doubt -> noteFailure(entry, "outcome unknown: " + doubt.detail());
     }
   }
 
-  private void noteFailure(int code, Entry entry, String why) {
-    exitCode = code;
-    failure = "line " + entry.line() + ": " + why;
+  private void noteFailure(Entry entry, String why) {
+    if (failure == null) {
+      failure = "line " + entry.line() + ": " + why;
+    }
   }
 
   private boolean isPiped() {
@@ -91,31 +149,19 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   /** Returns the number of entries. */
-  private long read(Consumer<Entry> taker, String stateIfCut) throws IOException {
-    String source = isPiped() ? "standard input" : file.toString();
-    try (InputStream raw = isPiped() ? System.in : Files.newInputStream(file);
-        InputStream in = unzipped(new BufferedInputStream(raw))) {
-      LineReader lines = new LineReader(source, in);
+  private long read(Input input, Consumer<Entry> taker, String stateIfWrong) throws IOException {
+    try (InputStream in = input.open()) {
+      LineReader lines =
+          new LineReader(isPiped() ? "standard input" : file.toString(), in, partial);
       long count = 0;
       for (Entry entry = lines.next(); entry != null; entry = lines.next()) {
         taker.accept(entry);
         count++;
       }
-      if (lines.lacksAnEnd() && !partial) {
-        throw new IllegalArgumentException(
-            "%s is an export that was cut short. %s. If that was meant, add --partial"
-                .formatted(source, stateIfCut));
-      }
       return count;
-    } catch (EOFException | ZipException e) {
-      throw new IllegalArgumentException(source + " is gzip, but cut short or damaged", e);
+    } catch (IllegalArgumentException e) {
+      String remedy = e instanceof LineReader.Partial ? ". If that was meant, add --partial" : "";
+      throw new IllegalArgumentException(e.getMessage() + ". " + stateIfWrong + remedy, e);
     }
-  }
-
-  private static InputStream unzipped(BufferedInputStream in) throws IOException {
-    in.mark(Short.BYTES);
-    boolean zipped = (in.read() | in.read() << Byte.SIZE) == GZIPInputStream.GZIP_MAGIC;
-    in.reset();
-    return zipped ? new GZIPInputStream(in, 1 << 16) : in;
   }
 }

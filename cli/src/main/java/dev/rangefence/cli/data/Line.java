@@ -34,6 +34,12 @@ record Line(
 
   static final String END = "end";
 
+  /** The mark of an export's only line. */
+  static final String WHOLE = "whole";
+
+  /** The export of a cluster without keys. An export that failed early leaves no line at all. */
+  static final Line NO_KEYS = new Line(null, null, null, null, null, WHOLE);
+
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
     String valueText = textOf(value);
@@ -88,7 +94,8 @@ record Line(
     if (text != null && base64 == null) {
       return Utf8.encode(text);
     } else if (text == null && base64 != null) {
-      return Base64.getDecoder().decode(base64);
+      // PostgreSQL and base64(1) wrap lines. The MIME decoder would skip any other stray byte too.
+      return Base64.getDecoder().decode(base64.replace("\n", "").replace("\r", ""));
     }
     throw new IllegalArgumentException(
         "expected exactly one of \"" + field + "\" and \"" + field + "_base64\"");

@@ -16,6 +16,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.zip.ZipException;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Reads JSON Lines one key at a time. Its messages name the line, and never quote a value. */
@@ -33,47 +35,87 @@ final class LineReader {
           .build()
           .readerFor(Line.class);
 
-  /** A key to write, and where it stood. */
-  record Entry(Key key, Bytes value, int line) {}
+  /**
+   * A key to write, and where it stood.
+   *
+   * @param number counts entries from 1, since a line may hold several
+   */
+  record Entry(Key key, Bytes value, int line, long number) {}
 
-  private final String source;
-  private final MappingIterator<Line> lines;
-  private int openExports;
-
-  LineReader(String source, InputStream in) throws IOException {
-    this.source = source;
-    // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
-    this.lines = LINES.readValues(LINES.createParser(in));
-  }
-
-  /** Returns the next entry, or null at the end. */
-  @Nullable Entry next() throws IOException {
-    int line = 0;
-    try {
-      if (!lines.hasNextValue()) {
-        return null;
-      }
-      line = lines.getParser().currentTokenLocation().getLineNr();
-      Line fields = lines.nextValue();
-      if (fields == null) {
-        throw new IllegalArgumentException("expected an object, not null");
-      }
-      if (Line.BEGIN.equals(fields.export())) {
-        openExports++;
-      } else if (Line.END.equals(fields.export())) {
-        openExports = Math.max(0, openExports - 1);
-      }
-      return new Entry(fields.toKey(), fields.toValue(), line);
-    } catch (JsonProcessingException e) {
-      throw wrong(line > 0 ? line : lines.getCurrentLocation().getLineNr(), problem(e), e);
-    } catch (IllegalArgumentException e) {
-      throw wrong(line, String.valueOf(e.getMessage()), e);
+  /** Every line was sound, but some are missing. */
+  static final class Partial extends IllegalArgumentException {
+    Partial(String message) {
+      super(message);
     }
   }
 
-  /** Whether the lines so far have the start of an export, but not its end. */
-  boolean lacksAnEnd() {
-    return openExports > 0;
+  private final String source;
+  private final boolean mayBePartial;
+  private final MappingIterator<Line> lines;
+  private boolean sawLine;
+  private long entries;
+  private int openExports;
+
+  /**
+   * Reads plain or gzip input.
+   *
+   * @param mayBePartial whether to accept input that is empty, or an export without its end
+   */
+  LineReader(String source, InputStream in, boolean mayBePartial) throws IOException {
+    this.source = source;
+    this.mayBePartial = mayBePartial;
+    try {
+      // Given the stream itself, Jackson would unwrap an array and ignore whatever follows it.
+      this.lines = LINES.readValues(LINES.createParser(Gzip.unpackIfNeeded(in)));
+    } catch (ZipException e) {
+      throw damaged(e);
+    }
+  }
+
+  /** Returns the next entry, or null at the end of input that is whole. */
+  @Nullable Entry next() throws IOException {
+    int line = 0;
+    try {
+      while (lines.hasNextValue()) {
+        line = lines.getParser().currentTokenLocation().getLineNr();
+        Line fields = lines.nextValue();
+        if (fields == null) {
+          throw new IllegalArgumentException("expected an object, not null");
+        }
+        sawLine = true;
+        if (Line.BEGIN.equals(fields.export())) {
+          openExports++;
+        } else if (Line.END.equals(fields.export())) {
+          openExports = Math.max(0, openExports - 1);
+        }
+        if (!fields.equals(Line.NO_KEYS)) {
+          entries++;
+          return new Entry(fields.toKey(), fields.toValue(), line, entries);
+        }
+        line = 0;
+      }
+    } catch (IOException e) {
+      if (ExceptionUtils.indexOfType(e, ZipException.class) >= 0) {
+        throw damaged(e);
+      } else if (e instanceof JsonProcessingException json) {
+        throw wrong(line > 0 ? line : lines.getCurrentLocation().getLineNr(), problem(json), e);
+      }
+      throw e;
+    } catch (IllegalArgumentException e) {
+      throw wrong(line, String.valueOf(e.getMessage()), e);
+    }
+    if (!mayBePartial && (!sawLine || openExports > 0)) {
+      throw new Partial(
+          source
+              + (sawLine
+                  ? " is an export that was cut short"
+                  : " is empty, as a failed export or query leaves it"));
+    }
+    return null;
+  }
+
+  private IllegalArgumentException damaged(IOException cause) {
+    return new IllegalArgumentException(source + " is gzip, but cut short or damaged", cause);
   }
 
   private static String problem(JsonProcessingException failure) {

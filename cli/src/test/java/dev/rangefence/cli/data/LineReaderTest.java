@@ -11,11 +11,16 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.apache.commons.lang3.ArrayUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,7 +29,7 @@ class LineReaderTest {
   private static final String GOOD = "{\"key\": \"é\", \"value\": \"1\"}";
 
   private static List<Entry> read(byte[] file) throws IOException {
-    LineReader reader = new LineReader("file", new ByteArrayInputStream(file));
+    LineReader reader = new LineReader("file", new ByteArrayInputStream(file), false);
     List<Entry> entries = new ArrayList<>();
     for (Entry entry = reader.next(); entry != null; entry = reader.next()) {
       entries.add(entry);
@@ -37,7 +42,7 @@ class LineReaderTest {
       throws IOException {
     Line line = Line.of(Key.wrap(key), Bytes.wrap(value), new Version(1));
     assertThat(read(new ObjectMapper().writeValueAsBytes(line)))
-        .containsExactly(new Entry(Key.wrap(key), Bytes.wrap(value), 1));
+        .containsExactly(new Entry(Key.wrap(key), Bytes.wrap(value), 1, 1));
   }
 
   @ParameterizedTest
@@ -71,6 +76,55 @@ class LineReaderTest {
         .hasMessageNotContaining("hunter2");
   }
 
+  private static byte[] gzip(String text) throws IOException {
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    try (OutputStream out = new GZIPOutputStream(packed)) {
+      out.write(text.getBytes(UTF_8));
+    }
+    return packed.toByteArray();
+  }
+
+  @Test
+  void gzipIsReadWholeOrRefused() throws IOException {
+    byte[] member = gzip(GOOD + "\n");
+    byte[] both = ArrayUtils.addAll(member, member);
+    assertThat(read(both)).hasSize(2);
+
+    List<byte[]> damaged = new ArrayList<>();
+    for (int length = 2; length < both.length; length++) {
+      if (length != member.length) {
+        damaged.add(Arrays.copyOf(both, length));
+      }
+    }
+    damaged.add(ArrayUtils.addAll(member, GOOD.getBytes(UTF_8)));
+    both[member.length] ^= 1;
+    damaged.add(both);
+    assertThat(damaged)
+        .allSatisfy(file -> assertThatThrownBy(() -> read(file)).hasMessageContaining("gzip"));
+  }
+
+  private static String marked(String mark) {
+    return "{\"key\": \"k\", \"value\": \"v\", \"export\": \"" + mark + "\"}\n";
+  }
+
+  @Test
+  void whatAFailedExportLeavesIsNotTakenForWhole() throws IOException {
+    for (String left :
+        List.of("", "\n", marked(Line.BEGIN), marked(Line.BEGIN) + marked(Line.WHOLE))) {
+      assertThatThrownBy(() -> read(left.getBytes(UTF_8))).isInstanceOf(LineReader.Partial.class);
+      assertThatThrownBy(() -> read(gzip(left))).isInstanceOf(LineReader.Partial.class);
+    }
+    assertThat(read((marked(Line.BEGIN) + marked(Line.END)).getBytes(UTF_8))).hasSize(2);
+    assertThat(read(new ObjectMapper().writeValueAsBytes(Line.NO_KEYS))).isEmpty();
+  }
+
+  @Test
+  void base64MayBeWrapped() throws IOException {
+    assertThat(read("{\"key\": \"k\", \"value_base64\": \"YWJj\\r\\nZGVm\\n\"}".getBytes(UTF_8)))
+        .singleElement()
+        .returns(Bytes.utf8("abcdef"), Entry::value);
+  }
+
   @Test
   void anArrayIsNotJsonLines() {
     assertThatThrownBy(() -> read(("[" + GOOD + "]\n" + GOOD).getBytes(UTF_8)))
@@ -90,6 +144,6 @@ class LineReaderTest {
     assertThat(read(line.getBytes(UTF_8)))
         .containsExactly(
             new Entry(
-                Key.of("k"), Bytes.utf8("{\"b\":[1e3,0.10,9007199254740993],\"a\":null}"), 1));
+                Key.of("k"), Bytes.utf8("{\"b\":[1e3,0.10,9007199254740993],\"a\":null}"), 1, 1));
   }
 }

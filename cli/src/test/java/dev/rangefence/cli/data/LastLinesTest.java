@@ -1,0 +1,36 @@
+package dev.rangefence.cli.data;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cli.data.LineReader.Entry;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LastLinesTest {
+  /** The smaller filter takes nearly every key for a repeat. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20_000})
+  void exactlyTheLastEntryOfEachKeyCounts(int expectedEntries) {
+    Random random = new Random(1);
+    LastLines lines = new LastLines(expectedEntries);
+    List<Entry> entries = new ArrayList<>();
+    Map<Key, Entry> last = new HashMap<>();
+    for (int number = 1; number <= 20_000; number++) {
+      Entry entry = new Entry(Key.of("k" + random.nextInt(15_000)), Bytes.EMPTY, 1, number);
+      entries.add(entry);
+      last.put(entry.key(), entry);
+      lines.note(entry);
+    }
+
+    entries.removeIf(entry -> !lines.isLast(entry));
+    assertThat(new HashSet<>(entries)).isEqualTo(new HashSet<>(last.values()));
+  }
+}
