@@ -1,6 +1,6 @@
 # A backup that hides another
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+Written for the tree of 03daedd8. What ships is in [bug-a-restore-that-lacks-keys](bug-a-restore-that-lacks-keys.md).
 
 Evidence: `RestoreIT` and `LineReaderTest`.
 

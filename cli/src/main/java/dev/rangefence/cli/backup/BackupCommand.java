@@ -38,7 +38,7 @@ public final class BackupCommand extends TargetedCommand {
       names = "--timeout",
       paramLabel = "TIME",
       defaultValue = "60s",
-      description = "How long to try while nothing new is copied (default: ${DEFAULT-VALUE}).")
+      description = "How long to try while storage does not answer (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
   @Option(
@@ -82,13 +82,14 @@ public final class BackupCommand extends TargetedCommand {
 
   private Manifest copyUntilWhole(Draft draft) throws IOException {
     Backoff backoff = new Backoff(Duration.ofMillis(200), Duration.ofSeconds(5));
+    Stall stall = new Stall(System.nanoTime());
     while (true) {
       try {
-        return copy(draft);
+        return copy(draft, stall);
       } catch (StorageAdminException | CompletionException e) {
         StorageAdminException cause = StorageAdminException.in(e);
         if (cause.kind() == StorageAdminException.Kind.REFUSED
-            || draft.stall().compareTo(timeout) > 0) {
+            || stall.atFailure(System.nanoTime(), draft.partsCopied()).compareTo(timeout) > 0) {
           throw new CommandFailure(
               Exit.REFUSED, "backup " + draft.number + " is not whole: " + cause.why(), e);
         }
@@ -98,13 +99,14 @@ public final class BackupCommand extends TargetedCommand {
     }
   }
 
-  private Manifest copy(Draft draft) throws IOException {
+  private Manifest copy(Draft draft, Stall stall) throws IOException {
     ClusterAccess access = target.access();
     StorageOverview overview = target.storage().overview().join();
     ClusterView view = ClusterView.open(access.network(), access.loop(), overview).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
-    PartCopier.Source source = new PacedSource(view, bytesPerSecond);
+    long openedNanos = System.nanoTime();
+    PacedSource source = new PacedSource(view, bytesPerSecond);
     Progress progress = new Progress("backed up", 0);
     AtomicInteger done = new AtomicInteger();
     try {
@@ -119,6 +121,7 @@ public final class BackupCommand extends TargetedCommand {
       progress.report();
       return draft.finish(instant);
     } finally {
+      stall.noteAnswers(openedNanos, source.answeredNanos());
       view.close().join();
     }
   }

@@ -23,7 +23,9 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Numbered backups, a folder each. A backup is whole once it has its manifest, which is written
@@ -58,8 +60,10 @@ final class BackupFolder {
   /** Makes the folder if need be, and keeps other backups out until the result is closed. */
   FileChannel lock() throws IOException {
     if (Files.notExists(root)) {
+      Path parent = Folders.create(Objects.requireNonNull(root.toAbsolutePath().getParent()));
       Files.createDirectories(
           root, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+      Folders.sync(parent);
     }
     FileChannel lock = FileChannel.open(root.resolve(LOCK), CREATE, WRITE);
     if (lock.tryLock() == null) {
@@ -86,6 +90,46 @@ final class BackupFolder {
 
   Optional<Manifest> manifest(int number) throws IOException {
     return read(folderOf(number).resolve(MANIFEST));
+  }
+
+  /** The last whole backup that passes {@code test}. A damaged manifest passes none. */
+  Optional<Integer> lastWhole(Predicate<Manifest> test) throws IOException {
+    for (int number : numbers().reversed()) {
+      try {
+        if (manifest(number).filter(test).isPresent()) {
+          return Optional.of(number);
+        }
+      } catch (DamagedBackup damage) {
+        System.err.println("passing over backup " + number + ", since " + damage.getMessage());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Lets {@code cluster} add the backup after {@code last}, since it is restored from here. */
+  void noteRestored(String cluster, int last) throws IOException {
+    Folders.sync(Files.write(restoredMark(cluster, last), new byte[0]));
+    Folders.sync(folderOf(last));
+  }
+
+  /**
+   * A restore takes the last backup. So one of another cluster, which may be empty or half
+   * restored, must not come after the ones that are needed.
+   */
+  void requireToBelongTo(String cluster) throws IOException {
+    Integer last = lastWhole(_ -> true).orElse(null);
+    if (last != null
+        && !manifest(last).orElseThrow().clusterId().equals(cluster)
+        && Files.notExists(restoredMark(cluster, last))) {
+      throw new IOException(
+          ("backup %d in %s is another cluster's, and no restore from it has finished in this one."
+                  + " Restore it first, or name a new folder")
+              .formatted(last, root));
+    }
+  }
+
+  private Path restoredMark(String cluster, int last) {
+    return folderOf(last).resolve("restored-into-" + cluster);
   }
 
   Optional<Manifest> draft(int number) throws IOException {

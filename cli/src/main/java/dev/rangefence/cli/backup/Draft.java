@@ -17,13 +17,13 @@ final class Draft {
   private final String cluster;
   private final List<Part> parts;
   private final BitSet copied = new BitSet();
-  private long advancedNanos = System.nanoTime();
   private long savedNanos = System.nanoTime();
 
   /** Is the next backup in {@code folder}, or takes up the last if that is not whole. */
   Draft(BackupFolder folder, String cluster) throws IOException {
     this.folder = folder;
     this.cluster = cluster;
+    folder.requireToBelongTo(cluster);
     List<Integer> numbers = folder.numbers();
     int last = numbers.isEmpty() ? 0 : numbers.getLast();
     number = last == 0 || folder.isWhole(last) ? last + 1 : last;
@@ -42,19 +42,16 @@ final class Draft {
   synchronized void replace(int index, Part part) throws IOException {
     parts.set(index, part);
     long now = System.nanoTime();
-    if (!copied.get(index)) {
-      copied.set(index);
-      advancedNanos = now;
-    }
+    copied.set(index);
     if (now - savedNanos > SAVE_NANOS) {
       savedNanos = now;
       folder.saveDraft(number, manifest(""));
     }
   }
 
-  /** The time since a part was last copied for the first time. */
-  synchronized Duration stall() {
-    return Duration.ofNanos(System.nanoTime() - advancedNanos);
+  /** How many parts this run has copied at least once. */
+  synchronized int partsCopied() {
+    return copied.cardinality();
   }
 
   /** Call it once every part has been copied from the view of {@code instant}. */

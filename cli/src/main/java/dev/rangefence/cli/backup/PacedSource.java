@@ -27,9 +27,16 @@ final class PacedSource implements PartCopier.Source {
   private final double nanosPerByte;
   private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
 
+  private volatile long answeredNanos = System.nanoTime();
+
   PacedSource(ClusterView view, long bytesPerSecond) {
     this.view = view;
     this.nanosPerByte = READS_PER_GROUP * 1e9 / bytesPerSecond;
+  }
+
+  /** When the last read that was answered had been waited out. */
+  long answeredNanos() {
+    return answeredNanos;
   }
 
   @Override
@@ -61,6 +68,7 @@ final class PacedSource implements PartCopier.Source {
       T found = read.get().join();
       long dueNanos = startNanos + (long) (costBytes.applyAsLong(found) * nanosPerByte);
       Waiting.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
+      answeredNanos = System.nanoTime();
       return found;
     } finally {
       turn.release();

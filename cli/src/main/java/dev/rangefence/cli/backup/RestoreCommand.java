@@ -10,6 +10,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -57,7 +59,7 @@ public final class RestoreCommand extends TargetedCommand {
       if (checkOnly) {
         check(folder, manifest);
       } else {
-        restore(folder, manifest);
+        restore(folder, number, manifest);
       }
       System.out.println((checkOnly ? "checked " : "restored ") + manifest.describe(number));
     } catch (DamagedBackup damage) {
@@ -81,6 +83,25 @@ public final class RestoreCommand extends TargetedCommand {
               + (whole.isEmpty() ? "" : ". The last whole one is --number " + whole.getLast()));
     }
     return number;
+  }
+
+  /** A scheduled backup may have caught the cluster before its restore, or in the middle of it. */
+  private void requireNoDoubtOfChoice(BackupFolder folder, int number, Manifest last)
+      throws IOException {
+    Integer earlier = folder.lastWhole(it -> it.keys() > 0 && !it.equals(last)).orElse(null);
+    if (chosen != null || earlier == null) {
+      return;
+    }
+    boolean isOwn = target.access().clusterId().equals(Optional.of(last.clusterId()));
+    if (last.keys() == 0 || (resume && isOwn)) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "backup %d %s. Say with --number which to restore: %d is the one with keys before it"
+              .formatted(
+                  number,
+                  last.keys() == 0 ? "has no keys" : "is of this cluster, perhaps half restored",
+                  earlier));
+    }
   }
 
   private static void check(BackupFolder folder, Manifest manifest) throws IOException {
@@ -113,8 +134,11 @@ public final class RestoreCommand extends TargetedCommand {
     progress.report();
   }
 
-  private void restore(BackupFolder folder, Manifest manifest) throws IOException {
+  private void restore(BackupFolder folder, int number, Manifest manifest) throws IOException {
+    long startNanos = System.nanoTime();
+    int last = folder.lastWhole(_ -> true).orElseThrow();
     RangefenceClient client = target.client(timeout);
+    requireNoDoubtOfChoice(folder, number, manifest);
     if (!resume && new Scan(client).next() != null) {
       throw new CommandFailure(
           Exit.REFUSED,
@@ -124,6 +148,7 @@ public final class RestoreCommand extends TargetedCommand {
     check(folder, manifest);
     if (resume) {
       requireOnlyTheBackup(new Scan(client), folder, manifest);
+      outlastEarlierWrites(startNanos);
     }
     Progress progress = new Progress("restored", manifest.keys());
     Condition condition = resume ? Condition.ifAbsent() : Condition.always();
@@ -154,6 +179,21 @@ public final class RestoreCommand extends TargetedCommand {
           e);
     }
     progress.report();
+    try {
+      folder.noteRestored(target.access().clusterId().orElseThrow(), last);
+    } catch (IOException readOnly) {
+      System.err.println("this cluster's backups need a new folder: cannot write to " + folder);
+    }
+  }
+
+  /** A run that was killed may have left writes in the network, which land until they time out. */
+  private void outlastEarlierWrites(long startNanos) {
+    Duration left = timeout.minusNanos(System.nanoTime() - startNanos);
+    if (left.isPositive()) {
+      System.err.println(
+          "waiting " + (left.toSeconds() + 1) + " s, until no write of the earlier run can land");
+      Waiting.sleep(left);
+    }
   }
 
   private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest)

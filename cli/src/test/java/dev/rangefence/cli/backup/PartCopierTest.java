@@ -110,6 +110,15 @@ class PartCopierTest {
     assertThat(copy()).isEqualTo(KEYS.size());
   }
 
+  @Test
+  void norIsOneWhoseValuesHaveRotted() throws IOException {
+    Path values = folder.resolve(part.layers().getFirst().values().file());
+    byte[] bytes = Files.readAllBytes(values);
+    bytes[0] ^= 1;
+    Files.write(values, bytes);
+    assertThat(copy()).isEqualTo(KEYS.size());
+  }
+
   private void put(Key key) {
     version++;
     byte[] value = new byte[random.nextInt(20)];
