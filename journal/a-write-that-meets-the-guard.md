@@ -1,6 +1,6 @@
 # Showing that a late write meets the guard
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+This ships, but for the held writes in `chaos`. The figures are of the tree of 03daedd8.
 
 Evidence: the demo failed 2 of 4 runs on an idle machine before, and passed 50 in a row on a busy one after.
 

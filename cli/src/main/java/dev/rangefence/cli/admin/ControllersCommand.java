@@ -2,6 +2,9 @@ package dev.rangefence.cli.admin;
 
 import dev.rangefence.cli.common.Target;
 import dev.rangefence.core.Address;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -20,6 +23,12 @@ public final class ControllersCommand {
   void remove(
       @Mixin(name = Target.MIXIN) Target target,
       @Parameters(paramLabel = "HOST:PORT", description = "Its address.") Address controller) {
+    // For the controllers a removal is safe to repeat, so any unknown address counts as removed.
+    List<Address> voters = target.admin().status().join().controllers();
     target.admin().removeController(controller).join();
+    if (!voters.contains(controller)) {
+      throw new CommandFailure(
+          Exit.NO, controller + " was not among the controllers, which are " + voters);
+    }
   }
 }

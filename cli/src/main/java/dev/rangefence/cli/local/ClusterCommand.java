@@ -31,7 +31,7 @@ public final class ClusterCommand {
   void restart(@Mixin(name = Target.MIXIN) Target target) throws IOException {
     try (var _ = FolderLock.ofCluster(target.folder())) {
       LocalCluster cluster = target.local();
-      cluster.up();
+      Growth.up(cluster);
       for (LocalNode node : cluster.nodes()) {
         node.stop();
         cluster.up();
@@ -51,20 +51,8 @@ public final class ClusterCommand {
     }
     try (var _ = FolderLock.ofCluster(target.folder())) {
       target.admin().status().join();
-      System.out.println(grow(target.local(), role));
+      System.out.println(Growth.add(target.local(), role));
     }
-  }
-
-  static LocalNode grow(LocalCluster cluster, Role role) {
-    if (role == Role.STORAGE && cluster.spec().storeUrl() != null) {
-      throw new IllegalArgumentException("a cluster on PostgreSQL has no storage nodes");
-    }
-    LocalNode node = cluster.add(role);
-    if (role == Role.CONTROLLER) {
-      cluster.admin().addController(node.address()).join();
-    }
-    node.awaitReady();
-    return node;
   }
 
   @Command(description = "Move a node's work to the others, then stop it and delete its data.")

@@ -124,7 +124,7 @@ final class UpCommand extends TargetedCommand {
     return store == null ? spec : spec.withStore(store);
   }
 
-  private LocalCluster revive() {
+  private LocalCluster revive() throws IOException {
     LocalCluster cluster = target.local();
     ClusterSpec made = cluster.spec();
     requireUnchanged("--port", port == null || port == made.firstPort());
@@ -145,13 +145,12 @@ final class UpCommand extends TargetedCommand {
     if (store != null) {
       cluster.setStore(store);
     }
-    cluster.up();
-    counts()
-        .forEach((role, count) -> {
-          while (cluster.nodes(role).size() < count) {
-            ClusterCommand.grow(cluster, role);
-          }
-        });
+    Growth.up(cluster);
+    for (Map.Entry<Role, Integer> count : counts().entrySet()) {
+      while (cluster.nodes(count.getKey()).size() < count.getValue()) {
+        Growth.add(cluster, count.getKey());
+      }
+    }
     return cluster;
   }
 

@@ -1,0 +1,180 @@
+package dev.rangefence.acceptance;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.link.Role;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A command exits with 0 only if it did the whole job, on the cluster that was meant. */
+class WholeJobIT {
+  private static final ClusterSpec SMALL =
+      ClusterSpec.defaults()
+          .withCount(Role.CONTROLLER, 1)
+          .withCount(Role.STORAGE, 1)
+          .withCount(Role.CACHE, 1)
+          .withCount(Role.GATEWAY, 0);
+
+  @AutoClose private static final LocalCluster REAL = LocalCluster.temporary(SMALL);
+  @AutoClose private static final LocalCluster SCRATCH = LocalCluster.temporary(SMALL);
+
+  private final Cli real = Cli.on(REAL);
+  @TempDir private Path folder;
+
+  private static String line(String key, String value) {
+    return "{\"key\": \"%s\", \"value\": \"%s\"}\n".formatted(key, value);
+  }
+
+  private static String address(LocalCluster cluster, Role role) {
+    return cluster.addresses(role).getFirst().toString();
+  }
+
+  @Test
+  void aStrangersAddressNeverWins() {
+    String stranger = address(SCRATCH, Role.CONTROLLER);
+    String all =
+        Stream.of(Role.CONTROLLER, Role.STORAGE, Role.CACHE)
+            .map(role -> address(REAL, role))
+            .collect(joining(",", stranger + ",", ""));
+    REAL.nodes().forEach(LocalNode::pause);
+    try {
+      Cli.rangefence().run("put", "stray", "v", "--connect", all).exits(3);
+    } finally {
+      REAL.nodes().forEach(LocalNode::resume);
+    }
+    Cli.rangefence()
+        .run("put", "stray", "v", "--connect", stranger + "," + address(REAL, Role.CACHE))
+        .fails(3, "one cluster");
+    Cli named = Cli.rangefence().with("RANGEFENCE_CLUSTER", REAL.name());
+    named.run("put", "stray", "v", "--connect", stranger).fails(3, REAL.name());
+    named.ok("put", "stray", "v", "--connect", address(REAL, Role.CACHE));
+
+    Cli.on(SCRATCH).run("get", "stray").fails(1, "not found");
+  }
+
+  @Test
+  void theEnvironmentsFolderBeatsTheFilesAddresses() throws IOException {
+    String address = address(REAL, Role.CONTROLLER);
+    Path config = Files.writeString(folder.resolve("conf"), "connect = " + address);
+    Cli.on(SCRATCH).with("RANGEFENCE_CONFIG", config).ok("put", "trial", "v");
+    Cli.on(SCRATCH).with("RANGEFENCE_CONNECT", address).run("put", "trial", "v").fails(2, "both");
+
+    real.run("get", "trial").fails(1, "not found");
+  }
+
+  @Test
+  void aJvmThatCannotStartHasNotLookedForTheKey() {
+    real.with("RANGEFENCE_JAVA_OPTS", "-Xmx1k").run("get", "any").exits(3);
+    real.run("get").exits(2);
+  }
+
+  @Test
+  void aKeysLastLineWinsWhereOnlyAbsentKeysAreWritten() throws IOException {
+    real.ok("put", "kept", "mine");
+    for (String key : List.of("filed", "piped")) {
+      String lines = line(key, "editor") + line("kept", "theirs") + line(key, "revoked");
+      Path file = Files.writeString(folder.resolve(key), lines);
+      real.reading(lines.getBytes(UTF_8))
+          .ok("import", "--if-absent", key.equals("piped") ? "-" : file);
+      assertThat(real.ok("get", key).out()).isEqualTo("revoked");
+    }
+    assertThat(real.ok("get", "kept").out()).isEqualTo("mine");
+  }
+
+  @Test
+  void halfAnExportIsNoBatchAndNoneIsNoImport() {
+    String cut = "{\"key\": \"{t}1\", \"value\": \"v\", \"export\": \"begin\"}\n";
+    real.reading(cut.getBytes(UTF_8)).run("batch", "--put-lines", "-").fails(2, "cut short");
+    real.run("get", "{t}1").exits(1);
+    real.run("import").fails(2, "empty", "--partial");
+    real.ok("import", "--partial");
+  }
+
+  @Test
+  void anExportGoesWhereItsLinkLeads() throws IOException {
+    real.ok("put", "linked", "fresh");
+    Path target = Files.writeString(folder.resolve("target"), line("linked", "stale"));
+    Path link = Files.createSymbolicLink(folder.resolve("link"), target.getFileName());
+    real.ok("export", link);
+
+    assertThat(link).isSymbolicLink();
+    assertThat(target).content().contains("fresh").doesNotContain("stale");
+  }
+
+  @Test
+  void aControllerThatWasNoVoterIsNotRemoved() {
+    real.run("controllers", "remove", address(REAL, Role.CACHE)).fails(1, "not among");
+  }
+
+  @Test
+  void aNewClusterTakesNeitherTheRestOfAnImportNorItsPredecessorsBackups() throws IOException {
+    try (LocalCluster cluster = LocalCluster.temporary(SMALL)) {
+      Cli cli = Cli.on(cluster);
+      Path backups = folder.resolve("backups");
+      cli.ok("import", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
+      Process job = cli.builder("import", "--timeout", "3s").start();
+      try (Writer lines = job.outputWriter(UTF_8)) {
+        // More than the buffers hold, so that the first line is read.
+        lines.append(line("early", "v")).append("\n".repeat(1 << 18)).flush();
+        assertThat(Waiting.until(Duration.ofMinutes(1), () -> cli.run("get", "early").exit() == 0))
+            .isTrue();
+        cli.ok("backup", backups);
+        cluster.nodes(Role.CONTROLLER, Role.STORAGE).forEach(LocalNode::wipe);
+        cluster.up();
+        lines.append(line("late", "v"));
+      }
+      assertThat(job.onExit().join().exitValue()).isEqualTo(4);
+
+      cli.run("backup", backups).fails(3, "another cluster's");
+      cli.ok("restore", backups);
+      cli.ok("backup", backups);
+      cli.run("restore", backups, "--resume").fails(3, "half restored", "--number");
+      cli.ok("delete", "early");
+      cli.ok("backup", backups);
+      cli.run("restore", backups).fails(3, "has no keys", "--number");
+      cli.ok("restore", backups, "--number", 2);
+      assertThat(cli.ok("get", "early").out()).isEqualTo("v");
+    }
+  }
+
+  @Test
+  void aLocalClusterOutlivesAnInterruptedAddAndANewName() throws IOException {
+    Path first = folder.resolve("first");
+    Path second = folder.resolve("second");
+    try (LocalCluster cluster = LocalCluster.create(first, SMALL)) {
+      Cli cli = Cli.on(cluster);
+      Process add = cli.builder("cluster", "add", "controller").start();
+      Waiting.until(Duration.ofMinutes(1), () -> Files.exists(first.resolve("controller-2/pid")));
+      add.destroyForcibly().onExit().join();
+      cli.ok("cluster", "down");
+      cli.ok("cluster", "up");
+      assertThat(cluster.admin().status().join().controllers()).hasSize(2);
+
+      Files.move(first, second);
+      cli.ok("cluster", "down", "--dir", second);
+      assertThat(processes()).isEmpty();
+    } finally {
+      processes().forEach(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private List<ProcessHandle> processes() {
+    return ProcessHandle.allProcesses()
+        .filter(p -> p.info().commandLine().orElse("").contains("rangefence.folder=" + folder))
+        .toList();
+  }
+}
