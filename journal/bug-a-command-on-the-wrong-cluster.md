@@ -20,3 +20,5 @@ Requiring answers from most addresses would make `status` useless with two of th
 
 When most addresses are silent a command waits 5 s for them. If the node that answers does not list them, as with storage nodes or other spellings, it needs `--cluster`.
 A single address without `--cluster` cannot be checked against anything. The script cannot run writing commands as children, since killing it would leave the write running. For those, exit code 1 says "not applied", which is true of a JVM that never started.
+
+The script that first showed the stale address sets `cluster = production` and then prepares staging, which is now refused. A copy that names staging for that one step has all 10 deletes reach production.

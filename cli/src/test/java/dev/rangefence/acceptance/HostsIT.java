@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.LocalNode;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -33,6 +38,31 @@ final class HostsIT {
       Cli named = Cli.rangefence().with("RANGEFENCE_JAVA_OPTS", "-Djdk.net.hosts.file=" + hosts);
       String service = "my_cache.1:" + cluster.node("cache-1").address().port();
       assertThat(named.ok("get", "key", "--connect", service).out()).isEqualTo("value");
+    }
+  }
+
+  @Test
+  void everyRoleWorksWithOtherDigitsAndWithoutCallsToTheScheduler() {
+    Path filter = folder.resolve("filter");
+    Cli.of(Installed.program("cc"))
+        .ok("-o", filter, Cli.CHECKOUT.resolve("cli/src/test/c/no-scheduling.c"));
+    ClusterSpec spec = ClusterSpec.defaults();
+    for (Role role : ClusterSpec.ROLES) {
+      spec =
+          spec.withCount(role, 1)
+              .withJvmOptions(role, "-Duser.language=ar", "-Duser.country=SA")
+              .withCommandPrefix(role, List.of(filter.toString()));
+    }
+    try (LocalCluster cluster = LocalCluster.temporary(spec)) {
+      for (LocalNode node : cluster.nodes()) {
+        Waiting.until(
+            Duration.ofMinutes(1),
+            () -> !node.isRunning() || Cli.of("grep").run("forbids", node.log()).exit() == 0);
+        assertThat(node.log()).content().contains("a filter forbids calls to the scheduler");
+      }
+      cluster.killAll();
+      cluster.up();
+      Cli.on(cluster).ok("put", "key", "value");
     }
   }
 

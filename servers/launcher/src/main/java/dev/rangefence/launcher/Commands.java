@@ -2,6 +2,7 @@ package dev.rangefence.launcher;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -40,6 +41,8 @@ public final class Commands {
 
   /** Runs the command that {@code given} names, and returns its exit code. */
   public int run(List<String> given) {
+    // Numbers go into names of files, and to scripts. Some locales have digits of their own.
+    Locale.setDefault(Locale.ROOT);
     List<String> words = new ArrayList<>(given);
     if (words.stream().anyMatch(word -> word.indexOf(UNDECODABLE) >= 0)) {
       return Failures.report(

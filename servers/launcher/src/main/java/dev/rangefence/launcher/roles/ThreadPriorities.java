@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -69,13 +70,24 @@ final class ThreadPriorities {
 
   static void keep(Role role) {
     if (LinuxThread.isSupported()) {
-      Executors.newSingleThreadScheduledExecutor(
-              Thread.ofPlatform().name(THREAD).daemon().factory())
-          .scheduleWithFixedDelay(
-              new ThreadPriorities(role)::review,
-              PAUSE_MILLIS,
-              PAUSE_MILLIS,
-              TimeUnit.MILLISECONDS);
+      ScheduledExecutorService thread =
+          Executors.newSingleThreadScheduledExecutor(
+              Thread.ofPlatform().name(THREAD).daemon().factory());
+      thread.execute(() -> new ThreadPriorities(role).startOn(thread));
+    }
+  }
+
+  private void startOn(ScheduledExecutorService thread) {
+    try {
+      if (SchedulingProbe.passes()) {
+        thread.scheduleWithFixedDelay(
+            this::review, PAUSE_MILLIS, PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+      } else {
+        LOG.log(
+            Level.INFO, "threads keep their priorities: a filter forbids calls to the scheduler");
+      }
+    } catch (IOException e) {
+      LOG.log(Level.INFO, "threads keep their priorities: " + e.getMessage());
     }
   }
 
