@@ -1,11 +1,12 @@
 /*
- * One key, its owner and a client that reads its own copy with no message: rules R1 to R4 of
+ * One key, its owner and a client that reads its own copy with no message: rules R1 to R4 and R6 of
  * docs/protocol.md, and the recall in a move (L6). That the owner's value is storage's latest is
  * the result of ownership.pml, and is taken for granted here.
  *
  * Time is counted in ticks, by timers that run down together; the drift margin exists to make real
  * clocks no worse than that. Any number of ticks may pass between two steps, which covers pauses
- * and slow links. The connection keeps order, and loses what is in it when it breaks.
+ * and slow links. The connection keeps order, and loses what is in it when it breaks. A client that
+ * runs out of memory can lose a recall and keep the connection.
  *
  * Each BUG_ name breaks one rule, and `check` requires that the assertion then fails.
  */
@@ -40,6 +41,7 @@ byte copy;
 byte leaseLeft;
 bool asking;
 byte askedAgo;
+bool gap;                     /* it has handled fewer recalls than the next reply will count */
 
 active proctype Time() {
 end:
@@ -171,9 +173,16 @@ inline reconnect() {
 #ifndef BUG_RECONNECT_KEEPS_LEASES
   leased = false;                                                 /* R1 */
 #endif
+  gap = false;
   asking = false;
   askedAgo = 0
 }
+
+#ifdef BUG_RECALLS_UNCOUNTED
+#define inOrder true
+#else
+#define inOrder (!gap)                                            /* R6 */
+#endif
 
 active proctype Client() {
   byte n, term;
@@ -182,10 +191,11 @@ end:
   :: d_step { leased && leaseLeft > 0 -> assert(copy == stored) } /* promise 2 */
   :: d_step { !asking && nfull(toOwner) -> toOwner ! Read, 0; asking = true }
   :: d_step { !asking && nfull(toOwner) -> toOwner ! Keepalive, 0; asking = true }
-  :: d_step { toClient ? [Grant, _, _] -> toClient ? _, copy, term;
+  :: d_step { toClient ? [Grant, _, _] && inOrder -> toClient ? _, copy, term;
        extend(term); leased = true; term = 0 }
-  :: d_step { toClient ? [Plain, _, _] -> toClient ? _, _, term; extend(term); term = 0 }
-  :: d_step { toClient ? [Recall, _, _] && nfull(toOwner) -> toClient ? _, n, _;
+  :: d_step { toClient ? [Plain, _, _] && inOrder -> toClient ? _, _, term; extend(term); term = 0 }
+  :: d_step { toClient ? [Recall, _, _] -> toClient ? _, _, _; gap = true }
+  :: d_step { toClient ? [Recall, _, _] && inOrder && nfull(toOwner) -> toClient ? _, n, _;
        leased = false;
        if
        :: n > 0 -> toOwner ! Ack, n

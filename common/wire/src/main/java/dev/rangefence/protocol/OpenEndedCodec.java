@@ -2,6 +2,7 @@ package dev.rangefence.protocol;
 
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.codec.UnknownCaseException;
 import dev.rangefence.core.internal.Limits;
 import io.netty.buffer.ByteBuf;
@@ -12,8 +13,9 @@ import io.netty.buffer.ByteBuf;
  *
  * <ul>
  *   <li>Any message may end with optional fields, each a number (one byte), a length and that many
- *       bytes. A reader skips those that it does not know, which today is all of them. A field that
- *       says something of each key is a column, in the order of the keys.
+ *       bytes. They come in the order of their numbers, and a reader skips those that it does not
+ *       know. Number 1 is a {@link ServerTime}, and 2 a {@link RecallCount}. A field that says
+ *       something of each key is a column, in the order of the keys.
  *   <li>A message of an unknown type, or with an unknown case inside, is read as {@link
  *       Request.Unsupported}. A server refuses that request and keeps the link. A client closes the
  *       link, since the message could be a recall: a server may send a new type of reply only to a
@@ -21,6 +23,17 @@ import io.netty.buffer.ByteBuf;
  * </ul>
  */
 record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> {
+  /** Moves past the head of an optional field of a fixed size, if that field is next. */
+  static boolean enterField(int number, int bytes, ByteBuf in) {
+    if (!in.isReadable() || in.getByte(in.readerIndex()) != number) {
+      return false;
+    }
+    if (in.skipBytes(1).readByte() != bytes) {
+      throw new MalformedException("optional field " + number + " must have " + bytes + " bytes");
+    }
+    return true;
+  }
+
   @Override
   public void write(CacheMessage message, ByteBuf out) {
     known.write(message, out);

@@ -10,6 +10,7 @@ import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.map.MapUpdate;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * From a cache server to a client.
@@ -17,7 +18,8 @@ import java.util.List;
  * <p>All read leases on one link share one deadline. A reply's {@code leaseNanos} moves it to that
  * long after the client <em>sent</em> the request, if that is later; the drift margin is already
  * taken off. A client whose deadline has passed drops every lease of the link before it takes an
- * extension or a grant, and so does one whose link closes (R1).
+ * extension or a grant, and so does one whose link closes (R1). A client that has handled fewer
+ * recalls than a reply counts has lost one, and closes the link (R6).
  *
  * <p>A {@code mapEpoch} above the client's own means that this server has a newer map.
  */
@@ -39,17 +41,30 @@ public sealed interface Reply extends CacheMessage
    *
    * @param simultaneous whether they were all storage's latest at one instant (S3)
    * @param trace see {@link Trace}
+   * @param recalls how many {@link Recall}s the link has carried so far (R6)
    */
   @Tag(65)
   record Answers(
-      long mapEpoch, long leaseNanos, boolean simultaneous, long trace, AnswerBatch answers)
+      long mapEpoch,
+      long leaseNanos,
+      boolean simultaneous,
+      long trace,
+      AnswerBatch answers,
+      long recalls)
       implements Reply {
-    /** By hand, as the derived codec boxes each component. The format is the same. */
+    /** By hand, for speed and for the optional field. */
     static final Codec<Answers> CODEC = Codec.of(Answers::writeTo, Answers::readFrom);
+
+    /** On a link that has carried no recall. */
+    public Answers(
+        long mapEpoch, long leaseNanos, boolean simultaneous, long trace, AnswerBatch answers) {
+      this(mapEpoch, leaseNanos, simultaneous, trace, answers, 0);
+    }
 
     private void writeTo(ByteBuf out) {
       out.writeLong(mapEpoch).writeLong(leaseNanos).writeBoolean(simultaneous).writeLong(trace);
       AnswerBatch.CODEC.write(answers, out);
+      RecallCount.write(recalls, out);
     }
 
     private static Answers readFrom(ByteBuf in) {
@@ -58,13 +73,17 @@ public sealed interface Reply extends CacheMessage
           in.readLong(),
           in.readBoolean(),
           in.readLong(),
-          AnswerBatch.CODEC.read(in));
+          AnswerBatch.CODEC.read(in),
+          RecallCount.read(in));
     }
   }
 
   /**
    * Belongs to no one call. It stands for one {@link Answers} to each of several reads that waited
-   * for the same version of a key, and carries the value once. It grants no lease.
+   * for the same version of a key, and carries the value once. It grants no lease, and extends
+   * none.
+   *
+   * @param leaseNanos 0
    */
   @Tag(75)
   record SharedValue(
@@ -79,7 +98,7 @@ public sealed interface Reply extends CacheMessage
     public Answers to(Asker asker) {
       AnswerBatch one =
           new AnswerBatch(1).found(asker.index(), false, ageNanos, version.value(), value);
-      return new Answers(mapEpoch, leaseNanos, false, asker.trace(), one);
+      return new Answers(mapEpoch, 0, false, asker.trace(), one);
     }
   }
 
@@ -128,13 +147,41 @@ public sealed interface Reply extends CacheMessage
   @Tag(69)
   record Unknown(String reason) implements Reply {}
 
+  /**
+   * A sign of life.
+   *
+   * @param time from which the client works out its writes' deadlines (C10)
+   * @param recalls as in {@link Answers}
+   */
   @Tag(70)
-  record Pong(long mapEpoch, long leaseNanos) implements Reply {}
+  record Pong(long mapEpoch, long leaseNanos, @Nullable ServerTime time, long recalls)
+      implements Reply {
+    /** By hand, for the optional fields. */
+    static final Codec<Pong> CODEC =
+        Codec.of(
+            (pong, out) -> {
+              ServerTime.writeOptional(
+                  pong.time, out.writeLong(pong.mapEpoch).writeLong(pong.leaseNanos));
+              RecallCount.write(pong.recalls, out);
+            },
+            in ->
+                new Pong(
+                    in.readLong(),
+                    in.readLong(),
+                    ServerTime.readOptional(in),
+                    RecallCount.read(in)));
+
+    /** With neither optional field. */
+    public Pong(long mapEpoch, long leaseNanos) {
+      this(mapEpoch, leaseNanos, null, 0);
+    }
+  }
 
   /**
-   * Belongs to no call. The client stops using its copies of all keys with these values of {@link
-   * Key#hashCode} without asking, and then sends {@link Request.Recalled}, even if it held none of
-   * them. It must act on this before any later message of the link (R3).
+   * Belongs to no call: in place of a call number it has its place among the link's recalls, from 1
+   * (R6). The client stops using its copies of all keys with these values of {@link Key#hashCode}
+   * without asking, and then sends {@link Request.Recalled}, even if it held none of them. It must
+   * act on this before any later message of the link (R3).
    *
    * <p>A client never gives a lease back unasked, because that message could cross a new grant. It
    * just forgets the key, and the server recalls the oldest leases when it has too many.

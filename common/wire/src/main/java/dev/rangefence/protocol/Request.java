@@ -57,14 +57,25 @@ public sealed interface Request extends CacheMessage {
    * Reply.Unknown}. Resend it only after a refusal (C8).
    *
    * @param mapEpoch the epoch of the map that the client routed by
+   * @param deadline from when on the server must not send it to storage (C10). A remaining time
+   *     would not do: it would start afresh when a message that was held on the way arrives.
    */
   @Tag(2)
-  record Write(long mapEpoch, Transaction transaction) implements Request {
-    /** By hand, for speed. The format is the derived one. */
+  record Write(long mapEpoch, Transaction transaction, @Nullable ServerTime deadline)
+      implements Request {
+    /** By hand, for speed and for the optional field. */
     static final Codec<Write> CODEC =
         Codec.of(
-            (write, out) -> write.transaction.writeTo(out.writeLong(write.mapEpoch)),
-            in -> new Write(in.readLong(), Transaction.readFrom(in)));
+            (write, out) -> {
+              write.transaction.writeTo(out.writeLong(write.mapEpoch));
+              ServerTime.writeOptional(write.deadline, out);
+            },
+            in -> new Write(in.readLong(), Transaction.readFrom(in), ServerTime.readOptional(in)));
+
+    /** A write with no deadline. */
+    public Write(long mapEpoch, Transaction transaction) {
+      this(mapEpoch, transaction, null);
+    }
   }
 
   /**
@@ -78,7 +89,10 @@ public sealed interface Request extends CacheMessage {
   record ListKeys(long mapEpoch, boolean backup, boolean wantsAge, PageRequest page)
       implements Request {}
 
-  /** Gets {@link Reply.Pong} at once. It probes a silent server, and keeps read leases alive. */
+  /**
+   * Gets {@link Reply.Pong} at once. It probes a silent server, keeps read leases alive, and asks
+   * the time.
+   */
   @Tag(3)
   record Ping() implements Request {}
 

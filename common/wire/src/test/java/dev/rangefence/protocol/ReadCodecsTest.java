@@ -114,9 +114,9 @@ final class ReadCodecsTest {
     CacheMessage pong = new Reply.Pong(7, 1000);
     byte[] known = CODEC.encode(pong);
 
-    assertThat(CODEC.decode(Unpooled.wrappedBuffer(known, new byte[] {1, 2, 9, 9, 2, 0})))
+    assertThat(CODEC.decode(Unpooled.wrappedBuffer(known, new byte[] {3, 2, 9, 9, 4, 0})))
         .isEqualTo(pong);
-    assertThatThrownBy(() -> CODEC.decode(Unpooled.wrappedBuffer(known, new byte[] {1, 2, 9})))
+    assertThatThrownBy(() -> CODEC.decode(Unpooled.wrappedBuffer(known, new byte[] {3, 2, 9})))
         .isInstanceOf(MalformedException.class);
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -106,10 +107,19 @@ public final class SimWires {
 
   /** Breaks the connections between the two. What was under way, held or not, is lost. */
   public void reset(String one, String other) {
+    forEachLink(one, other, SimLink::reset);
+  }
+
+  /** Ends them for {@code one} alone, as a proxy may. What it has sent still arrives. */
+  public void hangUp(String one, String other) {
+    forEachLink(one, other, SimLink::close);
+  }
+
+  private void forEachLink(String one, String other, Consumer<SimLink<?>> action) {
     for (SimProcess process : world.processes()) {
       for (SimLink<?> link : process.links()) {
         if (matches(one, process.name()) && matches(other, link.remoteName())) {
-          link.reset();
+          action.accept(link);
         }
       }
     }

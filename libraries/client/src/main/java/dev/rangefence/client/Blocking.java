@@ -1,17 +1,31 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Version;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
 
-/** Turns futures of outcomes into the forms that wait or throw. */
+/**
+ * Turns futures of outcomes into the forms that wait or throw. A caller times its own wait, since
+ * the loop that ends overdue operations also runs the application's callbacks, and one may block.
+ */
 final class Blocking {
+  /** The loop's verdict is worth this wait: it has the cause, and knows whether a write left. */
+  private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
+
+  private static final String HELD_UP =
+      "no answer came in time: the client's event loop is held up, perhaps by a callback";
+
   private Blocking() {}
 
-  static <T> T read(CompletableFuture<T> answer) {
+  static <T> T read(CompletableFuture<T> answer, Duration timeout) {
     try {
-      return answer.get();
+      return await(answer, timeout);
+    } catch (TimeoutException e) {
+      throw new ReadException(Reason.TIMEOUT, HELD_UP).rethrown();
     } catch (InterruptedException e) {
       answer.cancel(false);
       Thread.currentThread().interrupt();
@@ -24,13 +38,16 @@ final class Blocking {
     }
   }
 
-  static WriteOutcome outcome(CompletableFuture<WriteOutcome> outcome) {
-    return outcome(outcome, WriteOutcome.Unknown::new);
+  static WriteOutcome outcome(CompletableFuture<WriteOutcome> outcome, Duration timeout) {
+    return outcome(outcome, timeout, WriteOutcome.Unknown::new);
   }
 
-  static <T> T outcome(CompletableFuture<T> outcome, BiFunction<Reason, String, T> unknown) {
+  static <T> T outcome(
+      CompletableFuture<T> outcome, Duration timeout, BiFunction<Reason, String, T> unknown) {
     try {
-      return outcome.get();
+      return await(outcome, timeout);
+    } catch (TimeoutException e) {
+      return unknown.apply(Reason.TIMEOUT, HELD_UP);
     } catch (InterruptedException e) {
       outcome.cancel(false);
       Thread.currentThread().interrupt();
@@ -40,12 +57,29 @@ final class Blocking {
     }
   }
 
-  static Version unconditional(CompletableFuture<WriteOutcome> outcome)
+  static Version unconditional(CompletableFuture<WriteOutcome> outcome, Duration timeout)
       throws RefusedException, UnknownOutcomeException {
     try {
-      return outcome(outcome).orThrow();
+      return outcome(outcome, timeout).orThrow();
     } catch (ConflictException e) {
       throw new IllegalStateException("a write with no condition met a conflict", e);
+    }
+  }
+
+  /** Waits in two parts, so that the loop still gets its grace after a pause of the process. */
+  private static <T> T await(CompletableFuture<T> future, Duration timeout)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    try {
+      return future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+    } catch (TimeoutException due) {
+      try {
+        return future.get(GRACE_NANOS, TimeUnit.NANOSECONDS);
+      } catch (TimeoutException overdue) {
+        if (future.cancel(false)) {
+          throw overdue;
+        }
+        return future.get();
+      }
     }
   }
 

@@ -100,14 +100,14 @@ public final class BulkWriter implements AutoCloseable {
     open.remove(write.key);
     openBytes -= write.value.length();
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(client.writeTimeout());
-    WriteOutcome outcome = Blocking.outcome(write.first);
+    WriteOutcome outcome = Blocking.outcome(write.first, client.writeTimeout());
     fastestNanos = Math.min(fastestNanos, write.tookNanos);
     boolean quick = write.tookNanos - fastestNanos < Math.min(QUEUE_NANOS, timeoutNanos / 8);
     maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
     Blocking.Stopwatch repeating = new Blocking.Stopwatch();
     while (mayRepeat(outcome) && repeating.nanos() < timeoutNanos) {
       LockSupport.parkNanos(PAUSE_NANOS);
-      outcome = Blocking.outcome(write.attempt());
+      outcome = Blocking.outcome(write.attempt(), client.writeTimeout());
     }
     try {
       write.onEnd.accept(outcome);

@@ -71,6 +71,7 @@ final class Connection implements Receiver<CacheMessage> {
   private final ReadWindow window = new ReadWindow();
   private final ReadSpacing spacing;
   private final Transits transits = new Transits();
+  private final ServerClock serverClock = new ServerClock(this::ping);
   private final Queue<Call> waiting = new ArrayDeque<>();
   private final Queue<Call> waitingReads = new ArrayDeque<>();
   private final WriteLine writes;
@@ -81,6 +82,7 @@ final class Connection implements Receiver<CacheMessage> {
   private @Nullable KeysCall gatheringAsOwner;
   private @Nullable KeysCall gatheringAsBackup;
   private long lastCall;
+  private long recallsHandled;
   private int quietTicks;
   private long slowNanos;
   private int ticks;
@@ -183,7 +185,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   void startWrite(WriteLine.Attempt write) {
     enqueue(write, writes.waiting());
-    if (state == State.OPEN && write.equals(writes.waiting().peekLast())) {
+    if (state == State.OPEN && write.equals(writes.waiting().peekLast()) && !writes.awaitsClock()) {
       write.onHeld(clock.nanos());
     }
   }
@@ -192,6 +194,10 @@ final class Connection implements Receiver<CacheMessage> {
   void restartWrite(WriteLine.Attempt write) {
     writes.waiting().addFirst(write);
     beBusy();
+  }
+
+  ServerClock serverClock() {
+    return serverClock;
   }
 
   WriteLine writes() {
@@ -208,11 +214,14 @@ final class Connection implements Receiver<CacheMessage> {
     beBusy();
   }
 
-  /** Asks for a sign of life, which also extends the leases and tells the server's map epoch. */
+  /**
+   * Asks for a sign of life, which also extends the leases and tells the server's map epoch and
+   * time.
+   */
   void ping() {
     if (state == State.OPEN && !pinging) {
-      pinging = true;
       send(new Ping());
+      pinging = true;
     }
     beBusy();
   }
@@ -261,6 +270,7 @@ final class Connection implements Receiver<CacheMessage> {
     number = listener.numberOpening();
     problem = null;
     quietTicks = 0;
+    ping(); // For the time, which a write will need.
     onWritable();
     listener.onAvailabilityChanged(this);
   }
@@ -321,9 +331,12 @@ final class Connection implements Receiver<CacheMessage> {
 
   @Override
   public void onMessage(long callNumber, CacheMessage message) {
-    if (message instanceof Reply.Recall recall) {
+    if (recallsBefore(callNumber, message) > recallsHandled) {
+      close(Closure.lost("a recall was lost"));
+    } else if (message instanceof Reply.Recall recall) {
       // No sign of life: a server that cannot hear us can still send these.
       listener.onRecall(recall.keyHashes());
+      recallsHandled++;
       if (recall.isAwaited()) {
         link.send(new Request.Recalled(recall.number()));
       }
@@ -339,6 +352,19 @@ final class Connection implements Receiver<CacheMessage> {
     } else {
       close(Closure.lost("the server sent a request"));
     }
+  }
+
+  /**
+   * R6: after a lost recall, a reply would renew a lease that its server has forgotten, and the
+   * acknowledgement of a later recall would let the write through at once.
+   */
+  private static long recallsBefore(long callNumber, CacheMessage message) {
+    if (message instanceof Reply.Answers answers) {
+      return answers.recalls();
+    } else if (message instanceof Reply.Pong pong) {
+      return pong.recalls();
+    }
+    return message instanceof Reply.Recall ? callNumber - 1 : 0;
   }
 
   private void onReply(long callNumber, Reply reply) {
@@ -369,6 +395,7 @@ final class Connection implements Receiver<CacheMessage> {
       leases.extend(call, answers.leaseNanos());
       listener.onEpochSeen(this, answers.mapEpoch());
     } else if (reply instanceof Reply.Pong pong) {
+      serverClock.heard(pong.time(), nowNanos);
       leases.extend(call, pong.leaseNanos());
       listener.onEpochSeen(this, pong.mapEpoch());
     } else if (reply instanceof Reply.Listed listed) {

@@ -26,7 +26,6 @@ final class OpenOperations {
   private static final int STARTS_PER_TASK = 256;
   private static final Failure FULL =
       new Failure(Reason.OVERLOADED, "too many operations of this client are open");
-  private static final Failure LATE = new Failure(Reason.TIMEOUT, "no answer came in time");
 
   private final Loop loop;
   private final Ticker ticker;
@@ -50,6 +49,7 @@ final class OpenOperations {
 
   /** Any thread may call this. */
   void submit(Operation<?> operation) {
+    operation.future.completedBy(loop);
     if (closed) {
       operation.fail(Failure.CLOSED);
     } else if (weightBytes.addAndGet(operation.weightBytes) > MAX_WEIGHT_BYTES) {
@@ -142,13 +142,7 @@ final class OpenOperations {
       return newest != null;
     }
     nextSweepNanos = nowNanos + LONGEST_SWEEP_PAUSE_NANOS;
-    for (Operation<?> late : matching(open -> isOver(open, nowNanos))) {
-      Failure obstacle = late.obstacle;
-      late.fail(
-          obstacle == null
-              ? LATE
-              : new Failure(obstacle.reason(), LATE.detail() + ": " + obstacle.detail()));
-    }
+    matching(open -> isOver(open, nowNanos)).forEach(Operation::timeOut);
     return newest != null;
   }
 

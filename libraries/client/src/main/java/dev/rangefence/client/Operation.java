@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a caller is waiting for. Once it is handed in, only the loop touches it. */
@@ -8,7 +7,9 @@ abstract class Operation<T> {
   /** What a key, or an operation with none, counts against the limit on open work. */
   static final int BASE_WEIGHT_BYTES = 1024;
 
-  final CompletableFuture<T> future = new CompletableFuture<>();
+  private static final Failure LATE = new Failure(Reason.TIMEOUT, "no answer came in time");
+
+  final LoopFuture<T> future = new LoopFuture<>();
   final long deadlineNanos;
   final long weightBytes;
 
@@ -39,6 +40,14 @@ abstract class Operation<T> {
 
   /** Makes the first attempt. */
   abstract void start();
+
+  /** Ends because its time has run out. */
+  final void timeOut() {
+    fail(
+        obstacle == null
+            ? LATE
+            : new Failure(obstacle.reason(), LATE.detail() + ": " + obstacle.detail()));
+  }
 
   /** Ends with no answer from the cluster. */
   void fail(Failure failure) {

@@ -2,12 +2,14 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.time.Clock;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +22,21 @@ import org.jspecify.annotations.Nullable;
  * most one attempt can ever be applied (C8). If it ends with no answer, it is refused if unsent and
  * unknown if in doubt. It is never sent to a silent owner: it waits for the next one instead. Nor
  * is it sent to a busy one with so little time left that its outcome would likely be unknown.
+ *
+ * <p>Each attempt has a deadline, after which the owner does not send it to storage. A write in
+ * doubt does not end before then. So by the time that its caller hears "unknown", it either holds
+ * its keys' claim at the owner or will never be applied, and it can undo no later write (C10). The
+ * deadline is kept near, so that a lost link does not hold the caller for long.
  */
 final class PendingWrite<T> extends Operation<T> {
   /** What all of a client's writes work with. */
   record Context(
-      Clock clock, Router router, Retries retries, Counters counters, Consumer<Key> onOwnerOut) {}
+      Loop loop,
+      Router router,
+      Retries retries,
+      AbandonedWrites abandoned,
+      Counters counters,
+      Consumer<Key> onOwnerOut) {}
 
   /** A heavier write asks for room first, or a crowd would send gigabytes only to be refused. */
   private static final int LARGE_BYTES = 1 << 20;
@@ -32,12 +44,30 @@ final class PendingWrite<T> extends Operation<T> {
   /** A write that had to wait is sent only with so many times the usual answer's time left. */
   private static final int TIMES_THE_USUAL = 3;
 
+  /** The least time that an attempt is given, if the write has it: an owner may hold it for 1 s. */
+  private static final long ATTEMPT_NANOS = 1_500_000_000;
+
+  /** The slowest that a value is taken to travel: 4 MB a second. */
+  private static final long NANOS_PER_BYTE = 250;
+
+  private static final Failure BEHIND_ABANDONED =
+      new Failure(Reason.UNAVAILABLE, "an earlier write of its key has not been answered");
+
   private final Context context;
   private final Key key;
   private final Transaction transaction;
   private final Function<BatchOutcome, T> toResult;
+  private final long number;
+
+  /** Emptied at the end, so that a future that the caller keeps does not keep the values. */
+  private final AtomicReference<@Nullable Runnable> onAbandoned = new AtomicReference<>();
+
   private boolean inDoubt;
   private int refusals;
+  private long attemptNanos;
+
+  /** While it is in doubt, the time until which the owner may take it up. */
+  private long liveUntilNanos;
 
   /**
    * Where it has had to wait for room, and since when. Waiting for a new owner is another matter.
@@ -61,11 +91,36 @@ final class PendingWrite<T> extends Operation<T> {
     this.key = transaction.anyKey();
     this.transaction = transaction;
     this.toResult = toResult;
+    this.number = context.abandoned.nextNumber();
+    this.attemptNanos = ATTEMPT_NANOS + NANOS_PER_BYTE * weightBytes;
+    onAbandoned.set(() -> context.abandoned.add(this));
+    future.whenAbandoned(onAbandoned);
+  }
+
+  long number() {
+    return number;
+  }
+
+  long position() {
+    return key.position();
+  }
+
+  boolean mayYetBeTakenUp() {
+    return !done() || (inDoubt && nowNanos() - liveUntilNanos < 0);
+  }
+
+  private long nowNanos() {
+    return context.loop.clock().nanos();
   }
 
   @Override
   void start() {
     if (done()) {
+      return;
+    }
+    if (context.abandoned.holdUp(this)) {
+      obstacle = BEHIND_ABANDONED;
+      context.loop.schedule(Ticker.TICK_NANOS, this::start);
       return;
     }
     Connection owner = context.router.owner(key);
@@ -88,7 +143,11 @@ final class PendingWrite<T> extends Operation<T> {
   }
 
   private void end(BatchOutcome outcome) {
+    if (!(outcome instanceof BatchOutcome.Unknown) || nowNanos() - liveUntilNanos >= 0) {
+      onAbandoned.set(null); // Otherwise this ending abandons it too.
+    }
     finish(toResult.apply(outcome));
+    onAbandoned.set(null);
   }
 
   private final class Attempt extends WriteLine.Attempt {
@@ -100,6 +159,8 @@ final class PendingWrite<T> extends Operation<T> {
 
     /** Whether it was asking, and another attempt has taken over. */
     private boolean replaced;
+
+    private @Nullable ServerTime deadline;
 
     Attempt(Connection connection) {
       this(connection, weightBytes > LARGE_BYTES);
@@ -139,15 +200,35 @@ final class PendingWrite<T> extends Operation<T> {
       if (done()) {
         return;
       }
-      long nowNanos = context.clock.nanos();
+      long nowNanos = nowNanos();
       long leftNanos = deadlineNanos - nowNanos;
-      if (connection.address().equals(heldAt)
+      if (leftNanos <= 0) {
+        timeOut();
+      } else if (connection.address().equals(heldAt)
           && (hasWaitedTooLong(heldSinceNanos, nowNanos)
               || leftNanos < TIMES_THE_USUAL * connection.writes().usualNanos())) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt) && leftNanos < neededNanos) {
         fail(Objects.requireNonNull(obstacle));
       }
+    }
+
+    /**
+     * A write that is out when its time ends has an unknown outcome. So the owner gets three
+     * quarters of what the round trip leaves of it, and the rest is for storage.
+     */
+    @Override
+    boolean takeDeadline() {
+      long nowNanos = nowNanos();
+      liveUntilNanos = nowNanos;
+      if (asking || !connection.serverClock().takesDeadlines()) {
+        return true;
+      }
+      long leftNanos = deadlineNanos - nowNanos;
+      long travelNanos = Math.min(leftNanos, Math.max(0, connection.window().fastestReplyNanos()));
+      liveUntilNanos += travelNanos + Math.min((leftNanos - travelNanos) / 4 * 3, attemptNanos);
+      deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
+      return deadline != null;
     }
 
     @Override
@@ -157,7 +238,7 @@ final class PendingWrite<T> extends Operation<T> {
       }
       inDoubt = true;
       obstacle = null;
-      return new Request.Write(mapEpoch, transaction);
+      return new Request.Write(mapEpoch, transaction, deadline);
     }
 
     @Override
@@ -169,6 +250,7 @@ final class PendingWrite<T> extends Operation<T> {
         }
         return true;
       }
+      liveUntilNanos = repliedNanos;
       if (reply instanceof Reply.Refused refused && refused.why() == Refusal.OVERLOADED) {
         connection.writes().shed(this);
       } else {
@@ -206,6 +288,11 @@ final class PendingWrite<T> extends Operation<T> {
           }
         }
         case UNAVAILABLE -> {
+          if (deadline != null) {
+            connection
+                .ping(); // The deadline may have passed because the server's clock has jumped.
+          }
+          attemptNanos = Math.max(attemptNanos, 2 * (repliedNanos - sentNanos));
           keptAt = connection;
           neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
           context.retries.backOff(refusals++, PendingWrite.this::start);
@@ -235,7 +322,8 @@ final class PendingWrite<T> extends Operation<T> {
         return;
       }
       if (inDoubt) {
-        fail(why);
+        obstacle = why;
+        context.loop.schedule(Math.max(0, liveUntilNanos - nowNanos()), () -> fail(why));
       } else {
         start();
       }

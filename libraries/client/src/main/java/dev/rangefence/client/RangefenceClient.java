@@ -31,8 +31,10 @@ import org.jspecify.annotations.Nullable;
  * again unless the first attempt was certainly not applied.
  *
  * <p>Futures complete on the client's event loop, or are complete at once when the client's copies
- * hold the answer. Don't block in their callbacks. Cancelling a write does not take it back.
- * Operations that overlap are not ordered: wait for one write of a key before starting the next.
+ * hold the answer. Don't block in their callbacks: waiting there for another future of the client
+ * throws. Cancelling a write does not take it back, but this client's later writes of its keys wait
+ * for it. Operations that overlap are not ordered: wait for one write of a key before starting the
+ * next.
  */
 public interface RangefenceClient extends AutoCloseable {
   /** Starts from any of the cluster's cache servers, given as {@code HOST:PORT[,HOST:PORT...]}. */
@@ -67,7 +69,7 @@ public interface RangefenceClient extends AutoCloseable {
    */
   default List<Versioned> getAll(List<Key> keys) {
     requireMayBlock();
-    return Blocking.read(getAllAsync(keys));
+    return Blocking.read(getAllAsync(keys), readTimeout());
   }
 
   /** As {@link #getAll}. The future fails only with a {@link ReadException}. */
@@ -161,14 +163,14 @@ public interface RangefenceClient extends AutoCloseable {
   /** Sets a value of up to 16 MiB, and returns its version once storage has committed it. */
   default Version put(Key key, Bytes value) throws RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.unconditional(write(key, value, Condition.always()));
+    return Blocking.unconditional(write(key, value, Condition.always()), writeTimeout());
   }
 
   /** Sets a value if {@code condition} holds, and returns its version. */
   default Version put(Key key, Bytes value, Condition condition)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.outcome(write(key, value, condition)).orThrow();
+    return Blocking.outcome(write(key, value, condition), writeTimeout()).orThrow();
   }
 
   /** As {@link #put(Key, Bytes)}. The future fails only with a {@link WriteException}. */
@@ -185,14 +187,14 @@ public interface RangefenceClient extends AutoCloseable {
   /** Removes a key's value, if it has one, and returns the version of the removal. */
   default Version delete(Key key) throws RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.unconditional(write(key, null, Condition.always()));
+    return Blocking.unconditional(write(key, null, Condition.always()), writeTimeout());
   }
 
   /** Removes a key's value if {@code condition} holds, and returns the version of the removal. */
   default Version delete(Key key, Condition condition)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.outcome(write(key, null, condition)).orThrow();
+    return Blocking.outcome(write(key, null, condition), writeTimeout()).orThrow();
   }
 
   /** As {@link #delete(Key)}. The future fails only with a {@link WriteException}. */
@@ -226,7 +228,8 @@ public interface RangefenceClient extends AutoCloseable {
   default Version commit(Batch batch)
       throws ConflictException, RefusedException, UnknownOutcomeException {
     requireMayBlock();
-    return Blocking.<BatchOutcome>outcome(write(batch), BatchOutcome.Unknown::new).orThrow();
+    return Blocking.<BatchOutcome>outcome(write(batch), writeTimeout(), BatchOutcome.Unknown::new)
+        .orThrow();
   }
 
   /** As {@link #commit}. The future fails only with a {@link WriteException}. */
@@ -254,7 +257,7 @@ public interface RangefenceClient extends AutoCloseable {
   /** As {@link #list(Prefix)}, for any page. */
   default Listing list(ListCursor cursor) {
     requireMayBlock();
-    return Blocking.read(listAsync(cursor));
+    return Blocking.read(listAsync(cursor), readTimeout());
   }
 
   /** As {@link #list(Prefix)}. The future fails only with a {@link ReadException}. */

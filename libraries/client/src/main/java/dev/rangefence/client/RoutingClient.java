@@ -95,7 +95,9 @@ final class RoutingClient implements RangefenceClient {
             copies.leaseAccount(),
             this::forgetCluster);
     this.reads = new Reads(loop, router, retries, copies, counters);
-    this.writes = new PendingWrite.Context(clock, router, retries, counters, this::reportOwnerOut);
+    this.writes =
+        new PendingWrite.Context(
+            loop, router, retries, new AbandonedWrites(), counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
     loop.execute(() -> router.start(loop.random().nextInt()));
   }
@@ -364,10 +366,7 @@ final class RoutingClient implements RangefenceClient {
 
   @Override
   public void requireMayBlock() {
-    if (loop.inLoop()) {
-      throw new IllegalStateException(
-          "a blocking call on the client's event loop would wait for ever; use the async form");
-    }
+    LoopFuture.requireMayBlock(loop);
   }
 
   @Override

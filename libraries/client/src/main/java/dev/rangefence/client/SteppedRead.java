@@ -4,6 +4,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.PageRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -33,13 +34,14 @@ final class SteppedRead<T extends @Nullable Object> {
   private final Reads reads;
   private final long startNanos;
   private final long deadlineNanos;
-  private final CompletableFuture<T> outcome = new CompletableFuture<>();
+  private final CompletableFuture<T> outcome;
   private final PauseRequests pauses;
   private int runs;
 
   SteppedRead(RoutingClient client, Reads reads, long deadlineNanos) {
     this.client = client;
     this.reads = reads;
+    this.outcome = new LoopFuture<T>().completedBy(reads.loop());
     this.deadlineNanos = deadlineNanos;
     this.startNanos = reads.clock().nanos();
     this.pauses = new PauseRequests(reads, outcome, startNanos);
@@ -54,7 +56,7 @@ final class SteppedRead<T extends @Nullable Object> {
           if (run.end()) {
             return result;
           }
-        } catch (RuntimeException thrown) {
+        } catch (Exception thrown) {
           if (run.end()) {
             throw thrown;
           }
@@ -91,6 +93,10 @@ final class SteppedRead<T extends @Nullable Object> {
     } catch (ReadException late) {
       outcome.completeExceptionally(late);
     }
+  }
+
+  private Duration timeLeft() {
+    return Duration.ofNanos(deadlineNanos - reads.clock().nanos());
   }
 
   private Run after(Run spoiled) {
@@ -134,7 +140,7 @@ final class SteppedRead<T extends @Nullable Object> {
     @Override
     public List<Versioned> getAll(List<Key> keys) {
       client.requireMayBlock();
-      return Blocking.read(getAllAsync(keys));
+      return Blocking.read(getAllAsync(keys), timeLeft());
     }
 
     @Override
@@ -146,7 +152,7 @@ final class SteppedRead<T extends @Nullable Object> {
     @Override
     public Listing list(ListCursor cursor) {
       client.requireMayBlock();
-      return Blocking.read(listAsync(cursor));
+      return Blocking.read(listAsync(cursor), timeLeft());
     }
 
     @Override
@@ -181,7 +187,7 @@ final class SteppedRead<T extends @Nullable Object> {
         lastStep = step;
       }
       mayStart.complete(true); // Outside the lock, since a step can run the caller's code.
-      return step.copy();
+      return new LoopFuture<R>().completedBy(reads.loop()).following(step);
     }
 
     private <R> CompletableFuture<R> step(Wanted wanted, Supplier<R> show) {

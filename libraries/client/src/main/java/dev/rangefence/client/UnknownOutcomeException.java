@@ -1,8 +1,8 @@
 package dev.rangefence.client;
 
 /**
- * The write may have been applied, or may still be, at most once. Repeat it only on the condition
- * of a version.
+ * The write may have been applied, or may still be: at most once, and never on top of a write that
+ * begins from now on. Repeat it only on the condition of a version.
  */
 public final class UnknownOutcomeException extends WriteException {
   private final Reason reason;

@@ -51,6 +51,9 @@ final class WriteLine {
 
     /** It is first in line. It may end its write, and be abandoned, if that is too late. */
     abstract void onTurn();
+
+    /** It has room. Says whether it has its deadline, and otherwise asks for the server's time. */
+    abstract boolean takeDeadline();
   }
 
   private final Loop loop;
@@ -64,6 +67,7 @@ final class WriteLine {
   private double lastBytesPerNano;
   private long usualNanos;
   private boolean resting;
+  private boolean awaitsClock;
 
   /** A write that ends runs its caller's code, which may begin another. */
   private boolean taking;
@@ -78,20 +82,34 @@ final class WriteLine {
     return waiting;
   }
 
+  /** Whether those that wait do so for the server's time, which is no sign of overload. */
+  boolean awaitsClock() {
+    return awaitsClock;
+  }
+
   /** Takes the next write that may leave, if any may. It counts until it has {@link #ended}. */
   @Nullable Attempt take() {
     while (!resting && !taking && !waiting.isEmpty()) {
       Attempt next = waiting.remove();
       taking = true;
-      next.onTurn();
-      taking = false;
+      try {
+        next.onTurn();
+      } finally {
+        taking = false;
+      }
       if (next.abandoned()) {
         continue;
       }
-      if (!hasRoomFor(next)) {
+      boolean hasRoom = hasRoomFor(next);
+      if (!hasRoom || !next.takeDeadline()) {
         waiting.addFirst(next);
+        if (awaitsClock && !hasRoom) {
+          waiting.forEach(write -> write.onHeld(loop.clock().nanos()));
+        }
+        awaitsClock = hasRoom;
         return null;
       }
+      awaitsClock &= !waiting.isEmpty();
       openBytes += next.weightBytes();
       openPacedBytes += next.pacedBytes();
       return next;

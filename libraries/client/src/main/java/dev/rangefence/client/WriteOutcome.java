@@ -36,8 +36,8 @@ public sealed interface WriteOutcome {
   }
 
   /**
-   * The write may have been applied, or may still be, at most once. Repeat it only on the condition
-   * of a version.
+   * The write may have been applied, or may still be: at most once, and never on top of a write
+   * that begins from now on. Repeat it only on the condition of a version.
    */
   record Unknown(Reason reason, String detail) implements WriteOutcome {
     @Override

@@ -15,6 +15,7 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.protocol.Transaction;
 import dev.rangefence.protocol.map.CacheServer;
@@ -51,6 +52,7 @@ final class FakeCluster {
   Duration refusalsTake = Duration.ZERO;
   Duration leaseTime = LEASE;
   boolean offersLeases;
+  boolean tellsTime = true;
 
   /** Writes are answered one after another, each so long after the last. */
   Duration writesTake = Duration.ZERO;
@@ -133,7 +135,14 @@ final class FakeCluster {
 
   void recall(Key key, long number) {
     Reply.Recall recall = new Reply.Recall(number, new int[] {key.hashCode()});
-    sessions.forEach(session -> session.link.loop().execute(() -> session.link.send(recall)));
+    for (Session session : sessions) {
+      session.link.loop().execute(() -> session.link.send(++session.recalls, recall));
+    }
+  }
+
+  /** Counts a recall as sent which never reaches the client's handler. */
+  void loseRecall() {
+    sessions.forEach(session -> session.recalls++);
   }
 
   <R extends Request> Stream<R> heard(Class<R> type) {
@@ -144,6 +153,7 @@ final class FakeCluster {
     private final String name;
     private final Link<CacheMessage> link;
     private long awaitedEpoch = Long.MAX_VALUE;
+    private long recalls;
 
     Session(String name, Link<CacheMessage> link) {
       this.name = name;
@@ -158,7 +168,7 @@ final class FakeCluster {
         awaitedEpoch = await.epoch();
         offerMap();
       } else if (message instanceof Request.Ping) {
-        link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
+        link.send(call, pong());
       } else if (refusing.containsKey(name) && !(message instanceof Request.Complaint)) {
         Reply refusal = new Reply.Refused(refusing.get(name), map.epoch());
         if (refusalsTake.isZero()) {
@@ -173,10 +183,15 @@ final class FakeCluster {
           link.send(
               call,
               new Reply.Answers(
-                  map.epoch(), leaseTime.toNanos(), spacingNanos > 0, trace, answer(read, i)));
+                  map.epoch(),
+                  leaseTime.toNanos(),
+                  spacingNanos > 0,
+                  trace,
+                  answer(read, i),
+                  recalls));
         }
       } else if (message instanceof Request.Reserve) {
-        link.send(call, new Reply.Pong(map.epoch(), LEASE.toNanos()));
+        link.send(call, pong());
       } else if (message instanceof Request.Write write && !writesTake.isZero()) {
         writingUntilNanos = Math.max(writingUntilNanos, world.nowNanos()) + writesTake.toNanos();
         link.loop()
@@ -188,6 +203,11 @@ final class FakeCluster {
       } else if (message instanceof Request.Scan scan) {
         link.send(call, page(scan.after() == null ? table : table.tailMap(scan.after(), false)));
       }
+    }
+
+    private Reply pong() {
+      ServerTime now = tellsTime ? ServerTime.now(link.loop().clock()) : null;
+      return new Reply.Pong(map.epoch(), LEASE.toNanos(), now, recalls);
     }
 
     void offerMap() {

@@ -295,10 +295,29 @@ class ReadLeasesTest {
 
   @Test
   void aReconnectDropsEveryLease() {
-    world.wires().reset("a", "app");
+    world.wires().reset("app", "a");
     world.runFor(ofMillis(10));
     read(Key.of("another"));
 
+    assertSeesRevocation();
+  }
+
+  @Test
+  void aReplyThatFollowsALostRecallRenewsNoLease() {
+    cluster.loseRecall();
+    world.runFor(FakeCluster.LEASE);
+    read(Key.of("another"));
+
+    assertSeesRevocation();
+  }
+
+  @Test
+  void aRecallThatFollowsALostOneIsNotAcknowledgedSinceThatWouldCoverBoth() {
+    cluster.loseRecall();
+    cluster.recall(Key.of("another"));
+    world.runFor(ofMillis(10));
+
+    assertThat(cluster.heard(Request.Recalled.class)).isEmpty();
     assertSeesRevocation();
   }
 

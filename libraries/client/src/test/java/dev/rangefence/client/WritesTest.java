@@ -226,6 +226,17 @@ class WritesTest {
   }
 
   @Test
+  void aWriteToAServerOfAReleaseThatTellsNoTimeHasNoDeadline() {
+    cluster.tellsTime = false;
+    world.runFor(ofSeconds(10));
+
+    assertThat(world.await(write())).isInstanceOf(Committed.class);
+    assertThat(cluster.heard(Request.Write.class))
+        .singleElement()
+        .matches(w -> w.deadline() == null);
+  }
+
+  @Test
   void anOversizedValueIsRefusedAtOnce() {
     Bytes huge = Bytes.wrap(new byte[Limits.MAX_VALUE_BYTES + 1]);
 

@@ -47,6 +47,13 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withDeadlinesIgnoredAStalledWriteUndoesALaterOne() {
+    assertCaught(
+        "had ended undid",
+        new Mutant("cache.keys.PendingWrite", "hasExpired", Mutant::returnFalse));
+  }
+
+  @Test
   void withLeaseExpiryIgnoredTwoServersOwnAKey() {
     Consumer<CodeBuilder> forEver = code -> code.loadConstant(1_000_000_000L).lreturn();
     assertCaught("SINGLE_OWNER", new Mutant("cache.owner.HeldLease", "nanosLeft", forEver));

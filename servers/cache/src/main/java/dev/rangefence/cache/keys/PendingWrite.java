@@ -7,6 +7,7 @@ import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One client's write, from its arrival to its reply. It may wait for a while, for its range or
- * behind other writes. If it is not at storage when its time is up, it is refused, which is
- * certain: a write that has had its reply is never sent.
+ * behind other writes. If it is not at storage when its time is up or its client's deadline has
+ * passed, it is refused, which is certain: a write that has had its reply is never sent.
  */
 final class PendingWrite {
   /** Longer than a recall can take, and short enough for a refusal to beat clients' timeouts. */
@@ -75,7 +76,13 @@ final class PendingWrite {
 
   /** By the clock and not by the timer, which runs late in a process that was paused. */
   boolean isOverdue() {
-    return clock.nanos() - deadlineNanos >= 0;
+    return clock.nanos() - deadlineNanos >= 0 || hasExpired();
+  }
+
+  /** C10: its client may have given up on it, and written again. */
+  private boolean hasExpired() {
+    ServerTime deadline = request.deadline();
+    return deadline != null && deadline.hasPassed(clock);
   }
 
   /** Notes how to take the write out of the place where it now waits, if its time runs out. */

@@ -73,6 +73,7 @@ public final class ReadLeaseHolder {
   private volatile @Nullable CompletableFuture<Void> unsentDone;
 
   private long lastNumber;
+  private long recallsSent;
   private long expiryNanos;
   private long barredUntilNanos;
   private boolean closed;
@@ -131,6 +132,11 @@ public final class ReadLeaseHolder {
     }
     expiryNanos = nowNanos + TERM_NANOS;
     return Math.min(TERM_NANOS, ownerNanosLeft) * (100 - DRIFT_MARGIN_PERCENT) / 100;
+  }
+
+  /** For a reply to name, after {@link #extend} (R6). */
+  public long recallsSent() {
+    return recallsSent;
   }
 
   /** The client has dropped the keys of all recalls up to {@code number}, or its time is up. */
@@ -229,12 +235,13 @@ public final class ReadLeaseHolder {
   /** Of several messages only the last has the number, whose acknowledgement covers them all. */
   private void send(long[] ids, long number) {
     for (int from = 0; from < ids.length; from += Limits.MAX_KEYS_PER_READ) {
+      recallsSent++; // First, so that the client finds out if the rest fails.
       int[] hashes = new int[Math.min(ids.length - from, Limits.MAX_KEYS_PER_READ)];
       for (int i = 0; i < hashes.length; i++) {
         hashes[i] = ReadLeases.hashOf(ids[from + i]);
       }
       boolean last = from + hashes.length == ids.length;
-      link.send(new Reply.Recall(last ? number : Reply.Recall.UNAWAITED, hashes));
+      link.send(recallsSent, new Reply.Recall(last ? number : Reply.Recall.UNAWAITED, hashes));
     }
   }
 

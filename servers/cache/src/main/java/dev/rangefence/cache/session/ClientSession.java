@@ -23,6 +23,7 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
 import dev.rangefence.store.Cursor;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -157,8 +158,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   }
 
   private void pong(long call) {
-    link.send(
-        call, new Reply.Pong(mapEpoch(), extendLeases(shared.ownership().lease().nanosLeft())));
+    long leaseNanos = extendLeases(shared.ownership().lease().nanosLeft());
+    ServerTime now = ServerTime.now(link.loop().clock());
+    link.send(call, new Reply.Pong(mapEpoch(), leaseNanos, now, holder.recallsSent()));
   }
 
   private void reserve(long call, int bytes) {

@@ -110,7 +110,7 @@ final class LateAnswers {
           .send(
               new Reply.SharedValue(
                   session.mapEpoch(),
-                  session.extendLeases(session.shared().ownership().lease().nanosLeft()),
+                  0,
                   ageNanos(same.getFirst()),
                   stored.version(),
                   value,

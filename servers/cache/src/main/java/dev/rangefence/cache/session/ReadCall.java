@@ -307,7 +307,8 @@ final class ReadCall {
             session.extendLeases(leaseNanosLeft),
             simultaneous,
             trace,
-            answers));
+            answers,
+            session.holder().recallsSent()));
   }
 
   private void noteReply() {

@@ -11,9 +11,10 @@ import java.util.Optional;
 
 /**
  * Promise 3, as far as a history shows it: the value of a refused write is never seen, and no value
- * has two versions. A late write that lands on a newer one lowers the version, which breaks promise
- * 2 as well. One that lands on a quiet key looks like any write of unknown outcome, so the
- * scenarios that stall writes look for those at storage.
+ * has two versions, and no write that has ended undoes a later one. A former owner's write that
+ * lands on a newer one lowers the version, which breaks promise 2 as well. One that lands on a
+ * quiet key looks like any write of unknown outcome, so the scenarios that stall writes look for
+ * those at storage.
  */
 public final class NothingLateOrTwice implements Checker {
   @Override
@@ -54,6 +55,6 @@ public final class NothingLateOrTwice implements Checker {
         }
       }
     }
-    return Optional.empty();
+    return Overtaken.check(operations);
   }
 }

@@ -1,5 +1,6 @@
 package dev.rangefence.verify.history;
 
+import dev.rangefence.client.Reason;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 
@@ -145,6 +146,11 @@ public record Operation(
   Operation ended(Outcome outcome, long version, long endNanos) {
     return new Operation(
         client, key, kind, condition, value, outcome, version, startNanos, endNanos, transaction);
+  }
+
+  /** A client that is closed leaves its writes {@linkplain #isOpen open}. */
+  Operation unknown(Reason why, long endNanos) {
+    return ended(Outcome.UNKNOWN, 0, why == Reason.CLOSED ? startNanos : endNanos);
   }
 
   Operation between(long startNanos, long endNanos) {

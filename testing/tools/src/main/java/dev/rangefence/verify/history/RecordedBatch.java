@@ -4,6 +4,7 @@ import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.Reason;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
@@ -109,8 +110,8 @@ public final class RecordedBatch {
           part.ended(Outcome.CONFLICT, current.value(), endNanos);
       case BatchOutcome.Conflict _ -> part.ended(Outcome.SKIPPED, 0, endNanos);
       case BatchOutcome.Refused _ -> part.ended(Outcome.REFUSED, 0, endNanos);
-      case BatchOutcome.Unknown _ -> part.ended(Outcome.UNKNOWN, 0, endNanos);
-      case null -> part.ended(Outcome.UNKNOWN, 0, endNanos);
+      case BatchOutcome.Unknown(Reason why, _) -> part.unknown(why, endNanos);
+      case null -> part.ended(Outcome.UNKNOWN, 0, part.startNanos());
     };
   }
 }

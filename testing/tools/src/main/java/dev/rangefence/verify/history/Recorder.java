@@ -4,6 +4,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
@@ -220,8 +221,8 @@ public final class Recorder {
                 case WriteOutcome.Conflict(Version current) ->
                     open.ended(Outcome.CONFLICT, current.value(), endNanos);
                 case WriteOutcome.Refused _ -> open.ended(Outcome.REFUSED, 0, endNanos);
-                case WriteOutcome.Unknown _ -> open.ended(Outcome.UNKNOWN, 0, endNanos);
-                case null -> open.ended(Outcome.UNKNOWN, 0, endNanos);
+                case WriteOutcome.Unknown(Reason why, _) -> open.unknown(why, endNanos);
+                case null -> open;
               };
           replace(place, List.of(done));
         });

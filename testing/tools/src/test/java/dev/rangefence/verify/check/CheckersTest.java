@@ -165,6 +165,18 @@ class CheckersTest {
     }
 
     @Test
+    void aWriteThatHasEndedUndoesNoLaterOne() {
+      catches(late, put1().put(2, UNKNOWN).put(3, 20).read(2, 30), "undid");
+      catches(late, put1().put(2, UNKNOWN).delete(20).after(90).audit(2, 30), "undid");
+      catches(late, put1().put(2, UNKNOWN).onlyIf(5).conflict(3, 10).read(2, 30), "undid");
+      catches(late, put1().delete(UNKNOWN).put(3, 20).readAbsent(), "undid");
+      accepts(late, put1().put(2, UNKNOWN).meanwhile().put(3, 20).read(2, 30));
+      accepts(late, put1().put(2, UNKNOWN).read(1, 10).read(2, 20).put(3, 30));
+      accepts(late, put1().delete(UNKNOWN).meanwhile().put(3, 20).readAbsent());
+      accepts(late, put1().delete(UNKNOWN).put(3, 20).delete(UNKNOWN).readAbsent());
+    }
+
+    @Test
     void aResentWriteKeepsItsVersion() {
       catches(late, put1().put(2, 20).read(1, 30), "twice");
       catches(late, put1().put(2, UNKNOWN).read(2, 20).put(3, 30).read(2, 40), "twice");

@@ -1,0 +1,122 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.time.Loop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A future that a loop completes. Waiting for it on that loop would stop the whole client, so that
+ * throws, as does waiting for any stage that is derived from it.
+ */
+final class LoopFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+  /** Set before any caller has the future. */
+  private @Nullable Loop loop;
+
+  /** Shared with the stages that are derived from this one. */
+  private @Nullable AtomicReference<@Nullable Runnable> onAbandoned;
+
+  static void requireMayBlock(Loop loop) {
+    if (loop.inLoop()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's event loop would wait for ever; use the async form");
+    }
+  }
+
+  LoopFuture<T> completedBy(@Nullable Loop completer) {
+    loop = completer;
+    return this;
+  }
+
+  /** Completes as {@code source} does. */
+  @SuppressWarnings("FutureReturnValueIgnored") // This future is the result.
+  LoopFuture<T> following(CompletableFuture<T> source) {
+    source.whenComplete((value, failure) -> {
+      if (failure == null) {
+        complete(value);
+      } else {
+        completeExceptionally(failure);
+      }
+    });
+    return this;
+  }
+
+  @Override
+  public <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
+    LoopFuture<U> stage = new LoopFuture<U>().completedBy(loop);
+    stage.onAbandoned = onAbandoned;
+    return stage;
+  }
+
+  /**
+   * Runs what {@code action} then holds whenever this or a derived stage is cancelled, timed out or
+   * completed by hand, or a wait for it is cut short. It runs before the dependents do, which a
+   * callback would not.
+   */
+  void whenAbandoned(AtomicReference<@Nullable Runnable> action) {
+    onAbandoned = action;
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterrupt) {
+    abandon();
+    return super.cancel(mayInterrupt);
+  }
+
+  @Override
+  public boolean complete(T value) {
+    abandon();
+    return super.complete(value);
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable thrown) {
+    abandon();
+    return super.completeExceptionally(thrown);
+  }
+
+  private void abandon() {
+    Runnable action = onAbandoned == null ? null : onAbandoned.get();
+    if (action != null) {
+      action.run();
+    }
+  }
+
+  @Override
+  public T join() {
+    requireMayWait();
+    return super.join();
+  }
+
+  @Override
+  public T get() throws InterruptedException, ExecutionException {
+    requireMayWait();
+    try {
+      return super.get();
+    } catch (InterruptedException stoppedWaiting) {
+      abandon();
+      throw stoppedWaiting;
+    }
+  }
+
+  @Override
+  public T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    requireMayWait();
+    try {
+      return super.get(timeout, unit);
+    } catch (InterruptedException | TimeoutException stoppedWaiting) {
+      abandon();
+      throw stoppedWaiting;
+    }
+  }
+
+  private void requireMayWait() {
+    if (loop != null && !isDone()) {
+      requireMayBlock(loop);
+    }
+  }
+}
