@@ -1,6 +1,6 @@
 # A gap in the table of fallbacks, and a harness that could not see it
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. Both fixes of the fallbacks ship.
 
 Evidence: each test fails with its fix taken out.
 

@@ -1,6 +1,6 @@
 # Moving a range only to a server that can serve it
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+This entry describes the tree of 03daedd8, which was never released. All of it ships.
 
 Evidence: simulated stories (`FitTargetTest`). The faults were first seen on real processes.
 

@@ -1,6 +1,6 @@
 # Vouching and renewing group by group
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped in part.** This entry describes the tree of 03daedd8, which was never released. Vouching and renewing by group ship, and so does the shorter patience after a restart.
 
 Evidence: `witness.pml` with `GROUPS`, `SilentGroupTest`, `DiskDisastersTest`, and runs on one shared machine, whose times are noisy.
 

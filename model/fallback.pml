@@ -10,7 +10,6 @@
  */
 
 #define FIRST 1                /* A's token */
-#define RESERVED 2
 #define TOKENS 6
 #define WRITES 2
 
@@ -23,7 +22,7 @@ byte writes;
 /* ---- Controllers ---- */
 byte last = FIRST, token = FIRST;  /* the range is A's while its token is FIRST, and then B's */
 bool fenced = true, showsA = true;
-bool asked, lent, heard, failedOver;
+bool asked, heard, failedOver;
 bool windowOpen, trusted;
 
 /* ---- A ---- */
@@ -38,7 +37,7 @@ byte cachedA;
 
 /* ---- B ---- */
 byte held;
-bool guardIn, recorded, earlyAsked, earlyIn, earlyReported;
+bool guardIn, recorded;
 byte offered;                  /* the token that it has given up */
 byte back;                     /* the token that A has turned down */
 bool wordB;                    /* it serves under that, whatever a next owner does */
@@ -92,12 +91,6 @@ byte cachedB, cachedBack;
 #define mustForsake (wary && (fenced || token <= offered))
 #endif
 
-#ifdef BUG_EARLY_GUARD_OFFERED_AFTER_GRANT
-#define mayOfferEarly true
-#else
-#define mayOfferEarly (held == 0)
-#endif
-
 inline write(cached) { writes++; stored = writes; cached = stored }
 
 inline offer(t, fromA) { offered = t; offeredFromA = fromA; wary = true }
@@ -108,23 +101,18 @@ active proctype Controllers() {
 end:
   do
   :: d_step { token == FIRST && !asked -> asked = true; windowOpen = true }
-  :: d_step { token == FIRST && !asked && last == FIRST ->        /* M4 */
-       asked = true; windowOpen = true; lent = true; earlyAsked = true }
   :: d_step { windowOpen -> windowOpen = false }
   :: d_step { release != 0 && token == FIRST ->
        heard = true; trusted = (release == Prompted); release = 0 }
-  :: d_step { token == FIRST && lent && earlyReported && heard && isPrompt ->
-       last = RESERVED; token = RESERVED; showsA = false }
-  :: d_step { token == FIRST && heard -> last = RESERVED; grantAnew() }        /* L6 */
+  :: d_step { token == FIRST && heard -> grantAnew() }                        /* L6 */
   :: d_step { !fenced && guard < token -> guard = token }                      /* L7 */
   :: d_step { !fenced && guard == token &&                                     /* L10 */
        (isPrompt || (!word || fallback == token) && !wordB) -> fenced = true; showsA = false }
   :: d_step { forsaken == token && last < TOKENS ->
        trusted = (trusted && !fenced); grantAnew() }
   :: d_step { token > FIRST && last < TOKENS -> last++; token = last }         /* a fresh token */
-  :: d_step { !failedOver ->                                      /* M5 uses up the reserved one */
-       failedOver = true; last = (last == FIRST -> RESERVED : last);
-       asked = false; lent = false; heard = false; windowOpen = false; trusted = false;
+  :: d_step { !failedOver ->
+       failedOver = true; asked = false; heard = false; windowOpen = false; trusted = false;
        release = 0; promiseCoversWindow = false }
   od
 }
@@ -168,27 +156,16 @@ end:
 active proctype Target() {
 end:
   do
-  :: d_step { earlyAsked && guard < RESERVED ->           /* It may land late, or go unanswered. */
-       guard = RESERVED }
-  :: d_step { earlyAsked && guard == RESERVED && offered == 0 && held == 0 ->
-       earlyIn = true; earlyReported = true }
   :: d_step { token > FIRST && token > held ->                    /* It hears of a grant. */
        held = token; heldFromA = showsA; guardIn = false; cachedB = 0; recorded = fenced;
        if
        :: mustForsake -> forsaken = held
-       :: else -> wary = false;
-            if
-            :: earlyIn && held == RESERVED -> earlyIn = false; guardIn = true; cachedB = stored
-            :: else
-            fi
+       :: else -> wary = false
        fi }
   :: d_step { held == token && fenced && held != forsaken -> recorded = true }
   :: d_step { held > FIRST && held >= guard && !guardIn && held != forsaken ->
-       earlyIn = false;
        guard = held; guardIn = true; cachedB = stored }
-  :: d_step { earlyAsked && offered == 0 && mayOfferEarly ->                   /* M7 */
-       earlyIn = false; offer(RESERVED, true) }
-  :: d_step { held > FIRST && !recorded && held != forsaken ->
+  :: d_step { held > FIRST && !recorded && held != forsaken ->                  /* M7 */
        guardIn = false; cachedB = 0; forsaken = held; offer(held, heldFromA) }
   :: d_step { back > 0 && guard <= back && !wordB ->
        assert(fallback != back); guard = back; wordB = true; cachedBack = stored }

@@ -1,102 +1,158 @@
 /*
- * One range, two cache servers, and controllers whose state can go back in time: rules I4 to I6 of
- * docs/protocol.md. At any moment the controllers may be replaced by an earlier copy, or by empty
- * ones. They cannot tell; only storage's guard shows it. Servers live on, and hear what they hear.
+ * Two cache servers, and controllers whose state can go back in time: rules I4 to I7 and L12 of
+ * docs/protocol.md. At any moment the controllers may be replaced by an earlier copy. They cannot
+ * tell; only storage's guards show it. Servers live on, and hear what they hear.
  *
- * A lease is one bit here: "still running at its holder". Timing is the subject of ownership.pml,
- * so the controllers end a lease that they know of only once it has stopped running. They cannot
- * wait for one that they have forgotten, except in a recovery, which outwaits any lease.
+ * By default there is one position, and the controllers may also be wiped and recovered. With
+ * GROUPS there are two, each a tablet, in two storage groups. One range straddles both until it is
+ * cut, and a tablet may move to the other group. A leader acts once the first group has answered it.
+ * Otherwise any group may be silent towards anybody for any time.
  *
- * RESERVED adds the move in one commit, M4 and M5. There a server may also serve on storage's word
- * (L10), which only the grace after a fence of an unreleased range outlasts. Wipes are left out.
+ * A lease's term is one bit here: "still running at its holder". Timing is the subject of
+ * ownership.pml, so the controllers end a lease that they know of only once it has stopped running.
+ * They cannot wait for one that they have forgotten, except in a recovery, which outwaits any lease.
+ * With WORD, a server may also serve on storage's word (L10), which the grace of a fence outlasts.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
-#define SERVERS 2
-#define NOBODY 2
-#ifndef GRANTS
-#define GRANTS 3              /* in one run */
+#ifdef GROUPS
+#define N 2
+#define LAST 1
+#else
+#define N 1
+#define LAST 0
+#endif
+#ifndef TOKENS
+#define TOKENS 2              /* issued in one run, after the first */
 #endif
 #ifndef RESTORES
-#define RESTORES 2
+#define RESTORES 1
 #endif
-#define SKIP (2 * GRANTS + 4)     /* more than any forgotten leader has issued */
+#ifndef COPY_BY
+#define COPY_BY TOKENS        /* how many may have been issued when the copy is made */
+#endif
+#ifndef ELECTIONS
+#define ELECTIONS 0           /* besides those after a restore */
+#endif
+#ifndef JOINS
+#define JOINS 2               /* leases in one run, of which each server begins with one */
+#endif
+#define SKIP (TOKENS + 1)     /* more than any forgotten leader has issued */
+#define NOBODY 2
+
+#define each(step) step(0); if :: N == 2 -> step(LAST) :: else fi
 
 typedef Assignments {
   byte last;                  /* the last token issued */
-  byte owner = NOBODY;
-  byte token;
-  bool fenced;                /* it is recorded that the owner's guard is in */
-  bool unreleased;            /* L10: its fence is recorded only after the grace */
-  byte leased[SERVERS]        /* 0, or which join it was */
+  bool straddles = LAST;      /* both positions are one range */
+  byte owner[N] = NOBODY;
+  byte token[N];
+  bool fenced[N];             /* it is recorded that the owner's guard is in */
+  byte doubt[N];              /* I7: 0, or the last token issued when the doubt began */
+  byte lease[2]
 };
 
+#define assignAt(to, from, p) \
+  to.owner[p] = from.owner[p]; to.token[p] = from.token[p]; to.fenced[p] = from.fenced[p]; \
+  to.doubt[p] = from.doubt[p]
 #define assign(to, from) \
-  to.last = from.last; to.owner = from.owner; to.token = from.token; to.fenced = from.fenced; \
-  to.unreleased = from.unreleased; \
-  to.leased[0] = from.leased[0]; to.leased[1] = from.leased[1]
+  to.last = from.last; to.straddles = from.straddles; assignAt(to, from, 0); assignAt(to, from, LAST); \
+  to.lease[0] = from.lease[0]; to.lease[1] = from.lease[1]
 
 /* ---- Controllers ---- */
 Assignments live, copy, wiped;
-mtype = { Unvouched, Vouched, Halted, Recovering };
-mtype phase = Vouched;
-byte grants, restores;
-byte lent;                    /* M4: the reserved token, once server 1 has been asked to install it */
-bool renewed[SERVERS];        /* M5: with this leader */
-bool heardReleased;
+mtype = { Looking, Acting, Halted, Recovering };
+mtype phase = Acting;
+bool answered[N];             /* to this leader, before it acts */
+bool copied;
+byte tokens, restores, elections;
+byte joins = 2;
 
 /* ---- Storage ---- */
-byte guard;
-byte guardHolder = NOBODY;
-byte stored;                  /* the token of the last write */
+byte guard[N];
+byte guardLease[N];
+bool moved;                   /* the second tablet has gone from group 1 to group 0 */
+#define groupOf(p) (moved -> 0 : p)
 
 /* ---- Servers ---- */
-bool running[SERVERS];        /* the lease, by the holder's clocks */
-byte held[SERVERS];           /* the token of its range, or 0 */
-bool guardIn[SERVERS];
-bool recorded[SERVERS];
-bool released[SERVERS];       /* M4: it has stopped, and the controllers have yet to act on that */
-bool word[SERVERS];           /* L10: storage has renewed its lease */
-byte early;                   /* M4: the token that server 1 is installing, */
-bool earlyIn;                 /* and whether that is in */
-byte cached[SERVERS];         /* what it would answer with */
+typedef Holding {
+  byte token;                 /* or 0 */
+  bool guardIn;
+  bool recorded;
+  bool serving;               /* the tenure has begun, and outlasts fresh tokens */
+  bool suspended;             /* L12 */
+  bool unfenced;              /* when storage was last asked, whether or not it answered */
+  bool stale                  /* the other server has written since this one cached the key */
+};
+Holding holdings[2 * N];
+byte started;
+byte lease[2];
+bool running[2] = true;       /* the term, by the holder's clocks */
+bool word[2];                 /* L10 */
+#define mine(p) holdings[_pid * N + (p)]
+#define other(p) holdings[(1 - _pid) * N + (p)]
 
-#ifdef BUG_SERVE_UNRECORDED
-#define serves(s) (running[s] && guardIn[s])
+#define serves(p) ((running[_pid] || word[_pid]) && mine(p).serving && !mine(p).suspended)
+#define stands(p) (guardLease[p] == lease[_pid])
+#define anyDoubt (live.doubt[0] || live.doubt[LAST])
+#define vouched (phase == Acting && !anyDoubt)
+
+/* A range is named by its first position, and `end` is its last. */
+#define isRange(p) (p == 0 || !live.straddles)
+#define end(p) (live.straddles -> LAST : p)
+#ifdef BUG_RANGE_JUDGED_BY_ITS_START
+#define trusted(p) (!live.doubt[p])
 #else
-#define serves(s) ((running[s] || word[s]) && guardIn[s] && recorded[s] && !released[s])
+#define trusted(p) (!live.doubt[p] && !live.doubt[end(p)])
+#endif
+#ifdef BUG_GRANT_IN_DOUBT
+#define mayGrant(p) true
+#else
+#define mayGrant(p) trusted(p)
+#endif
+#ifdef BUG_FRESH_TOKEN_IN_DOUBT
+#define mayRefresh(p) true
+#else
+#define mayRefresh(p) trusted(p)
 #endif
 
-#ifdef BUG_UNVOUCHED_REVIVES
-#define mayRenew(s) (phase == Vouched || phase == Unvouched)
+#ifdef BUG_SERVE_UNRECORDED
+#define mayBegin(p) (mine(p).guardIn)
 #else
-#define mayRenew(s) (phase == Vouched || phase == Unvouched && running[s])
+#define mayBegin(p) (mine(p).guardIn && mine(p).recorded)
+#endif
+
+#if defined(BUG_UNVOUCHED_REVIVES)
+#define isCovered(p) true
+#elif defined(BUG_WORD_COVERS_WAITING_TENURES)
+#define isCovered(p) word[_pid]
+#else
+#define isCovered(p) (word[_pid] && mine(p).serving)
+#endif
+
+#ifdef BUG_PARTLY_VOUCHED_RESUMES
+#define resumesAll (phase == Acting)
+#else
+#define resumesAll vouched
+#endif
+
+#ifdef BUG_DOUBT_JUDGED_BY_LAST_TOKEN
+#define limit(p) live.last
+#else
+#define limit(p) (live.doubt[p] -> live.doubt[p] : live.last)
+#endif
+
+#ifdef BUG_TABLET_JUDGED_BY_ITS_GROUP
+#define highest(p) (moved && guard[LAST - p] > guard[p] -> guard[LAST - p] : guard[p])
+#else
+#define highest(p) guard[p]
 #endif
 
 #ifdef BUG_WITNESS_IGNORED
-#define behind false
+#define behind(p) false
 #else
-#define behind (guard > live.last)
-#endif
-
-#if !defined(RESERVED)
-#define inDoubt false
-#else
-#define inDoubt (guard == live.last + 1 && live.last > 0)         /* M5 */
-#endif
-
-#define isSilent(s) (live.leased[s] && !renewed[s])
-#ifdef BUG_SILENT_SERVERS_TRUSTED
-#define allCheckedIn true
-#else
-#define allCheckedIn (!isSilent(0) && !isSilent(1))
-#endif
-
-#if defined(RESERVED) && !defined(BUG_RESERVED_NOT_PASSED_OVER)
-#define passOverReserved live.last++
-#else
-#define passOverReserved skip
+#define behind(p) (highest(p) > limit(p))
 #endif
 
 #ifdef BUG_RECOVERY_DOES_NOT_WAIT
@@ -105,146 +161,195 @@ byte cached[SERVERS];         /* what it would answer with */
 #define leasesOver (!running[0] && !running[1] && !word[0] && !word[1])
 #endif
 
-inline drop(s) {
-  held[s] = 0; guardIn[s] = false; recorded[s] = false; cached[s] = 0;
-  released[s] = false; word[s] = false
+inline drop(p) {
+  mine(p).token = 0; mine(p).guardIn = false; mine(p).recorded = false; mine(p).serving = false;
+  mine(p).suspended = false; mine(p).unfenced = false; mine(p).stale = false
 }
 
-inline newLeader() {
-  phase = Unvouched; lent = 0; renewed[0] = false; renewed[1] = false; heardReleased = false;
-#ifdef RESERVED
-  live.unreleased = (live.unreleased || live.owner != NOBODY && !live.fenced)
-#endif
+inline giveUpLease() {
+  each(drop); lease[_pid] = 0; running[_pid] = false; word[_pid] = false; highestGranted = 0
 }
 
-inline endLease(s) {
-  live.leased[s] = false;
+/* I5: a server gives up a lease whose grants go backwards. */
+#define isPast(p) \
+  (live.owner[p] == _pid && live.token[p] != mine(p).token && live.token[p] <= highestGranted)
+
+inline hear(p) {
   if
-  :: live.owner == s -> live.owner = NOBODY;
-#ifdef RESERVED
-     live.unreleased = true
+  :: live.owner[p] != _pid -> drop(p)
+  :: else ->
+     mine(p).guardIn = (mine(p).guardIn && mine(p).token == live.token[p]);
+     mine(p).token = live.token[p];
+     mine(p).recorded = live.fenced[p];
+     highestGranted = (live.token[p] > highestGranted -> live.token[p] : highestGranted);
+     if
+     :: resumesAll -> mine(p).suspended = false
+     :: !resumesAll && !running[_pid] && !isCovered(p) -> mine(p).suspended = true
+     :: else
+     fi
+  fi
+}
+
+/* A round of questions to storage (L10), in which `silent` names a position that gets no answer. */
+inline ask(p, silent) {
+  mine(p).unfenced = (mine(p).serving && stands(p));
+  if
+#ifdef BUG_SILENCE_CONFIRMS
+  :: mine(p).serving && p != silent -> mine(p).suspended = !stands(p)
+#else
+  :: mine(p).serving -> mine(p).suspended = (!stands(p) || p == silent)
 #endif
   :: else
   fi
 }
+#define round(silent) d_step { !running[_pid] && (mine(0).serving || mine(LAST).serving) -> \
+  ask(0, silent); ask(LAST, silent); word[_pid] = true }
 
-inline grantTo(s) {
-  grants++; passOverReserved; live.last++; live.owner = s; live.token = live.last; live.fenced = false
+inline free(p) {
+  if
+  :: live.owner[p] == _pid -> live.owner[p] = NOBODY; live.token[p] = 0; live.fenced[p] = false
+  :: else
+  fi
 }
 
-#define JOINS 3
-byte joins;
-
-#ifdef BUG_RECORDED_BEFORE_RELEASE
-#define releaseConfirmed true
-#else
-#define releaseConfirmed (released[0] && held[0] == live.token)
-#endif
-
-inline checkIn(s) {
-#ifdef RESERVED
-  renewed[s] = (phase == Unvouched);
-  heardReleased = (heardReleased || phase == Unvouched && released[s])
-#else
-  skip
-#endif
+inline issue(p) {
+  tokens++; live.last++; live.token[p] = live.last; live.token[end(p)] = live.last
 }
 
-active [SERVERS] proctype Server() {
-  byte highest;               /* the highest token that this lease has been granted */
-  byte lease = 1;
-#define me _pid
+#define mayInstall(p, token, holder) (token > guard[p] || token == guard[p] && guardLease[p] == holder)
+#define isIn(p) (guard[p] == live.token[p] && guardLease[p] == live.lease[_pid])
+#define inGrace(p) (word[1 - _pid] && other(p).unfenced)
+#define owns(p) (phase == Acting && isRange(p) && live.owner[p] == _pid)
+
+#define STEPS_AT(p) \
+  :: d_step { mine(p).token > 0 && !mine(p).guardIn &&            /* installs, however late */ \
+              mayInstall(p, mine(p).token, lease[_pid]) -> \
+       guard[p] = mine(p).token; guardLease[p] = lease[_pid]; mine(p).guardIn = true } \
+  :: d_step { running[_pid] && !mine(p).serving && mayBegin(p) -> /* begins, within a term */ \
+       mine(p).serving = true } \
+  :: d_step { running[_pid] && mine(p).serving && mine(p).suspended && stands(p) -> \
+       mine(p).suspended = false }                                /* L12: resumes */ \
+  :: d_step { serves(p) && guard[p] == mine(p).token && stands(p) ->       /* writes */ \
+       other(p).stale = other(p).serving } \
+  :: d_step { serves(p) -> assert(!mine(p).stale) }               /* a hit */ \
+  :: d_step { phase == Acting && isRange(p) && live.owner[p] == NOBODY && live.lease[_pid] && \
+              tokens < TOKENS && mayGrant(p) ->                   /* is granted the range */ \
+       issue(p); live.owner[p] = _pid; live.owner[end(p)] = _pid } \
+  :: d_step { owns(p) && tokens < TOKENS && mayRefresh(p) -> issue(p) }    /* a fresh token */ \
+  :: d_step { owns(p) && trusted(p) && !live.fenced[p] &&         /* L7: the leader installs */ \
+              live.token[p] > guard[p] && live.token[p] > guard[end(p)] -> \
+       guard[p] = live.token[p]; guardLease[p] = live.lease[_pid]; \
+       guard[end(p)] = live.token[p]; guardLease[end(p)] = live.lease[_pid] } \
+  :: d_step { owns(p) && !live.fenced[p] && !inGrace(p) && !inGrace(end(p)) && \
+              (isIn(p) && isIn(end(p)) ||                         /* its fence is recorded */ \
+               mine(p).token == live.token[p] && mine(p).guardIn && mine(end(p)).guardIn) -> \
+       live.fenced[p] = true; live.fenced[end(p)] = true } \
+  :: d_step { owns(p) && live.lease[_pid] == lease[_pid] && mine(p).token == live.token[p] -> \
+       if :: live.straddles -> each(drop); each(free)             /* releases */ \
+          :: else -> drop(p); free(p) fi }
+
+inline serveFromTheStart(p) {
+  live.owner[p] = 0; live.token[p] = 1; live.fenced[p] = true; guard[p] = 1; guardLease[p] = 1;
+  mine(p).token = 1; mine(p).guardIn = true; mine(p).recorded = true; mine(p).serving = true;
+  highestGranted = 1; live.last = 1
+}
+
+active [2] proctype Server() {
+  byte highestGranted;
+  d_step { started++; lease[_pid] = _pid + 1; live.lease[_pid] = _pid + 1;
+           if :: _pid == 0 -> each(serveFromTheStart) :: else fi }
+  started == 2;
 end:
   do
-  :: d_step { phase == Vouched && !live.leased[me] && joins < JOINS ->  /* joins, with a new lease */
-       drop(me); highest = 0; running[me] = true;
-#ifdef RESERVED
-       early = (me == 1 -> 0 : early); earlyIn = (me != 1 && earlyIn);
-       joins++; lease = joins; passOverReserved;
-#endif
-       live.leased[me] = lease }
-  :: d_step { live.leased[me] == lease && mayRenew(me) ->         /* renews, and hears of its range */
+  :: d_step { phase == Acting && !live.lease[_pid] && joins < JOINS ->     /* joins anew */
+       giveUpLease(); joins++; lease[_pid] = joins; live.lease[_pid] = joins }
+  :: d_step { (phase == Looking || phase == Acting) &&            /* renews, and hears of its ranges */
+              lease[_pid] && live.lease[_pid] == lease[_pid] ->
        if
-       :: live.owner != me -> drop(me); running[me] = true; checkIn(me)
-       :: live.owner == me && live.token == held[me] -> recorded[me] = live.fenced; running[me] = true;
-            checkIn(me)
-       :: live.owner == me && live.token != held[me] ->
-            drop(me);
-            if
-            :: live.token > highest -> held[me] = live.token; highest = live.token; running[me] = true;
-                 checkIn(me);
-                 if
-                 :: me == 1 && earlyIn && early == live.token ->  /* M4: no second install */
-                      guardIn[me] = true; cached[me] = stored; early = 0; earlyIn = false
-                 :: else
-                 fi
-            :: else -> running[me] = false                        /* I5: gives the lease up */
-            fi
+       :: isPast(0) || isPast(LAST) -> giveUpLease()
+       :: else -> each(hear); running[_pid] = true; word[_pid] = false;
+            mine(0).unfenced = false; mine(LAST).unfenced = false
        fi }
-  :: d_step { running[me] -> running[me] = false }                /* lapses */
-  :: d_step { held[me] > 0 && !guardIn[me] &&                     /* installs, however late */
-              (held[me] > guard || held[me] == guard && guardHolder == me) ->
-       guard = held[me]; guardHolder = me; guardIn[me] = true; cached[me] = stored }
-  :: d_step { phase == Vouched && guardIn[me] && live.owner == me && live.token == held[me] &&
-              !(live.unreleased && word[1 - me]) ->               /* L10: the grace */
-       live.fenced = true; live.unreleased = false }
-  :: d_step { serves(me) && guard == held[me] ->                  /* writes */
-       stored = held[me]; cached[me] = stored }
-  :: d_step { serves(me) -> assert(cached[me] == stored) }        /* a hit */
-  :: d_step { phase == Vouched && grants < GRANTS && live.leased[me] && live.owner == NOBODY ->
-       grantTo(me) }
-  :: d_step { phase == Vouched && live.owner == me && held[me] == live.token ->
-       drop(me); live.owner = NOBODY }                            /* releases */
-  :: d_step { phase == Vouched && live.leased[me] && !running[me] ->       /* its lease is ended */
-       endLease(me) }
-#ifdef RESERVED
-  :: d_step { !word[me] && serves(me) && guard == held[me] && guardHolder == me -> word[me] = true }
-  :: d_step { word[me] -> word[me] = false }
-  :: d_step { me == 0 && serves(me) -> released[me] = true; word[me] = false }
-  :: d_step { me == 1 && phase == Vouched && live.owner == 0 && live.fenced &&
-              live.leased[1] == lease &&
-              lent == 0 && early == 0 && grants < GRANTS ->       /* M4: the token is lent */
-       grants++; lent = live.last + 1; early = lent }
-  :: d_step { me == 1 && early > guard && !earlyIn ->
-       guard = early; guardHolder = me; earlyIn = true }
-  :: d_step { me == 0 && phase == Vouched && lent == live.last + 1 && earlyIn && early == lent &&
-              live.owner == 0 && live.leased[1] && releaseConfirmed ->       /* M4: the one commit */
-       live.last++; live.owner = 1; live.token = live.last; live.fenced = true; lent = 0 }
+  :: d_step { running[_pid] -> running[_pid] = false }            /* its term ends */
+  :: d_step { phase == Acting && live.lease[_pid] && !running[_pid] ->     /* its lease is ended */
+       live.lease[_pid] = 0; each(free) }
+#ifdef WORD
+  :: round(N)
+  :: round(0)
+  :: round(LAST)
+  :: d_step { word[_pid] ->
+       word[_pid] = false; mine(0).unfenced = false; mine(LAST).unfenced = false }
+#endif
+  STEPS_AT(0)
+#ifdef GROUPS
+  STEPS_AT(1)
 #endif
   od
 }
 
+inline newLeader() {
+  phase = Looking; answered[0] = false; answered[LAST] = false;
+#ifdef BUG_DOUBT_ENDS_WITH_ITS_LEADER
+  live.doubt[0] = 0; live.doubt[LAST] = 0
+#endif
+}
+
+/* With GROUPS nobody recovers, so a halt would only take steps away, and it is left out. */
+#ifdef GROUPS
+#define halt skip
+#else
+#define halt phase = Halted
+#endif
+
+/* A group's answer names its tablets. The planted bug goes by where they used to be. */
+inline judge(p, group) {
+  if
+  :: groupOf(p) == group && behind(p) -> halt; assert(restores > 0)
+#ifdef BUG_ANSWER_COVERS_OLD_ROUTES
+  :: groupOf(p) != group && p == group -> answered[p] = true
+#endif
+  :: groupOf(p) == group && !behind(p) -> answered[p] = true
+  :: else
+  fi
+}
+
+inline settle(p) {
+  if
+  :: answered[p] -> live.doubt[p] = 0
+  :: !answered[p] && phase == Looking && !live.doubt[p] -> live.doubt[p] = live.last
+  :: else
+  fi;
+  answered[p] = false
+}
+
+#define look(group) d_step { phase == Looking || phase == Acting -> judge(0, group); judge(LAST, group); \
+  if :: phase == Acting -> each(settle) :: else fi }
+
 active proctype Controllers() {
+  started == 2;
 end:
   do
-  :: d_step { phase == Vouched && restores < RESTORES -> assign(copy, live) }
-  :: d_step { restores < RESTORES -> restores++; assign(live, copy); newLeader();
-#ifdef RESERVED
-       assign(copy, wiped)
+  :: d_step { phase == Acting && restores < RESTORES && !copied && tokens <= COPY_BY ->
+       assign(copy, live); copied = true }
+  :: d_step { restores < RESTORES && copied -> restores++; assign(live, copy); newLeader();
+       copied = (restores < RESTORES);
+       if :: !copied -> assign(copy, wiped) :: else fi }
+  :: d_step { elections < ELECTIONS && phase == Acting -> elections++; newLeader() }
+  :: look(0)
+  :: d_step { phase == Looking && answered[0] ->                  /* I4, I5, I7 */
+       each(settle); live.last = live.last + SKIP; phase = Acting }
+#ifdef GROUPS
+  :: look(1)
+  :: d_step { phase == Acting && live.straddles -> live.straddles = false }    /* a split, or I7's cut */
+#ifdef TABLETS_MOVE
+  :: d_step { !moved -> moved = true }
 #endif
-     }
-#ifndef RESERVED
+#else
   :: d_step { restores < RESTORES -> restores++; assign(live, wiped); newLeader() }
-#endif
-  :: d_step { (phase == Unvouched || phase == Vouched) && behind && !inDoubt -> phase = Halted }
-#ifdef RESERVED
-  :: d_step { phase == Unvouched && inDoubt && allCheckedIn ->    /* M5 */
-       live.last = live.last + SKIP; phase = Vouched }
-  :: d_step { phase == Unvouched && inDoubt && !allCheckedIn &&
-              !(isSilent(0) && running[0]) && !(isSilent(1) && running[1]) ->
-       live.last++;
-#ifndef BUG_RELEASED_RANGE_TRUSTED
-       if :: heardReleased -> live.owner = NOBODY; live.unreleased = true :: else fi;
-#endif
-       if :: isSilent(0) -> endLease(0) :: else fi;
-       if :: isSilent(1) -> endLease(1) :: else fi }
-#endif
-  :: d_step { phase == Unvouched && !behind -> live.last = live.last + SKIP; phase = Vouched }
-#ifndef RESERVED
   :: d_step { phase == Halted ->                                  /* recover: the fence */
-       guard = guard + SKIP; guardHolder = NOBODY; phase = Recovering }
+       guard[0] = guard[0] + SKIP; guardLease[0] = 0; phase = Recovering }
   :: d_step { phase == Recovering && leasesOver ->
-       assign(live, wiped); live.last = guard; phase = Vouched }
+       assign(live, wiped); live.last = guard[0]; phase = Acting }
 #endif
   od
 }

@@ -110,6 +110,24 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<Token> highestToken();
 
+  /** Like {@link #highestToken}, for the tablets of the one group that has {@code position}. */
+  default CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
+    return highestToken().thenApply(token -> new HighestToken(token, List.of(Interval.ALL)));
+  }
+
+  /** Like {@link #highestToken}, for the one tablet that has {@code position}. */
+  default CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
+    return highestTokenOfGroup(position);
+  }
+
+  /**
+   * Cuts {@code intervals} into the shares that answer or stay silent together, as far as this
+   * store knows. A question about one share does not wait for the others. A database is one group.
+   */
+  default List<List<Interval>> byGroup(List<Interval> intervals) {
+    return intervals.isEmpty() ? List.of() : List.of(intervals);
+  }
+
   /** Reads the next few records, in the order of their keys. A whole scan is not a snapshot. */
   CompletableFuture<Page> scan(Cursor cursor);
 

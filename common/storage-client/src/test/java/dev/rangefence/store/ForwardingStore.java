@@ -66,6 +66,21 @@ public class ForwardingStore implements Store {
   }
 
   @Override
+  public CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
+    return real.highestTokenOfGroup(position);
+  }
+
+  @Override
+  public CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
+    return real.highestTokenOfTablet(position);
+  }
+
+  @Override
+  public List<List<Interval>> byGroup(List<Interval> intervals) {
+    return real.byGroup(intervals);
+  }
+
+  @Override
   public CompletableFuture<Page> scan(Cursor cursor) {
     return real.scan(cursor);
   }

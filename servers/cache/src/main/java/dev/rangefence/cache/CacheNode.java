@@ -56,6 +56,7 @@ public final class CacheNode implements RunningNode {
   public static CacheNode start(Host host, CacheSettings settings, Supplier<Store.Opener> storage) {
     CacheNode node = new CacheNode(host, settings, storage);
     host.addHealthCheck("lease", node.member::trouble);
+    host.addHealthNote("storage", () -> node.member.life().agent().storageTrouble());
     host.addHealthNote("witness", () -> node.stores.witnessTrouble());
     FailedWrites failed = new FailedWrites(count -> node.cache().count(count));
     node.leaseLoop.execute(() -> node.leaseLoop.every(FailedWrites.SAMPLE_PAUSE, failed::sample));

@@ -170,6 +170,26 @@ final class WritesTest extends Story {
     assertThat(stored("k")).isEqualTo("late");
   }
 
+  /** With no other range, the lease comes back only through the fallback, which waits for this. */
+  @Test
+  void aReleasedRangesDoubtfulWriteIsSeenThroughWithNoLease() {
+    storage.holdWrites();
+    CompletableFuture<CacheMessage> write = client.put("k", "late");
+    settle();
+    a.owner().mayFallBack = true;
+    world.await(a.owner().beginRelease());
+    a.owner().release();
+    a.owner().setLeaseLeft(Duration.ZERO);
+    CompletableFuture<Void> settled = a.cache().shards().awaitWrites(Interval.ALL);
+    world.runFor(Duration.ofSeconds(5));
+
+    storage.releaseWrites();
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(settled).isDone();
+    committed(write);
+  }
+
   @Test
   void aWriteThatStallsWhileTheRangeLeavesAndComesBackIsRefused() {
     world.wires().hold(client.process.name(), "a");

@@ -9,7 +9,6 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.AdminMessage.SetController;
 import dev.rangefence.control.lease.LeaseMessage;
-import dev.rangefence.controller.leader.CheckIns;
 import dev.rangefence.controller.leader.Leader;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
@@ -23,6 +22,7 @@ import dev.rangefence.controller.witness.SoleFounder;
 import dev.rangefence.controller.witness.StorageSurvey;
 import dev.rangefence.controller.witness.StorageWitness;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.Link;
@@ -69,6 +69,7 @@ public final class Controller {
   private final SoleFounder soleFounder;
   private final LogWitnesses logWitnesses;
   private final AbsentVoters absentVoters;
+  private final Absentees absentees;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -81,6 +82,8 @@ public final class Controller {
 
   /** This process has seen a leader at work that storage vouched for, or has been one. */
   private boolean sawVouchedLeader;
+
+  private final FollowedLeader followed = new FollowedLeader();
 
   /** Where the controller meets storage. Both belong to the controller's loop. */
   public record Storage(Store store, StorageSurvey survey) {}
@@ -107,6 +110,7 @@ public final class Controller {
     this.affiliation = affiliation;
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
+    this.absentees = new Absentees(loop.clock());
     this.logWitnesses = new LogWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
     affiliation.stopAdopting();
@@ -192,6 +196,11 @@ public final class Controller {
         .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor));
   }
 
+  /** What of storage does not answer this controller, if it leads. For any thread. */
+  public Optional<String> storageTrouble() {
+    return Optional.ofNullable(witness).map(StorageWitness::trouble);
+  }
+
   /**
    * Whether all that is wrong is that there is no cluster yet, for want of storage. Such a
    * controller counts as ready, since storage may be started only after it is. For any thread.
@@ -229,7 +238,10 @@ public final class Controller {
     WitnessState witnessState = witnessState();
     ClusterId cluster = witnessState.cluster();
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
-      sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
+      if (witnessState.vouchedTerm() == replica.status().term()) {
+        sawVouchedLeader = true;
+        followed.note(loop.clock().nanos());
+      }
     }
     if (replica.leader().isPresent() && replica.status().trouble() == null) {
       affiliation.controllers().replace(addresses());
@@ -270,6 +282,9 @@ public final class Controller {
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
         logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
+        if (!sawVouchedLeader) {
+          absentees.onGreeting(hello.self().id());
+        }
       }
       link.send(call, refusal);
     };
@@ -323,12 +338,12 @@ public final class Controller {
 
   /** Starts and stops the witness with this replica's lead, and the leader with storage's word. */
   private final class Succession implements ControllerMachine.Observer, StorageWitness.Listener {
-    /** The leader began only to hear the servers check in. */
-    private boolean startedCold;
+    private boolean tookOverAtOnce;
 
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
+      tookOverAtOnce = followed.wasWorkingUntil(loop.clock().nanos());
       absentVoters.onLead(replica.onEveryVoter(replica.position()));
       witness =
           new StorageWitness(
@@ -347,19 +362,25 @@ public final class Controller {
     }
 
     @Override
+    public void onSilent(List<Interval> positions) {
+      if (leader != null) {
+        leader.cutAround(positions);
+      }
+    }
+
+    @Override
     public boolean missedAVoter() {
       return absentVoters.missedOne();
     }
 
     @Override
-    public boolean needsNewMap() {
-      return leader == null || startedCold;
+    public boolean tookOverAtOnce() {
+      return tookOverAtOnce;
     }
 
     @Override
-    public CheckIns checkIns() {
-      startedCold |= leader == null;
-      return (leader == null ? startLeader() : leader).checkIns();
+    public boolean needsNewMap() {
+      return leader == null;
     }
 
     @Override
@@ -371,9 +392,12 @@ public final class Controller {
 
     @Override
     public void onVouched() {
+      Leader acting = leader == null ? startLeader() : leader;
+      if (!sawVouchedLeader) {
+        acting.countSilences(absentees.silences());
+      }
       sawVouchedLeader = true;
-      startedCold = false;
-      (leader == null ? startLeader() : leader).onVouched();
+      acting.onVouched();
     }
 
     private Leader startLeader() {

@@ -133,6 +133,7 @@ public final class ControllerNode implements RunningNode {
     }
     host.addHealthNote(
         "storage", () -> node.storage().problems(Instant.now()).stream().findFirst());
+    host.addHealthNote("ranges", node.controller::storageTrouble);
     ControllerMeters.watchStorage(host.meters(), node::storage, node::awaitsOperator);
     host.advertiseCacheServers(node::cacheServers);
     return node;

@@ -45,9 +45,11 @@ final class ControlPlane {
   final SimWorld world;
   final FakeRaft raft;
   final MemoryStorage storage = new MemoryStorage();
+  final Wire.Tablets tablets = new Wire.Tablets();
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final AdminClient admin;
   final Map<String, SimProcess> controllers = new TreeMap<>();
+  final Map<String, Controller> running = new TreeMap<>();
   final Map<String, Owner> owners = new TreeMap<>();
   final Map<String, Wire> wires = new TreeMap<>();
 
@@ -94,15 +96,17 @@ final class ControlPlane {
     List<Member> members = founders.contains(member(name)) ? founders : List.of();
     Store wire = wire(process);
     process.run(() ->
-        new Controller(
-            consensus,
-            members,
-            process,
-            process.affiliation(),
-            process.loop(),
-            new Controller.Storage(wire, ours -> survey(wire)),
-            settings,
-            meters));
+        running.put(
+            name,
+            new Controller(
+                consensus,
+                members,
+                process,
+                process.affiliation(),
+                process.loop(),
+                new Controller.Storage(wire, ours -> survey(wire)),
+                settings,
+                meters)));
   }
 
   /** As on a database, which has its id from the start. */
@@ -200,8 +204,11 @@ final class ControlPlane {
   }
 
   private Store wire(SimProcess process) {
-    Wire wire = new Wire(storage.open(process.loop()), process.loop());
-    wires.put(process.name(), wire);
+    Wire wire = new Wire(storage.open(process.loop()), process.loop(), tablets);
+    Wire earlier = wires.put(process.name(), wire);
+    if (earlier != null) {
+      wire.silent.addAll(earlier.silent);
+    }
     return database == null ? wire : database.connect(process.name(), wire, process.loop());
   }
 

@@ -8,22 +8,19 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves that the controllers leave unfinished (M6, M7). */
 class FallbackTest extends Story {
   @ParameterizedTest
-  @ValueSource(
-      classes = {
-        LeaseMessage.Release.class,
-        LeaseMessage.Released.class,
-        LeaseMessage.FenceEarly.class,
-        LeaseMessage.FencedEarly.class
-      })
+  @ValueSource(classes = {LeaseMessage.Released.class, LeaseMessage.Installed.class})
   void theOldOwnerTakesWritesAgainWhicheverMessageWasTheLast(Class<?> lost) {
     Version before = a.agent.nextVersion(a.agent.tenureAt(POSITION), POSITION);
     moveUntil(lost);
@@ -47,50 +44,37 @@ class FallbackTest extends Story {
   }
 
   @Test
-  void aTargetThatFencesASecondRangeEarlyStillGivesTheFirstBack() {
+  void anOwnerThatWasNeverAskedToReleaseKeepsItsTenure() {
+    Tenure tenure = a.agent.tenureAt(POSITION);
+    moveUntil(LeaseMessage.Release.class);
+    killControllers();
+
+    cluster.runFor(seconds(60));
+
+    assertThat(tenure.isUnbroken(POSITION)).isTrue();
+    assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
+  }
+
+  @Test
+  void aTargetGivesBackEachOfSeveralUnfinishedMoves() {
     long other =
         Interval.ALL.divide(64).stream()
             .map(Interval::middle)
             .filter(c::serves)
             .findFirst()
             .orElseThrow();
-    var wires = cluster.world.wires();
-    wires.holdAt("*", "*", LeaseMessage.FencedEarly.class::isInstance);
+    cluster.world.wires().holdAt("*", "*", LeaseMessage.Installed.class::isInstance);
     cluster.admin.move(POSITION, b.name());
-    cluster.runFor(seconds(0.03));
     cluster.admin.move(other, b.name());
-    cluster.runFor(seconds(0.02));
-    wires.hold("controller-*", b.name());
-    cluster.runFor(seconds(0.15));
-    wires.releaseTraps();
-    cluster.runFor(seconds(0.02));
-    wires.hold(b.name(), "controller-*");
-    wires.release("controller-*", b.name());
     cluster.runFor(seconds(0.05));
+    assertThat(List.of(POSITION, other)).noneMatch(cluster::takesWrites);
 
-    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    killControllers();
     cluster.runFor(seconds(4));
 
-    assertThat(cluster.takesWrites(POSITION)).isTrue();
-    assertThat(cluster.takesWrites(other)).isTrue();
+    assertThat(List.of(POSITION, other)).allMatch(cluster::takesWrites);
   }
 
-  /** The fresh token that A gets for its fenced write is the one that B has installed. */
-  @Test
-  void anOwnerWhoseFreshTokenIsTheLentOneFallsBackUnderIt() {
-    Token before = cluster.storage.guard(POSITION);
-    moveUntil(LeaseMessage.Release.class);
-    a.agent.guardRefused(POSITION, before);
-    cluster.runFor(seconds(0.05));
-    cluster.world.wires().hold(a.name(), "controller-*");
-    cluster.world.wires().releaseTraps();
-    cluster.runFor(seconds(0.05));
-    killControllers();
-
-    cluster.runUntil(() -> a.writes(POSITION), seconds(4));
-  }
-
-  /** A drain's moves overlap, so most of them commit their grants before their fences. */
   @ParameterizedTest
   @ValueSource(classes = {LeaseMessage.Released.class, LeaseMessage.Installed.class})
   void everyRangeOfAnInterruptedDrainTakesWritesAgain(Class<?> last) {
@@ -142,7 +126,7 @@ class FallbackTest extends Story {
   void aGuardIsUsedAgainOnlyOnceNoWriteUnderItIsOut() {
     Token token = cluster.storage.guard(POSITION);
     a.writesSettle = new CompletableFuture<>();
-    moveUntil(LeaseMessage.FenceEarly.class);
+    moveUntil(LeaseMessage.Released.class);
 
     killControllers();
     cluster.runFor(seconds(10));
@@ -154,13 +138,9 @@ class FallbackTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isEqualTo(token);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aTargetThatNeverHeardOfTheCommitLearnsOfItFromTheOldOwner(boolean grantedFirst) {
+  @Test
+  void aTargetThatNeverHeardOfTheCommitLearnsOfItFromTheOldOwner() {
     var wires = cluster.world.wires();
-    if (grantedFirst) {
-      wires.holdAt("*", "*", LeaseMessage.FencedEarly.class::isInstance);
-    }
     wires.holdAt(
         "*",
         b.name(),
@@ -169,7 +149,6 @@ class FallbackTest extends Story {
                 && assigned.grants().getFirst().fenced());
     cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(0.15));
-    wires.release(b.name(), "controller-*");
     cluster.runUntil(() -> b.agent.self().equals(a.agent.map().ownerAt(POSITION)), seconds(2));
     killControllers();
     assertThat(cluster.ownerAt(POSITION)).isNull();
@@ -185,10 +164,62 @@ class FallbackTest extends Story {
     cluster.settle(seconds(1));
   }
 
+  /** A merge gives the range a token whose fence counts as recorded, so no grace would follow. */
+  @Test
+  void aTargetThatHasOfferedItsTokenDoesNotServeUnderAFreshOne() {
+    long boundary =
+        Interval.ALL.divide(64).stream()
+            .filter(range -> range.contains(POSITION))
+            .findFirst()
+            .orElseThrow()
+            .first();
+    cluster.await(cluster.admin.move(boundary - 1, b.name()));
+    var wires = cluster.world.wires();
+    wires.holdAt(b.name(), "*", LeaseMessage.Released.class::isInstance);
+    wires.onNext(
+        LeaseMessage.Installed.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> !a.serves(POSITION), seconds(1));
+    cluster.runUntil(() -> a.writes(POSITION), seconds(4));
+    cluster.await(cluster.admin.merge(boundary));
+
+    wires.hold("controller-*", a.name());
+    wires.release("controller-*", "cache-*");
+    wires.releaseTraps();
+    cluster.runUntil(this::takenOver, seconds(10));
+
+    assertThat(a.serves(POSITION)).isFalse();
+  }
+
+  /** Some of these times fall between the end of B's term and B's next look at its moves. */
+  @ParameterizedTest
+  @MethodSource("millisAroundTheEndOfATerm")
+  void aRangeTakesWritesAgainWheneverItsTargetHearsOfTheRecord(int lateMillis) {
+    var wires = cluster.world.wires();
+    wires.holdAt(
+        "*",
+        b.name(),
+        message ->
+            message instanceof LeaseMessage.Assigned assigned
+                && assigned.grants().getFirst().fenced());
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> b.agent.self().equals(a.agent.map().ownerAt(POSITION)), seconds(2));
+    wires.hold("cache-*", "controller-*");
+    cluster.runFor(Duration.ofMillis(lateMillis));
+    wires.releaseTraps();
+
+    cluster.runFor(seconds(4).minusMillis(lateMillis));
+
+    assertThat(b.writes(POSITION)).isTrue();
+  }
+
+  static IntStream millisAroundTheEndOfATerm() {
+    return IntStream.iterate(1200, millis -> millis <= 2100, millis -> millis + 25);
+  }
+
   @Test
   void aTargetThatNeverHeardFromStorageStillGivesTheRangeBack() {
-    cluster.world.wires().holdAt(a.name(), "*", LeaseMessage.Released.class::isInstance);
-    cluster.wires.get(b.name()).cut = true;
+    onceTheMoveHasBegun(() -> cluster.wires.get(b.name()).cut = true);
     Token before = cluster.storage.guard(POSITION);
     cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(0.05));
@@ -200,13 +231,53 @@ class FallbackTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(before);
   }
 
+  @Test
+  void aRangeThatIsReleasedBeforeItsFreshTokenIsInFallsBack() {
+    long boundary = boundaryBetweenTwoRangesOfA();
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    cluster.wires.get(a.name()).installsAnswer = answer;
+    cluster.await(cluster.admin.merge(boundary));
+    moveUntil(LeaseMessage.Released.class);
+    killControllers();
+    a.process.run(() -> answer.complete(null));
+
+    cluster.runFor(seconds(4));
+
+    assertThat(List.of(boundary - 1, POSITION)).allMatch(a::writes);
+  }
+
+  @Test
+  void aTargetWhoseInstallAnswersAfterItsTermServesAllTheSame() {
+    CompletableFuture<Void> answer = new CompletableFuture<>();
+    cluster.wires.get(b.name()).installsAnswer = answer;
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    killControllers();
+    cluster.runFor(seconds(3));
+    b.process.run(() -> answer.complete(null));
+
+    cluster.runFor(seconds(4));
+
+    assertThat(b.writes(POSITION)).isTrue();
+  }
+
+  @Test
+  void theRangeThatANewLeaderHasMarkedFallsBackLikeAnyOther() {
+    cluster.await(cluster.admin.move(Long.MAX_VALUE, a.name()));
+    cluster.await(cluster.running.get(cluster.leader()).handOver());
+    cluster.runFor(seconds(3));
+    cluster.world.wires().holdAt("*", "*", LeaseMessage.Released.class::isInstance);
+    cluster.admin.move(Long.MAX_VALUE, b.name());
+    cluster.runUntil(() -> !a.serves(Long.MAX_VALUE), seconds(1));
+    killControllers();
+
+    cluster.runFor(seconds(4));
+
+    assertThat(a.writes(Long.MAX_VALUE)).isTrue();
+  }
+
   private void moveUntil(Class<?> lost) {
     cluster.world.wires().holdAt("*", "*", lost::isInstance);
     cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(0.05));
-  }
-
-  private void killControllers() {
-    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
   }
 }

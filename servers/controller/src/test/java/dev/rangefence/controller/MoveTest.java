@@ -59,7 +59,7 @@ class MoveTest extends Story {
 
   @Test
   void nothingShowsTheMoveUntilStorageHasTheFence() {
-    cluster.storage.setDown(true);
+    onceTheMoveHasBegun(() -> cluster.storage.setDown(true));
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(10));
 
@@ -74,7 +74,7 @@ class MoveTest extends Story {
 
   @Test
   void theMetricTimesASlowMoveWholeAndLeavesOutOneThatHadNothingToDo() {
-    cluster.storage.setDown(true);
+    onceTheMoveHasBegun(() -> cluster.storage.setDown(true));
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
     cluster.runFor(seconds(5));
     cluster.storage.setDown(false);
@@ -102,7 +102,7 @@ class MoveTest extends Story {
 
   @Test
   void theControllerFencesWhenTheNewOwnerDoesNot() {
-    cluster.wires.get(b.name()).cut = true;
+    onceTheMoveHasBegun(() -> cluster.wires.get(b.name()).cut = true);
 
     RangeInfo moved = cluster.await(cluster.admin.move(POSITION, b.name()));
 

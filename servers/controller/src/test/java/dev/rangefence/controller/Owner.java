@@ -49,7 +49,7 @@ final class Owner implements DataPath {
     return !process.crashed()
         && tenure != null
         && tenure.isUnbroken(position)
-        && tenure.lease().isValid();
+        && tenure.isLeasedAt(position);
   }
 
   boolean writes(long position) {

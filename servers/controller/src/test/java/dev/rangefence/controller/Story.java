@@ -1,7 +1,9 @@
 package dev.rangefence.controller;
 
+import dev.rangefence.control.lease.LeaseMessage;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,8 +37,37 @@ abstract class Story {
     return Duration.ofMillis((long) (count * 1000));
   }
 
+  /** An earlier fault in storage would keep the move from starting. */
+  void onceTheMoveHasBegun(Runnable fault) {
+    cluster.world.wires().onNext(LeaseMessage.Release.class::isInstance, fault);
+  }
+
   String shownOwner() {
     return cluster.await(cluster.admin.locate(POSITION)).owner();
+  }
+
+  void cutFromControllers(Owner owner) {
+    cluster.world.wires().hold(owner.name(), "controller-*");
+    cluster.world.wires().hold("controller-*", owner.name());
+  }
+
+  /** Restarts all controllers with only the first {@code entries} of their log. */
+  void restore(long entries) {
+    List<String> names = List.copyOf(cluster.controllers.keySet());
+    names.forEach(cluster::crashController);
+    cluster.group().rollBack(entries);
+    names.forEach(cluster::startController);
+  }
+
+  void killControllers() {
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+  }
+
+  /** Gives A the range before that of {@link #POSITION} too, and returns where the two meet. */
+  long boundaryBetweenTwoRangesOfA() {
+    long boundary = cluster.await(cluster.admin.locate(POSITION)).interval().first();
+    cluster.await(cluster.admin.move(boundary - 1, a.name()));
+    return boundary;
   }
 
   boolean takenOver() {

@@ -99,8 +99,10 @@ class WitnessTest extends Story {
     long other = otherPositionOf(a);
     Tenure tenure = a.agent.tenureAt(other);
     c.process.crash();
-    cluster.await(fenceWithoutRecord());
-    cluster.settle(seconds(3));
+    CompletableFuture<RangeInfo> move = fenceWithoutRecord();
+    cluster.runUntil(move::isDone, seconds(3));
+    move.join();
+    cluster.settle(seconds(6)); // A new leader gives a silent lease that long (L11).
     assertThat(cluster.status().expiredLeases()).isOne();
     assertThat(tenure.isUnbroken(other)).isTrue();
   }
@@ -110,13 +112,12 @@ class WitnessTest extends Story {
     open(disk, settings().withLeaseTerm(seconds(6)));
     long position = otherPositionOf(c);
     cluster.world.wires().hold(c.name(), "controller-*");
-    CompletableFuture<RangeInfo> move = fenceWithoutRecord();
+    fenceWithoutRecord();
     cluster.runFor(seconds(2.5));
     cluster.world.wires().release(c.name(), "controller-*");
     cluster.world.wires().holdAt(c.name(), "controller-*", LeaseMessage.Renew.class::isInstance);
     cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(5).toNanos(), seconds(2));
     cluster.world.wires().hold(c.name(), "controller-*");
-    assertThat(move).as("the leader still waits for C").isNotDone();
 
     cluster.runUntil(() -> a.serves(position) || b.serves(position), seconds(10));
 
@@ -133,18 +134,53 @@ class WitnessTest extends Story {
     cluster.runFor(seconds(4));
     assertThat(cluster.ownerAt(POSITION)).as("on storage's word").isEqualTo(b);
 
-    cluster.runUntil(() -> a.writes(POSITION) || c.writes(POSITION), seconds(10));
+    assertThatThrownBy(cluster::status).hasMessageContaining("rangefence recover");
+
+    cluster.await(cluster.admin.recover());
     assertThat(b.serves(POSITION)).isFalse();
+    cluster.runUntil(() -> a.writes(POSITION) || c.writes(POSITION), seconds(10));
+  }
+
+  @Test
+  void storageThatThePreviousReleaseLeftInMidMoveOpensWithoutAnOperator() {
+    Token lent = cluster.await(cluster.admin.takeFloor()).next();
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    Store store = cluster.wires.get(b.name());
+    cluster.await(
+        b.process.call(() -> store.install(Interval.at(POSITION), lent, HolderId.NOBODY)));
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::startController);
+
+    cluster.runFor(seconds(25));
+
+    assertThat(ControlPlane.WATCHED).allMatch(cluster::takesWrites);
+    assertThat(cluster.storage.guard(POSITION)).isGreaterThan(lent);
+  }
+
+  @Test
+  void aLeaderOfThePreviousReleaseThatHandsOverInMidMoveCausesNoRebuild() {
+    cluster.runFor(seconds(2));
+    Token lent = cluster.await(cluster.admin.takeFloor()).next();
+    String old = cluster.leader();
+    Store store = cluster.wires.get(b.name());
+    cluster.await(
+        b.process.call(() -> store.install(Interval.at(POSITION), lent, HolderId.NOBODY)));
+    cluster.await(cluster.running.get(old).handOver());
+    cluster.crashController(old);
+
+    cluster.runFor(seconds(4));
+
+    assertThat(ControlPlane.WATCHED).as("a rebuild takes 15 s").allMatch(cluster::takesWrites);
+    cluster.await(cluster.admin.move(POSITION, c.name()));
+    assertThat(cluster.storage.guard(POSITION)).isGreaterThan(lent);
   }
 
   /** Restarts all controllers between the target's install and the commit that would record it. */
   private CompletableFuture<RangeInfo> fenceWithoutRecord() {
     Token before = cluster.storage.guard(POSITION);
-    long end = cluster.group().end().index();
     CompletableFuture<RangeInfo> move = cluster.admin.move(POSITION, b.name());
     cluster.runUntil(() -> cluster.storage.guard(POSITION).isAbove(before), seconds(1));
-    assertThat(cluster.group().end().index()).as("nothing was logged first").isEqualTo(end);
-    restore(end);
+    assertThat(b.serves(POSITION)).as("the fence is not recorded").isFalse();
+    restore(cluster.group().end().index());
     return move;
   }
 
@@ -314,17 +350,5 @@ class WitnessTest extends Story {
 
   private SoleFounder soleFounder(CompletableFuture<StorageSurvey.Finding> finding) {
     return new SoleFounder(_ -> finding, a.process.loop());
-  }
-
-  private void cutFromControllers(Owner owner) {
-    cluster.world.wires().hold(owner.name(), "controller-*");
-    cluster.world.wires().hold("controller-*", owner.name());
-  }
-
-  private void restore(long entries) {
-    List<String> names = List.copyOf(cluster.controllers.keySet());
-    names.forEach(cluster::crashController);
-    cluster.group().rollBack(entries);
-    names.forEach(cluster::startController);
   }
 }

@@ -13,6 +13,7 @@ import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.Controller;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
@@ -77,9 +78,14 @@ public final class DiskDisasters {
         seed, run -> run.play(Kind.values()[Math.floorMod(seed, Kind.values().length)]));
   }
 
-  /** Like {@link #failureOf(long)}, for a restore that storage cannot tell from a restart (M5). */
+  /** Like {@link #failureOf(long)}, for a restore that forgets a single move. */
   public static @Nullable String failureOfAForgottenMove(long seed) {
     return failureOf(seed, DiskDisasters::forgetOneMove);
+  }
+
+  /** Like {@link #failureOf(long)}, for a restore while some storage groups are silent (I7). */
+  public static @Nullable String failureWithSilentGroups(long seed) {
+    return failureOf(seed, DiskDisasters::restoreWithSilentGroups);
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -148,6 +154,43 @@ public final class DiskDisasters {
     cluster.controllers.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
     run(random.nextInt(12_000));
+    world.wires().heal();
+    awaitService();
+  }
+
+  /**
+   * The controllers forget a move, and do not hear the group that has its token. The cache servers
+   * reach that group, so the move's target goes on serving.
+   */
+  private void restoreWithSilentGroups() {
+    awaitService();
+    long position = pick(counters).key.position();
+    if (random.nextInt(4) > 0) {
+      admin.split(position).thenCompose(_ -> admin.split(position + 1)); // It straddles no tablets.
+    }
+    run(500 + random.nextInt(3000));
+    List<Long> copy = logEnds();
+    String target = pick(cluster.caches);
+    for (String other : cluster.caches) {
+      if (!other.equals(target)) {
+        world.wires().holdAt("controller-*", other, LeaseMessage.Assigned.class::isInstance);
+      }
+    }
+    admin.move(position, target);
+    run(random.nextInt(600));
+    cluster.controllers.forEach(cluster::kill);
+    world.wires().hold(target, "controller-*");
+    world.wires().hold("controller-*", target);
+    cluster.silenceGroupsOf(Interval.at(position));
+    rollBackTo(copy);
+    for (int elections = random.nextInt(1, 3); elections > 0; elections--) {
+      cluster.controllers.forEach(cluster::kill);
+      cluster.controllers.forEach(cluster::start);
+      cluster.controllers.forEach(this::setClock);
+      run(random.nextInt(12_000));
+    }
+    cluster.silenceGroupsOf(null);
+    run(random.nextInt(4000));
     world.wires().heal();
     awaitService();
   }

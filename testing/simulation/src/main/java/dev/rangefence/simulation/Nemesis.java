@@ -36,6 +36,7 @@ import java.util.stream.Stream;
 final class Nemesis {
   private static final Logger LOG = System.getLogger(Nemesis.class.getName());
   private static final Duration MAX_FAULT = Duration.ofSeconds(12);
+  private static final Duration STRANDED = Duration.ofSeconds(5);
   private static final Duration EXPIRY_POLL = Duration.ofMillis(50);
   private static final Bytes INTRUDER = Bytes.utf8("from another holder");
 
@@ -43,7 +44,6 @@ final class Nemesis {
       List.of(
           LeaseMessage.Release.class,
           LeaseMessage.Released.class,
-          LeaseMessage.FencedEarly.class,
           LeaseMessage.Assigned.class,
           LeaseMessage.Installed.class);
 
@@ -243,7 +243,10 @@ final class Nemesis {
     SimCache cache = cluster.cache(name);
     lasting(
         name,
-        () -> cache.process().run(() -> cache.cache().leave().thenRun(cache.process()::crash)),
+        () ->
+            cache
+                .process()
+                .run(() -> cache.cache().leave().whenComplete((_, _) -> cache.process().crash())),
         () -> cluster.start(name));
   }
 
@@ -313,12 +316,23 @@ final class Nemesis {
     String target = pick(cluster.caches);
     List<String> silenced =
         pick(List.of(List.of(owner), List.of(target), List.of(owner, target), cluster.caches));
-    world.wires().onNext(pick(MOVE_STEPS)::isInstance, () -> silence(silenced));
+    if (random.nextInt(4) > 0) {
+      world.wires().onNext(pick(MOVE_STEPS)::isInstance, () -> silence(silenced));
+    } else {
+      world.wires().onNext(LeaseMessage.Assigned.class::isInstance, () -> strandGrant(target));
+    }
     if (random.nextInt(3) > 0) {
       admin.move(position, target);
     } else {
-      drain(owner); // Its moves overlap, so most go without the reserved token.
+      drain(owner);
     }
+  }
+
+  /** Nobody installs the target's token for a while, so the old owner falls back under its own. */
+  private void strandGrant(String target) {
+    holdAWhile(target, "storage-*");
+    hold("controller-*", "storage-*", STRANDED);
+    cluster.caches.forEach(server -> hold(server, "controller-*", STRANDED));
   }
 
   /** Each direction comes back in its own time, so that what was held arrives in any order. */
@@ -332,10 +346,14 @@ final class Nemesis {
   }
 
   private void holdAWhile(String from, String to) {
+    hold(from, to, Duration.ofMillis(random.nextInt(1800, 4000)));
+  }
+
+  private void hold(String from, String to, Duration time) {
     String subject = from + " to " + to;
     if (!stopped && undo.putIfAbsent(subject, () -> world.wires().release(from, to)) == null) {
       world.wires().hold(from, to);
-      world.after(Duration.ofMillis(random.nextInt(1800, 4000)), () -> end(subject));
+      world.after(time, () -> end(subject));
     }
   }
 

@@ -27,7 +27,7 @@ record SimCache(SimProcess process, ClusterMember member) {
     return !process.crashed()
         && tenure != null
         && tenure.isUnbroken(key.position())
-        && tenure.lease().isValid();
+        && tenure.isLeasedAt(key.position());
   }
 
   /** The version that a hit would give at this instant, if there would be one. */

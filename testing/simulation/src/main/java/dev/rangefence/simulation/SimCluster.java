@@ -11,6 +11,7 @@ import dev.rangefence.controller.Controller;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.witness.StorageNodeSurvey;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.ClusterId;
@@ -28,6 +29,7 @@ import dev.rangefence.simulation.Violation.Check;
 import dev.rangefence.storage.StorageServer;
 import dev.rangefence.storage.engine.MemoryEngine;
 import dev.rangefence.storage.group.GroupContext;
+import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import dev.rangefence.testkit.SimProcess;
@@ -76,6 +78,8 @@ final class SimCluster {
   private final Map<String, ClusterId> labels = new LinkedHashMap<>();
 
   private final Map<String, SimCache> runningCaches = new LinkedHashMap<>();
+
+  private @Nullable Interval silenced;
 
   /** A number of cache servers and their settings, for a test that cannot leave them to a seed. */
   record Shape(int caches, ControllerSettings controller, CacheSettings cache) {}
@@ -159,6 +163,17 @@ final class SimCluster {
     if (!caches.contains(name)) {
       raft.crash(name);
     }
+  }
+
+  /** No controller hears the tokens of the groups that have positions in {@code interval}. */
+  void silenceGroupsOf(@Nullable Interval interval) {
+    silenced = interval;
+  }
+
+  private boolean isSilenced(HighestToken answer) {
+    Interval interval = silenced;
+    return interval != null
+        && answer.tablets().stream().anyMatch(tablet -> tablet.intersection(interval) != null);
   }
 
   /** Empties the folder of a node that is down, but for what {@link #raft} keeps. */
@@ -249,7 +264,8 @@ final class SimCluster {
             process,
             process.affiliation(),
             process.loop(),
-            new Controller.Storage(stores(process).open(process.loop()), survey),
+            new Controller.Storage(
+                new SilencedStore(stores(process).open(process.loop()), this::isSilenced), survey),
             controllerSettings,
             new CompositeMeterRegistry());
     survey.follow(controller::witnessState);

@@ -50,6 +50,28 @@ class DiskDisastersTest {
   }
 
   @Test
+  void aRestoreWhileAGroupIsSilentKeepsThePromises() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS / 2)
+                .parallel()
+                .mapToObj(seed ->
+                    Optional.ofNullable(DiskDisasters.failureWithSilentGroups(seed))
+                        .map(why -> "seed " + seed + ": " + why))
+                .flatMap(Optional::stream))
+        .isEmpty();
+  }
+
+  @Test
+  void withDoubtsIgnoredAForgottenOwnerInASilentGroupGoesOnServing() {
+    assertCaught(
+        "failureWithSilentGroups",
+        "SINGLE_OWNER",
+        "controller.state.Doubts",
+        "touch",
+        code -> code.iconst_0().ireturn());
+  }
+
+  @Test
   void withStoragesHighestTokenIgnoredAForgottenOwnerGoesOnServing() {
     assertCaught(
         "SINGLE_OWNER",
@@ -59,16 +81,13 @@ class DiskDisastersTest {
   }
 
   @Test
-  void withNoServerHeardAboutTheReservedTokenAForgottenOwnerGoesOnServing() {
+  void withStoragesHighestTokenIgnoredTheTargetOfAForgottenMoveGoesOnServing() {
     assertCaught(
         "failureOfAForgottenMove",
         "SINGLE_OWNER",
-        "controller.leader.CheckIns",
-        "silent",
-        code ->
-            code.invokestatic(
-                    ConstantDescs.CD_List, "of", MethodTypeDesc.of(ConstantDescs.CD_List), true)
-                .areturn());
+        "controller.witness.StorageWitness",
+        "isBehind",
+        code -> code.iconst_0().ireturn());
   }
 
   @Test

@@ -4,6 +4,8 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * that it has the tablet (G7). One thread only.
  */
 public final class Directory {
+  private static final int NO_GROUP = -1;
+
   private final IntervalMap<TabletRoute> routes = new IntervalMap<>();
 
   /** Takes {@code route} wherever nothing newer is known, and says whether that was anywhere. */
@@ -55,6 +59,20 @@ public final class Directory {
 
   public List<Interval> gaps(Interval window) {
     return routes.gaps(window);
+  }
+
+  /** Cuts {@code intervals} into one share for each group, and one for what has no route. */
+  public List<List<Interval>> byGroup(List<Interval> intervals) {
+    Map<Integer, List<Interval>> shares = new TreeMap<>();
+    for (Interval interval : intervals) {
+      for (TabletRoute route : routes(interval)) {
+        shares.computeIfAbsent(route.group(), _ -> new ArrayList<>()).add(route.bounds());
+      }
+      for (Interval gap : gaps(interval)) {
+        shares.computeIfAbsent(NO_GROUP, _ -> new ArrayList<>()).add(gap);
+      }
+    }
+    return List.copyOf(shares.values());
   }
 
   public void clear() {

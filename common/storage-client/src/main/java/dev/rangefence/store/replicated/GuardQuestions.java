@@ -7,21 +7,14 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.HolderId;
-import dev.rangefence.store.directory.Directory;
-import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Guarded;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Asks all the groups under some intervals, at once, whose the guards there are (L10). */
 final class GuardQuestions {
-  private static final int NO_GROUP = -1;
-
   /** How often intervals are sorted into groups again, because tablets moved under one call. */
   private static final int MAX_REGROUPINGS = 4;
 
@@ -41,7 +34,7 @@ final class GuardQuestions {
   }
 
   private CompletableFuture<Boolean> askGroups(List<Interval> intervals, int regroupings) {
-    return byGroup(intervals).values().stream()
+    return router.routes.directory.byGroup(intervals).stream()
         .flatMap(parts -> parts.stream().gather(windowFixed(Limits.MAX_KEYS_PER_READ)))
         .map(parts -> askGroup(parts, regroupings))
         .reduce(completedFuture(true), (all, next) -> all.thenCombine(next, Boolean::logicalAnd));
@@ -54,19 +47,5 @@ final class GuardQuestions {
             reply instanceof Elsewhere && regroupings > 0
                 ? askGroups(parts, regroupings - 1)
                 : completedFuture(ReplicatedStore.expect(Guarded.class, reply).all()));
-  }
-
-  private Map<Integer, List<Interval>> byGroup(List<Interval> intervals) {
-    Directory directory = router.routes.directory;
-    Map<Integer, List<Interval>> byGroup = new TreeMap<>();
-    for (Interval interval : intervals) {
-      for (TabletRoute route : directory.routes(interval)) {
-        byGroup.computeIfAbsent(route.group(), _ -> new ArrayList<>()).add(route.bounds());
-      }
-      for (Interval gap : directory.gaps(interval)) {
-        byGroup.computeIfAbsent(NO_GROUP, _ -> new ArrayList<>()).add(gap);
-      }
-    }
-    return byGroup;
   }
 }

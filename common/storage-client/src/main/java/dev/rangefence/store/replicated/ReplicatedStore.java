@@ -13,6 +13,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Guard;
+import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
@@ -31,13 +32,14 @@ import dev.rangefence.store.directory.Witness;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
 import dev.rangefence.store.replicated.StorageMessage.Elsewhere;
 import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.replicated.StorageMessage.HighestToken;
+import dev.rangefence.store.replicated.StorageMessage.Highest;
 import dev.rangefence.store.replicated.StorageMessage.Install;
 import dev.rangefence.store.replicated.StorageMessage.Installed;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
+import dev.rangefence.store.replicated.StorageMessage.ReadTabletsHighestToken;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -247,14 +249,30 @@ public final class ReplicatedStore implements Store {
     if (rest.isEmpty()) {
       return completedFuture(sofar);
     }
-    long position = rest.getFirst().first();
-    return router
-        .send(position, new ReadHighestToken(position))
-        .thenCompose(reply -> {
-          HighestToken highest = expect(HighestToken.class, reply);
+    return highestTokenOfGroup(rest.getFirst().first())
+        .thenCompose(highest -> {
           highest.tablets().forEach(tablet -> answered.put(tablet, true));
           return highestToken(answered, sofar.max(highest.token()));
         });
+  }
+
+  @Override
+  public CompletableFuture<HighestToken> highestTokenOfGroup(long position) {
+    return router
+        .send(position, new ReadHighestToken(position))
+        .thenApply(reply -> expect(Highest.class, reply).found());
+  }
+
+  @Override
+  public CompletableFuture<HighestToken> highestTokenOfTablet(long position) {
+    return router
+        .send(position, new ReadTabletsHighestToken(position))
+        .thenApply(reply -> expect(Highest.class, reply).found());
+  }
+
+  @Override
+  public List<List<Interval>> byGroup(List<Interval> intervals) {
+    return router.routes.directory.byGroup(intervals);
   }
 
   @Override

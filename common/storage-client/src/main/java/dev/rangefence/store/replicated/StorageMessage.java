@@ -3,7 +3,6 @@ package dev.rangefence.store.replicated;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
@@ -14,6 +13,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Guard;
+import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
@@ -119,6 +119,10 @@ public sealed interface StorageMessage {
   @Tag(8)
   record ReadHighestToken(long position) implements Request {}
 
+  /** Like {@link ReadHighestToken}, for only the tablet that has {@code position}. */
+  @Tag(23)
+  record ReadTabletsHighestToken(long position) implements Request {}
+
   /** Asks whether all of {@code intervals} have guards that were installed for {@code holder}. */
   @Tag(20)
   record ReadGuards(HolderId holder, @AtMost(Limits.MAX_KEYS_PER_READ) List<Interval> intervals)
@@ -183,9 +187,8 @@ public sealed interface StorageMessage {
   @Tag(12)
   record Listed(StampedPage page) implements Reply {}
 
-  /** The highest token that {@code tablets} have seen. */
   @Tag(13)
-  record HighestToken(Token token, List<Interval> tablets) implements Reply {}
+  record Highest(HighestToken found) implements Reply {}
 
   @Tag(20)
   record Guarded(boolean all) implements Reply {}

@@ -43,12 +43,24 @@ public sealed interface LeaseMessage {
    * Opens a session, and counts as a renewal.
    *
    * @param self with the id {@link CacheServer#NOBODY} to ask for a new lease
-   * @param nonce drawn anew for each lease, so that asking twice yields one
+   * @param nonce new for each lease, so that asking twice yields one. Its upper 48 bits are random,
+   *     and name the process
    * @param seen what the latest renewal of this lease showed
    * @param changes the number of the last change of assignment that this lease has heard of
    */
   @Tag(1)
-  record Hello(CacheServer self, long nonce, LogEntry seen, long changes) implements LeaseMessage {}
+  record Hello(CacheServer self, long nonce, LogEntry seen, long changes) implements LeaseMessage {
+    private static final int COUNTER_BITS = 16;
+
+    /** The nonce of a process's first lease. Each later one has the next. */
+    public static long firstNonce(long random) {
+      return random << COUNTER_BITS;
+    }
+
+    public static long processOf(long nonce) {
+      return nonce >> COUNTER_BITS;
+    }
+  }
 
   /**
    * Asks for another term. The reply repeats the call number.
@@ -84,17 +96,13 @@ public sealed interface LeaseMessage {
   @Tag(5)
   record WantTokens(List<Claim> claims, Token above) implements LeaseMessage {}
 
-  /** The server is alive, and ready to be granted {@code interval}. */
+  /** The server has just reached storage for {@code interval}, and is ready to be granted it. */
   @Tag(6)
   record Prefetched(Interval interval) implements LeaseMessage {}
 
   /** The tenures of these have begun to serve (M2). */
   @Tag(7)
   record Serving(List<Claim> claims) implements LeaseMessage {}
-
-  /** The guard that {@link FenceEarly} asked for is in. */
-  @Tag(8)
-  record FencedEarly(Claim claim) implements LeaseMessage {}
 
   /**
    * All that the server has acknowledged on the database, sent as it grows and in answer to each
@@ -121,8 +129,8 @@ public sealed interface LeaseMessage {
       implements LeaseMessage {}
 
   /**
-   * @param vouched whether storage has vouched for this leader. If not, it may have forgotten that
-   *     the lease was ended, and the term counts only for a lease that has not lapsed (I4).
+   * @param vouched whether storage has vouched for this leader at every position. If not, it may
+   *     have forgotten that the lease was ended, and the term revives no tenure by itself (L12).
    */
   @Tag(33)
   record Renewed(Duration term, List<Address> controllers, boolean vouched, LogEntry applied)
@@ -133,7 +141,7 @@ public sealed interface LeaseMessage {
   record Assigned(long number, List<Interval> revoked, List<Grant> grants)
       implements LeaseMessage {}
 
-  /** Asks for {@link Prefetched} within {@code patience}, finished or not. */
+  /** Asks for {@link Prefetched} within {@code patience}, whether or not the copy is whole. */
   @Tag(35)
   record Prefetch(Interval interval, CacheServer from, Duration patience) implements LeaseMessage {}
 
@@ -141,7 +149,7 @@ public sealed interface LeaseMessage {
   @Tag(36)
   record Release(Claim claim) implements LeaseMessage {}
 
-  /** Asks the target of a move to install the reserved token. It grants nothing (M4). */
+  /** Sent by a leader of the previous release, which goes on with its move when this is ignored. */
   @Tag(43)
   record FenceEarly(Grant intended) implements LeaseMessage {}
 
@@ -163,7 +171,7 @@ public sealed interface LeaseMessage {
   @Tag(42)
   record Halted(String reason) implements LeaseMessage {}
 
-  /** Another process is renewing a lease under the same name. */
+  /** Another process is renewing a lease under the same name, or for the same address. */
   @Tag(41)
   record NameTaken(Address holder) implements LeaseMessage {}
 }

@@ -159,7 +159,8 @@ final class Commit {
     boolean unbroken = shard.isUnbroken(tenure, write.position());
     if (!unbroken && (shard.isClosed() || !shard.ownership().mayServeAgain(write.position()))) {
       giveUp("storage did not answer before the range moved");
-    } else if ((unbroken ? tenure.lease() : shard.ownership().lease()).isValid()) {
+    } else if (!unbroken || tenure.lease().isValid()) {
+      // A released range's write needs no lease, which may come back only once it has ended (M6).
       attempt();
     } else {
       resendLater(); // No write is sent under a lapsed lease (L4).

@@ -48,7 +48,7 @@ final class KeyState {
   }
 
   boolean isLeaseValid() {
-    return tenure.lease().isValid();
+    return tenure.isLeasedAt(key.position());
   }
 
   boolean isTenureUnbroken() {

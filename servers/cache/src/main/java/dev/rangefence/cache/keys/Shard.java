@@ -150,7 +150,7 @@ final class Shard {
 
   /** The check of C1. Ask after the answer is in hand. */
   boolean mayAnswer(Tenure tenure, long position) {
-    return isUnbroken(tenure, position) && tenure.lease().isValid();
+    return isUnbroken(tenure, position) && tenure.isLeasedAt(position);
   }
 
   boolean isElsewhere(Key key, long routedEpoch) {

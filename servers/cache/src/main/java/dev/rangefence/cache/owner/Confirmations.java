@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 
 /** What a server tells the controller about its ranges, in batches. One loop only. */
 final class Confirmations {
-  private final Consumer<LeaseMessage> controller;
   private final Batch<Claim> released;
   private final Batch<Claim> releasedUnprompted;
   private final Batch<Claim> installed;
@@ -22,7 +21,6 @@ final class Confirmations {
   private Token highestInStorage = Token.NONE;
 
   Confirmations(Loop loop, Consumer<LeaseMessage> controller) {
-    this.controller = controller;
     released = new Batch<>(loop, claims -> controller.accept(new Released(claims, true)));
     releasedUnprompted =
         new Batch<>(loop, claims -> controller.accept(new Released(claims, false)));
@@ -34,16 +32,6 @@ final class Confirmations {
 
   void released(Claim claim, boolean prompted) {
     (prompted ? released : releasedUnprompted).add(claim);
-  }
-
-  /** Sends the releases now, ahead of whatever else this turn of the loop says. */
-  void flushReleased() {
-    released.flush();
-    releasedUnprompted.flush();
-  }
-
-  void fencedEarly(Claim claim) {
-    controller.accept(new LeaseMessage.FencedEarly(claim));
   }
 
   void installed(Claim claim) {

@@ -18,7 +18,7 @@ public interface DataPath {
    */
   void prefetch(Interval interval, CacheServer from, Runnable done);
 
-  /** {@code interval} is now releasing. Recall its read leases, and wait for them (L6). */
+  /** {@code interval} is releasing or suspended. Recall its read leases, and wait for them (L6). */
   void recall(Interval interval, Runnable done);
 
   /**

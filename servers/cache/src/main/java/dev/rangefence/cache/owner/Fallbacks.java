@@ -127,8 +127,22 @@ final class Fallbacks {
   }
 
   private void begin(HeldRange range, Guard guard) {
-    forget(range.claim.interval());
-    attempts = attempts.with(range.claim.interval(), new Attempt(range, guard));
+    replace(range.claim.interval(), new Attempt(range, guard));
+  }
+
+  /**
+   * Publishes the table once. A write's resend that found a gap here would give the write up, while
+   * it could still land under the next attempt's guard (C6).
+   */
+  private void replace(Interval interval, @Nullable Attempt next) {
+    List<Attempt> replaced = attempts.values(interval);
+    if (next != null || !replaced.isEmpty()) {
+      replaced.forEach(this::stop);
+      PositionTable.Editor<Attempt> editor = attempts.edit();
+      replaced.forEach(attempt -> editor.put(attempt.interval(), null));
+      editor.put(interval, next);
+      attempts = editor.finish();
+    }
   }
 
   private @Nullable Attempt attemptAt(HeldRange range) {
@@ -151,16 +165,13 @@ final class Fallbacks {
    * controllers have recorded a fence that a fallback, here or under an offered guard, may outlast.
    */
   boolean admit(Grant grant) {
-    return grant.fenced()
-        ? improvised.spans(grant.claim().interval()).isEmpty()
-        : admitFence(grant.claim());
-  }
-
-  /** Whether to install {@code claim}. The controllers then judge when that fence has done. */
-  boolean admitFence(Claim claim) {
+    Claim claim = grant.claim();
+    if (grant.fenced()) {
+      return improvised.spans(claim.interval()).isEmpty();
+    }
     boolean fresh = isFresh(claim);
     if (fresh) {
-      improvised.remove(claim.interval());
+      improvised.remove(claim.interval()); // The controllers judge when this fence has done.
     }
     return fresh;
   }
@@ -172,10 +183,7 @@ final class Fallbacks {
 
   /** Gives up every range that reaches into {@code interval}. */
   void forget(Interval interval) {
-    for (Attempt attempt : attempts.values(interval)) {
-      stop(attempt);
-      attempts = attempts.with(attempt.interval(), null);
-    }
+    replace(interval, null);
   }
 
   /** Gives up the ranges whose moves the map shows as done. */
@@ -224,39 +232,28 @@ final class Fallbacks {
     }
   }
 
-  /** The positions that {@link #ask} speaks for. */
-  List<Interval> intervals() {
-    return asked().stream().map(Attempt::interval).toList();
-  }
-
-  private List<Attempt> asked() {
+  /** What each round must ask. A no ends the fallback, and a yes lets it serve. */
+  List<StorageRenewals.Question> questions(HeldLease lease) {
     return attempts.values(Interval.ALL).stream()
         .filter(attempt -> attempt.step == Step.ASKING || attempt.step == Step.SERVING)
+        .map(attempt ->
+            new StorageRenewals.Question(
+                List.of(attempt.interval()), () -> ask(attempt), () -> serve(attempt, lease)))
         .toList();
-  }
-
-  /**
-   * Ends each fallback whose guard has fallen, and fails if storage is silent on any.
-   *
-   * @return what serves the others, to be run once {@code lease} rests on this round of questions
-   */
-  CompletableFuture<Runnable> ask(HeldLease lease) {
-    List<Attempt> asked = asked();
-    return CompletableFuture.allOf(asked.stream().map(this::ask).toArray(CompletableFuture[]::new))
-        .thenApply(_ -> () -> asked.forEach(attempt -> serve(attempt, lease)));
   }
 
   /**
    * It asks by an install, since an offered guard may not be in yet, and names the target, which
    * may install another.
    */
-  private CompletableFuture<Void> ask(Attempt attempt) {
+  private CompletableFuture<Boolean> ask(Attempt attempt) {
     Claim claim = new Claim(attempt.interval(), attempt.guard.token());
     return GuardInstaller.stands(store, claim, attempt.guard.holder())
-        .thenAccept(stands -> {
+        .thenApply(stands -> {
           if (!stands) {
             stop(attempt);
           }
+          return stands;
         });
   }
 

@@ -53,7 +53,10 @@ final class HeldLease implements Lease {
     return view;
   }
 
-  /** Voids the lookups that are under way. Call it once a fallback's tenure has ended. */
+  /**
+   * Voids the lookups that are under way. Call it once a fallback's tenure has ended, or any is
+   * suspended.
+   */
   void replaceView() {
     RevocableLease old = view;
     view = new RevocableLease(this);
@@ -78,22 +81,18 @@ final class HeldLease implements Lease {
     return Math.min(end.nanos() - clock.nanos(), byWallClock);
   }
 
-  /**
-   * A leader that storage has not vouched for may have forgotten that this lease was ended. No
-   * leader can have ended one whose term has never run out, so only such a lease is extended on its
-   * word (I4).
-   *
-   * @param first runs just before an extension
-   */
-  void extend(Moment sent, Duration term, boolean vouched, Runnable first) {
-    if (vouched || termNanosLeft() > 0) {
-      first.run();
-      termEnd = sent.plusMostOf(term);
-      unfencedAt(termEnd);
-    }
+  /** The controllers have granted {@code term}, for a request that was sent at {@code sent}. */
+  void extend(Moment sent, Duration term) {
+    termEnd = sent.plusMostOf(term);
+    unfencedAt(termEnd);
   }
 
-  /** Storage has found every guard standing, for a question that was sent at {@code sent}. */
+  /** Whether storage's answers to questions that were sent at {@code sent} would prolong it. */
+  boolean gainsFrom(Moment sent) {
+    return !isEnded() && nanosUntil(sent.plusMostOf(LeaseMessage.FENCE_GRACE)) > nanosLeft();
+  }
+
+  /** Storage has found the guards standing wherever no tenure is suspended, as of {@code sent}. */
   void guardsStood(Moment sent) {
     if (!isEnded()) {
       unfencedAt(sent);

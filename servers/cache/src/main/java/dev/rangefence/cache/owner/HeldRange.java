@@ -47,7 +47,10 @@ final class HeldRange {
   /** The guard went in, whatever has become of it. */
   boolean wasGuarded;
 
-  Stage stage = Stage.HELD;
+  /** It is a merge or a fresh token of ranges that have served here. */
+  boolean continuesService;
+
+  volatile Stage stage = Stage.HELD;
   boolean controllerKnowsFenced;
   @Nullable Install install;
 
@@ -59,9 +62,12 @@ final class HeldRange {
     this.sequence = sequence;
   }
 
-  /** Whether its guard went in, and the controllers have recorded that. */
+  /**
+   * Whether this server's guard went in, under this token or the last, and the controllers have
+   * recorded that.
+   */
   boolean hasServed() {
-    return wasGuarded && controllerKnowsFenced;
+    return (wasGuarded || continuesService) && controllerKnowsFenced;
   }
 
   void cancelInstall() {

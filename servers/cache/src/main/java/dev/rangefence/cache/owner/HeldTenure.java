@@ -4,6 +4,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.IntervalMap.Span;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ final class HeldTenure implements Tenure {
   private final IntervalMap<Phase> phases = new IntervalMap<>();
   private volatile @Nullable Node root;
   private volatile long guardedSinceNanos;
+
+  /** Replaced, never changed. It outlasts the tenure, for a reader that was paused. */
+  private volatile List<Interval> suspended = List.of();
 
   HeldTenure(long id, long firstEpoch, Lease lease, Interval interval) {
     this.id = id;
@@ -77,11 +81,36 @@ final class HeldTenure implements Tenure {
     return guardedSinceNanos;
   }
 
+  @Override
+  public boolean isSuspended(long position) {
+    for (Interval part : suspended) {
+      if (part.contains(position)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void suspend(Interval part) {
+    suspended = Stream.concat(without(suspended, part), Stream.of(part)).toList();
+  }
+
+  void resume(Interval part) {
+    suspended = without(suspended, part).toList();
+  }
+
+  private static Stream<Interval> without(List<Interval> all, Interval part) {
+    return all.stream().flatMap(interval -> interval.minus(part).stream());
+  }
+
+  /** Where it serves and is not suspended. */
   List<Interval> servingIn(Interval window) {
-    return phases.spans(window).stream()
-        .filter(span -> span.value() == Phase.SERVING)
-        .map(Span::interval)
-        .toList();
+    return Suspensions.without(
+        phases.spans(window).stream()
+            .filter(span -> span.value() == Phase.SERVING)
+            .map(Span::interval)
+            .toList(),
+        suspended);
   }
 
   List<Interval> unbrokenIn(Interval window) {

@@ -17,12 +17,15 @@ import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +56,6 @@ final class Holdings implements GuardInstaller.Listener {
   private final Confirmations confirmations;
   private final StorageWatch storageWatch;
   private final GuardInstaller installer;
-  private final EarlyFence earlyFence;
   private final LostGuards lostGuards;
   private Token highestGranted = Token.NONE;
   private final Tenures tenures;
@@ -62,7 +64,7 @@ final class Holdings implements GuardInstaller.Listener {
   /** What this server was asked to copy from a live owner, and has yet to be granted. */
   private final IntervalMap<Boolean> expected = new IntervalMap<>();
 
-  /** Those that have been granted, until their fences are recorded. */
+  /** Those that have been granted, until they serve. */
   private final Set<HeldRange> arriving = new LinkedHashSet<>();
 
   private final Set<HeldRange> awaitingTerm = new LinkedHashSet<>();
@@ -87,17 +89,12 @@ final class Holdings implements GuardInstaller.Listener {
     this.confirmations = confirmations;
     this.storageWatch = storageWatch;
     this.installer = new GuardInstaller(loop, store, this);
-    this.earlyFence = new EarlyFence(loop, store, confirmations::fencedEarly);
     this.lostGuards = new LostGuards(loop, range -> wantToken(range, range.refusedUpTo));
   }
 
   /** For any thread. */
   @Nullable Tenure tenureAt(long position) {
     return tenures.at(position);
-  }
-
-  long servingWholeSlice(long position) {
-    return tenures.servingWholeSlice(position);
   }
 
   /** For any thread. */
@@ -118,7 +115,7 @@ final class Holdings implements GuardInstaller.Listener {
     if (range == null
         || !range.guardIn
         || tenure.phaseAt(position) != Phase.SERVING
-        || !tenure.lease().isValid()) {
+        || !tenure.isLeasedAt(position)) {
       return null;
     }
     long sequence = range.sequence.incrementAndGet();
@@ -154,6 +151,21 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
+  /** The ranges that reach into {@code interval} and whose guards should stand. */
+  Stream<HeldRange> guardedIn(Interval interval) {
+    return ranges.values(interval).stream()
+        .filter(range -> range.wasGuarded && range.stage == Stage.HELD);
+  }
+
+  boolean isHeld(HeldRange range) {
+    return range.stage == Stage.HELD && range.equals(find(range.claim));
+  }
+
+  /** Storage has said that a guard of {@code range} does not name this lease. */
+  void guardDenied(HeldRange range) {
+    lostGuards.add(List.of(range));
+  }
+
   /** Whether {@code grant} is older than one that this lease has had, and is not what it holds. */
   boolean isPast(Grant grant) {
     Claim claim = grant.claim();
@@ -166,7 +178,6 @@ final class Holdings implements GuardInstaller.Listener {
   }
 
   void endLease() {
-    earlyFence.forget();
     fallbacks.onLeaseEnded();
     revoke(Interval.ALL);
     highestGranted = Token.NONE;
@@ -209,25 +220,21 @@ final class Holdings implements GuardInstaller.Listener {
       range.prompted = false;
       confirm(range);
     }
-    confirmations.flushReleased(); // The first renewal must follow all releases (M5).
   }
 
   void expect(Interval interval) {
     expected.put(interval, true);
   }
 
-  void fenceEarly(Grant intended) {
-    if (fallbacks.admitFence(intended.claim())) {
-      earlyFence.install(intended, holder.get());
-    }
-  }
-
   void change(List<Interval> revoked, List<Grant> grants, Lease lease) {
     fallbacks.withdraw();
     PositionTable<HeldRange> before = ranges;
     revoked.forEach(this::revoke);
+    Map<Token, AtomicLong> sequences = new HashMap<>();
     for (Grant grant : grants) {
-      accept(grant, before.values(grant.claim().interval()), lease);
+      // A server may first hear of a token after its range was split.
+      AtomicLong sequence = sequences.computeIfAbsent(grant.claim().token(), _ -> new AtomicLong());
+      accept(grant, before.values(grant.claim().interval()), sequence, lease);
     }
   }
 
@@ -243,7 +250,7 @@ final class Holdings implements GuardInstaller.Listener {
     arriving.remove(range);
   }
 
-  private void accept(Grant grant, List<HeldRange> replaced, Lease lease) {
+  private void accept(Grant grant, List<HeldRange> replaced, AtomicLong sequence, Lease lease) {
     Claim claim = grant.claim();
     highestGranted = highestGranted.max(claim.token());
     HeldRange same =
@@ -255,17 +262,15 @@ final class Holdings implements GuardInstaller.Listener {
       boolean news = grant.fenced() && !same.controllerKnowsFenced;
       same.controllerKnowsFenced = grant.fenced();
       if (news) {
-        arriving.remove(same);
         serveIfFenced(same);
       }
       return;
     }
     replaced.forEach(this::drop);
     fallbacks.forget(claim.interval());
-    earlyFence.onGranted(claim.interval());
     HeldRange range =
         same == null
-            ? new HeldRange(grant, new AtomicLong(), loop.clock().nanos())
+            ? new HeldRange(grant, sequence, loop.clock().nanos())
             : new HeldRange(grant, same.sequence, same.issuedNanos);
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
@@ -280,19 +285,22 @@ final class Holdings implements GuardInstaller.Listener {
       recall(range);
       return;
     }
+    range.continuesService = grant.fenced() && areServed(replaced, claim.interval());
     tenures.begin(claim.interval(), grant.firstEpoch(), lease);
     if (replaced.stream().anyMatch(old -> old.stage == Stage.RECALLING)) {
       recall(range);
     } else if (!range.guardIn) {
-      Token replacedEarly = earlyFence.take(claim);
-      if (replacedEarly == null) {
-        range.install = installer.install(claim, holder.get());
-      } else {
-        installed(claim, replacedEarly);
-      }
+      range.install = installer.install(claim, holder.get());
     } else {
       serveIfFenced(range);
     }
+  }
+
+  private static boolean areServed(List<HeldRange> ranges, Interval interval) {
+    return Suspensions.without(
+            List.of(interval),
+            ranges.stream().filter(HeldRange::hasServed).map(old -> old.claim.interval()).toList())
+        .isEmpty();
   }
 
   @Override
@@ -313,6 +321,7 @@ final class Holdings implements GuardInstaller.Listener {
       return;
     }
     if (mayBeginToServe()) {
+      arriving.remove(range);
       if (tenures.guarded(range.claim.interval(), loop.clock().nanos())) {
         confirmations.serving(range.claim);
       }
@@ -334,28 +343,29 @@ final class Holdings implements GuardInstaller.Listener {
     ready.stream().filter(range -> range.equals(find(range.claim))).forEach(this::serveIfFenced);
   }
 
-  /** Gives up, for good, the tokens of the moves that are not known to be recorded (M7). */
+  /**
+   * Releases the ranges whose moves the term's end has cut short. One that is known to be recorded
+   * falls back here (M6). The others' tokens are given up for good, and returned (M7).
+   */
   List<Grant> giveUpUnfinished() {
     List<Grant> unfinished = new ArrayList<>();
-    Grant early = earlyFence.giveUp();
-    if (early != null) {
-      unfinished.add(early);
-    }
-    for (HeldRange range : arriving) {
-      if (range.stage == Stage.HELD) {
-        range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
-        unfinished.add(range.grant);
+    for (HeldRange range : List.copyOf(arriving)) {
+      boolean installing = range.controllerKnowsFenced && !range.wasGuarded;
+      if (!installing && arriving.remove(range) && range.stage == Stage.HELD) {
+        if (!range.controllerKnowsFenced) {
+          range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
+          unfinished.add(range.grant);
+        }
         recall(range);
       }
     }
-    arriving.clear();
     unfinished.forEach(grant -> fallbacks.onOffering(grant.claim()));
     return unfinished;
   }
 
   /**
-   * Takes a token that was lent or granted to another server while the map named this one, so that
-   * nobody can have served in between.
+   * Takes a token that was granted to another server while the map named this one, so that nobody
+   * can have served in between.
    */
   boolean take(Claim offered, HolderId target) {
     HeldRange range = heldOrReleasedAt(offered.interval().first());
@@ -438,7 +448,6 @@ final class Holdings implements GuardInstaller.Listener {
 
   /** Ends every tenure at once, and then gives up the ranges as if it had been asked to (H4). */
   void releaseAll() {
-    earlyFence.forget();
     fallbacks.withdraw();
     endTenures(Interval.ALL);
     ranges.values(Interval.ALL).stream()

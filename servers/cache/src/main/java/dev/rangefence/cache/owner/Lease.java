@@ -5,7 +5,8 @@ package dev.rangefence.cache.owner;
  *
  * <p>A lease that has lapsed becomes valid again if the controller renews it, or storage finds its
  * guards standing. Either proves that nobody else has served its ranges meanwhile (L4, L10). One
- * that the controller has ended never does.
+ * that the controller has ended never does. Where neither has spoken, the tenures are {@linkplain
+ * Tenure#isSuspended suspended} first (L12).
  */
 public interface Lease {
   /** The time until the lease lapses, by the less favourable clock. Not positive once it has. */

@@ -121,7 +121,7 @@ final class LeaseKeeper {
   }
 
   void start() {
-    nonce = loop.random().nextLong();
+    nonce = Hello.firstNonce(loop.random().nextLong());
     ticker = loop.every(TICK, this::tick);
     connect();
   }
@@ -263,7 +263,7 @@ final class LeaseKeeper {
     lease.end();
     noteValidity();
     self = self.under(CacheServer.NOBODY);
-    nonce = loop.random().nextLong();
+    nonce++;
     seen = LeaseMessage.LogEntry.NONE;
     listener.onLeaseEnded();
     lease = new HeldLease(loop.clock());
@@ -336,7 +336,10 @@ final class LeaseKeeper {
           miss(null);
         }
         case NameTaken taken -> {
-          warnOnce("waiting for the name " + self.name() + ", held at " + taken.holder());
+          warnOnce(
+              taken.holder().equals(self.address())
+                  ? "waiting for the address " + taken.holder() + ", which another server advertises"
+                  : "waiting for the name " + self.name() + ", held at " + taken.holder());
           hangUp();
         }
         default -> listener.onMessage(message);
@@ -347,9 +350,12 @@ final class LeaseKeeper {
         long answered, Duration granted, List<Address> controllers, boolean vouched) {
       if (asked != null && answered == call) {
         noteValidity();
-        lease.extend(asked, granted, vouched, listener::beforeRenewal);
+        listener.beforeRenewal();
+        storageRenewals.beforeRenewal(lease, vouched);
+        lease.extend(asked, granted);
+        storageRenewals.afterRenewal(lease, vouched);
         term = granted;
-        lastWarning = vouched ? "" : "the controllers are waiting for storage";
+        lastWarning = "";
         asked = null;
         backoff.reset();
         dropScout();

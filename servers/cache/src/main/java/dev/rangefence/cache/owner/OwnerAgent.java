@@ -19,6 +19,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import dev.rangefence.protocol.map.RangeMap;
@@ -52,7 +53,9 @@ public final class OwnerAgent implements Ownership {
   private final StorageWatch storageWatch;
   private final StorageRenewals renewals;
   private final LeaseKeeper keeper;
+  private final Tenures tenures = new Tenures();
   private final Holdings holdings;
+  private final GuardAudit audit;
   private final @Nullable HistoryFollower history;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
@@ -60,6 +63,7 @@ public final class OwnerAgent implements Ownership {
   private int nextSlice;
   private long lastChange;
   private boolean leaving;
+  private @Nullable Departure departure;
   private @Nullable Warmth warmth;
 
   /**
@@ -83,9 +87,10 @@ public final class OwnerAgent implements Ownership {
     this.load = new LoadMeter(loop.clock());
     this.storageWatch = new StorageWatch(loop, store);
     CacheServer self = new CacheServer(CacheServer.NOBODY, name, address, zone);
-    Tenures tenures = new Tenures();
     this.fallbacks = new Fallbacks(loop, store, tenures, this::dataPath);
-    this.renewals = new StorageRenewals(loop.clock(), store, tenures::unbroken, fallbacks);
+    this.renewals =
+        new StorageRenewals(
+            loop.clock(), store, tenures, fallbacks, new Suspensions(tenures, this::dataPath), this::denied);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =
@@ -99,6 +104,7 @@ public final class OwnerAgent implements Ownership {
             storageWatch,
             tenures,
             fallbacks);
+    this.audit = new GuardAudit(store, keeper::holder, holdings);
     this.offers =
         new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
     this.history =
@@ -148,6 +154,12 @@ public final class OwnerAgent implements Ownership {
     return keeper.trouble();
   }
 
+  /** Says so if storage has not answered this server for some seconds. For any thread. */
+  public Optional<String> storageTrouble() {
+    return Optional.of("it does not answer this server, for some keys or all")
+        .filter(_ -> storageWatch.hasLastingTrouble());
+  }
+
   /** The term of the latest renewal, or zero. For any thread. */
   public Duration leaseTerm() {
     return keeper.term();
@@ -159,7 +171,12 @@ public final class OwnerAgent implements Ownership {
     maps.map().checkInvariants();
   }
 
+  private List<Interval> denied() {
+    return audit.denied();
+  }
+
   private void sweep() {
+    audit.step();
     holdings.retireOldTokens(TOKEN_SWEEP.get(nextSlice), TOKEN_AGE);
     nextSlice = (nextSlice + 1) % TOKEN_SWEEP.size();
   }
@@ -176,13 +193,13 @@ public final class OwnerAgent implements Ownership {
 
   @Override
   public long unbrokenTenureIdAt(long position) {
-    long id = holdings.servingWholeSlice(position);
+    long id = tenures.servingWholeSlice(position);
     return id != 0 ? id : Ownership.super.unbrokenTenureIdAt(position);
   }
 
   @Override
   public boolean isServing(long position) {
-    return holdings.servingWholeSlice(position) != 0 || Ownership.super.isServing(position);
+    return tenures.servingWholeSlice(position) != 0 || Ownership.super.isServing(position);
   }
 
   @Override
@@ -253,9 +270,21 @@ public final class OwnerAgent implements Ownership {
         stop();
       } else {
         keeper.renewNow();
+        watchDeparture();
       }
     });
     return left;
+  }
+
+  private void watchDeparture() {
+    Departure leave = Objects.requireNonNullElseGet(departure, () -> new Departure(loop.clock()));
+    departure = leave;
+    String obstacle = leave.obstacle(keeper.lease().isValid(), !tenures.unbroken().isEmpty());
+    if (obstacle != null) {
+      left.completeExceptionally(new IllegalStateException(obstacle));
+    } else if (!left.isDone()) {
+      loop.schedule(Departure.CHECK_PAUSE, this::watchDeparture);
+    }
   }
 
   @Override
@@ -321,6 +350,7 @@ public final class OwnerAgent implements Ownership {
           if (!welcome.grants().isEmpty()) {
             endWarmUp();
           }
+          storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
         }
         case Assigned assigned -> {
@@ -329,7 +359,7 @@ public final class OwnerAgent implements Ownership {
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
-        case LeaseMessage.FenceEarly early -> holdings.fenceEarly(early.intended());
+        case LeaseMessage.FenceEarly _ -> {}
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->
@@ -340,18 +370,26 @@ public final class OwnerAgent implements Ownership {
                   keeper.renewNow();
                 });
         case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
+        case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }
+    }
+
+    /** Runs as a task of its own, since a link's handler that throws ends only its link. */
+    private void stopForWantOfTheStore() {
+      throw new StartupException(
+          "this cluster keeps its data in PostgreSQL: give this server the controllers' store, by"
+              + " --store or, in linked mode, by store(...)");
     }
 
     private void prefetch(Prefetch request) {
       holdings.expect(request.interval());
       CompletableFuture<Boolean> ready = new CompletableFuture<>();
       Timer patience = loop.schedule(request.patience(), () -> ready.complete(false));
-      ready.thenRun(() -> {
-        patience.cancel();
-        keeper.send(new Prefetched(request.interval()));
-      });
+      ready.thenRun(patience::cancel);
+      ready.runAfterBoth(
+          storageWatch.reach(request.interval()),
+          () -> keeper.send(new Prefetched(request.interval())));
       dataPath()
           .prefetch(request.interval(), request.from(), () -> loop.run(() -> ready.complete(true)));
     }
@@ -381,6 +419,9 @@ public final class OwnerAgent implements Ownership {
     @Override
     public void onRenewed() {
       holdings.serveAwaitingTerm();
+      if (departure != null) {
+        departure.onRenewed();
+      }
     }
 
     @Override

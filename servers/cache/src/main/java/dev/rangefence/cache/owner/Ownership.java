@@ -27,15 +27,22 @@ public interface Ownership extends AutoCloseable {
   /** The tenure at {@code position}, or null if it has ended or there never was one. */
   @Nullable Tenure tenureAt(long position);
 
-  /** The id of the tenure that is {@linkplain Tenure#isUnbroken unbroken} there, or 0. */
+  /**
+   * The id of the tenure that is {@linkplain Tenure#isUnbroken unbroken} there and not suspended,
+   * or 0.
+   */
   default long unbrokenTenureIdAt(long position) {
     Tenure tenure = tenureAt(position);
-    return tenure != null && tenure.isUnbroken(position) ? tenure.id() : 0;
+    return tenure != null && tenure.isUnbroken(position) && !tenure.isSuspended(position)
+        ? tenure.id()
+        : 0;
   }
 
   default boolean isServing(long position) {
     Tenure tenure = tenureAt(position);
-    return tenure != null && tenure.phaseAt(position) == Tenure.Phase.SERVING;
+    return tenure != null
+        && tenure.phaseAt(position) == Tenure.Phase.SERVING
+        && !tenure.isSuspended(position);
   }
 
   /**
@@ -88,8 +95,8 @@ public interface Ownership extends AutoCloseable {
   void ownerSilent(long position, int keys);
 
   /**
-   * Hands over every range and gives up the lease. It needs the controllers, so the caller should
-   * not wait for ever.
+   * Hands over every range and gives up the lease. Fails within seconds if that cannot be done, for
+   * want of the controllers or of storage. The server then goes on until it is closed.
    */
   CompletableFuture<Void> leave();
 

@@ -1,15 +1,20 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.GuardInstaller;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether this server is cut off from storage (L8). After a failure it probes that
- * position until storage answers, whether or not the server still has ranges or requests.
+ * position until storage answers, whether or not the server still has ranges or requests. A new
+ * server counts as cut off until its first answer, since it may have been given the wrong store.
  */
 final class StorageWatch {
   /** Longer than an election in storage. */
@@ -20,7 +25,10 @@ final class StorageWatch {
   private final Loop loop;
   private final Store store;
   private final AtomicBoolean probing = new AtomicBoolean();
-  private @Nullable Long troubleAt;
+  private final CompletableFuture<Void> everAnswered = new CompletableFuture<>();
+  private boolean proving;
+  private long firstTroubleAt;
+  private volatile @Nullable Long troubleAt;
   private boolean closed;
 
   StorageWatch(Loop loop, Store store) {
@@ -36,9 +44,52 @@ final class StorageWatch {
     }
   }
 
+  /** Probes until storage has answered once. Only the first call does anything. */
+  void proveReachable(Runnable onProof) {
+    if (!proving) {
+      proving = true;
+      everAnswered.thenRun(onProof);
+      probeAnywhere();
+    }
+  }
+
+  /** Each try is at another position, so that one silent storage group does not hold it up. */
+  private void probeAnywhere() {
+    if (!closed && !everAnswered.isDone()) {
+      long position = loop.random().nextLong();
+      firstTroubleAt = position;
+      read(position).thenRun(() -> everAnswered.complete(null));
+      loop.schedule(PROBE_PAUSE, this::probeAnywhere);
+    }
+  }
+
+  /** Completes once storage has answered for both ends of {@code interval}, and fails otherwise. */
+  CompletableFuture<Void> reach(Interval interval) {
+    return CompletableFuture.allOf(readOrProbe(interval.first()), readOrProbe(interval.last()));
+  }
+
+  private CompletableFuture<Boolean> readOrProbe(long position) {
+    return read(position)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            failed(position);
+          }
+        });
+  }
+
+  /** The cheapest question that only this cluster's store answers. */
+  private CompletableFuture<Boolean> read(long position) {
+    return store.isGuardedFor(HolderId.NOBODY, List.of(Interval.at(position)));
+  }
+
   /** A position for which storage has long been silent, if there is one. */
   @Nullable Long troubleAt() {
-    return troubleAt;
+    return everAnswered.isDone() ? troubleAt : Long.valueOf(firstTroubleAt);
+  }
+
+  /** Whether storage has long been silent since a call failed. For any thread. */
+  boolean hasLastingTrouble() {
+    return troubleAt != null;
   }
 
   /** Starts no further probe. */

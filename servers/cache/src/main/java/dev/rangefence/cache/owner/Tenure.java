@@ -36,6 +36,16 @@ public interface Tenure {
 
   Phase phaseAt(long position);
 
+  /** Whether the lease counts as lapsed at {@code position}, though it may be valid (L12). */
+  default boolean isSuspended(long position) {
+    return false;
+  }
+
+  /** The lease is asked first, since a suspension comes before the extension that it limits. */
+  default boolean isLeasedAt(long position) {
+    return lease().isValid() && !isSuspended(position);
+  }
+
   /**
    * A time by which the guard was in, at every position that was seen to be {@linkplain #isUnbroken
    * unbroken} before this call. Nobody else has written there since.
@@ -43,8 +53,8 @@ public interface Tenure {
   long guardedSinceNanos();
 
   /**
-   * Whether the guard went in and the position has not been given up since. Together with a valid
-   * {@link #lease}, asked in either order, this is the check of C1.
+   * Whether the guard went in and the position has not been given up since. Together with {@link
+   * #isLeasedAt}, asked in either order, this is the check of C1.
    */
   default boolean isUnbroken(long position) {
     Phase phase = phaseAt(position);

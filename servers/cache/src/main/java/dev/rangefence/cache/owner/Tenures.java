@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Tenures {
   private volatile PositionTable<HeldTenure> table = PositionTable.empty();
+  private final IntervalMap<Boolean> suspended = new IntervalMap<>();
   private long lastId;
 
   /** Null after a change. It is asked for ten times a second while the controllers are late. */
   private @Nullable List<Interval> unbroken;
 
-  /** Set after a slice's positions have begun to serve, and cleared before any of them stops. */
+  /** Set after a slice's positions have begun to serve, and cleared before any stops or is suspended. */
   private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
 
   /**
@@ -77,6 +78,41 @@ final class Tenures {
     table.forEach(interval, (part, tenure) -> tenure.advance(part, from, to));
   }
 
+  /** Suspends the tenures in {@code interval} (L12), and returns where that is news. */
+  List<Interval> suspend(Interval interval) {
+    List<Interval> news = new ArrayList<>();
+    for (Interval gap : suspended.gaps(interval)) {
+      forgetServing(gap);
+      table.forEach(
+          gap,
+          (part, tenure) -> {
+            tenure.suspend(part);
+            suspended.put(part, true);
+            news.add(part);
+          });
+    }
+    return news;
+  }
+
+  /** Returns whether anything in {@code interval} was suspended. */
+  boolean resume(Interval interval) {
+    List<Interval> parts = suspendedIn(interval);
+    for (Interval part : parts) {
+      suspended.remove(part);
+      table.forEach(part, (run, tenure) -> tenure.resume(run));
+      table.forEach(part, this::noteServing);
+    }
+    return !parts.isEmpty();
+  }
+
+  List<Interval> suspendedIn(Interval window) {
+    return suspended.spans(window).stream().map(IntervalMap.Span::interval).toList();
+  }
+
+  boolean isAnySuspended() {
+    return !suspended.isEmpty();
+  }
+
   void forEach(BiConsumer<Interval, HeldTenure> action) {
     table.forEach(Interval.ALL, action);
   }
@@ -114,6 +150,7 @@ final class Tenures {
     forgetServing(interval);
     table.forEach(interval, (part, tenure) -> tenure.end(part));
     table = table.with(interval, null);
+    suspended.remove(interval);
     unbroken = null;
     return true;
   }

@@ -49,8 +49,9 @@ class OwnerAgentTest {
           server.loop(),
           storage.open(server.loop()));
   private Link<LeaseMessage> session;
-  private final List<Grant> grants = List.of(grant(100, true));
+  private List<Grant> grants = List.of(grant(100, true));
   private long changes = 1;
+  private final List<Interval> recalled = new ArrayList<>();
   private boolean answers = true;
   private boolean vouched = true;
   private String halt;
@@ -114,7 +115,7 @@ class OwnerAgentTest {
             ++changes,
             List.of(high.interval()),
             List.of(new Grant(low, 1, CacheServer.NOBODY, true))));
-    vouched = false;
+    answers = false;
     server.pause();
     run(6);
     server.resume();
@@ -124,9 +125,48 @@ class OwnerAgentTest {
     assertThat(agent.lease().isValid()).isTrue();
     assertThat(serves()).isFalse();
 
-    vouched = true;
+    grants =
+        List.of(
+            new Grant(low, 1, CacheServer.NOBODY, true),
+            new Grant(high, 1, CacheServer.NOBODY, true));
+    answers = true;
+    controller.run(session::close);
     run(1);
     assertThat(serves()).isTrue();
+  }
+
+  @Test
+  void aLeaderThatStorageHasNotVouchedForBeginsNoTenureThatAnotherGuardHasOvertaken() {
+    Grant low =
+        new Grant(
+            new Claim(new Interval(Long.MIN_VALUE, 0), new Token(100)),
+            1,
+            CacheServer.NOBODY,
+            true);
+    Grant high =
+        new Grant(
+            new Claim(new Interval(1, Long.MAX_VALUE), new Token(200)),
+            1,
+            CacheServer.NOBODY,
+            true);
+    tell(new Assigned(++changes, List.of(high.claim().interval()), List.of(low)));
+    answers = false;
+    server.pause();
+    run(6);
+    server.resume();
+    run(1);
+    tell(new Assigned(++changes, List.of(), List.of(high)));
+    Store other = storage.open(controller.loop());
+    controller.run(() -> other.install(high.claim().interval(), new Token(300), HolderId.NOBODY));
+
+    grants = List.of(low, high);
+    vouched = false;
+    answers = true;
+    controller.run(session::close);
+    world.runUntil(() -> agent.lease().nanosLeft() > TERM.toNanos() / 2, TERM);
+
+    assertThat(serves()).isFalse();
+    assertThat(agent.unbrokenTenureIdAt(0)).isPositive();
   }
 
   @Test
@@ -173,10 +213,15 @@ class OwnerAgentTest {
     answers = false;
     storage.setDown(true);
     run(6);
+    Lease ofAPausedReader = agent.lease();
     answers = true;
     run(10);
     assertThat(serves()).isFalse();
-    assertThat(agent.trouble()).contains("the controllers are waiting for storage");
+    assertThat(agent.unbrokenTenureIdAt(POSITION)).isZero();
+    assertThat(agent.isServing(POSITION)).isFalse();
+    assertThat(agent.nextVersion(agent.tenureAt(POSITION), POSITION)).isNull();
+    assertThat(ofAPausedReader.isValid()).isFalse();
+    assertThat(recalled).containsExactly(Interval.ALL);
 
     vouched = true;
     run(1);
@@ -233,7 +278,7 @@ class OwnerAgentTest {
 
   private boolean serves() {
     Tenure tenure = agent.tenureAt(POSITION);
-    return tenure != null && tenure.isUnbroken(POSITION) && tenure.lease().isValid();
+    return tenure != null && tenure.isUnbroken(POSITION) && tenure.isLeasedAt(POSITION);
   }
 
   private void run(double seconds) {
@@ -245,7 +290,7 @@ class OwnerAgentTest {
   }
 
   /** A cache with nothing to recall or to finish. */
-  private static final class InstantDataPath implements DataPath {
+  private final class InstantDataPath implements DataPath {
     @Override
     public void prefetch(Interval interval, CacheServer from, Runnable done) {
       done.run();
@@ -253,6 +298,7 @@ class OwnerAgentTest {
 
     @Override
     public void recall(Interval interval, Runnable done) {
+      recalled.add(interval);
       done.run();
     }
 

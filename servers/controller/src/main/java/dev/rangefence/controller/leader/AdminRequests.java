@@ -14,6 +14,7 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.core.Token;
+import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,8 @@ import java.util.stream.Stream;
  * leader.
  */
 final class AdminRequests {
+  private static final String IN_DOUBT = "a storage group of that range does not answer";
+
   /** Somebody is waiting for such a move. The prefetch goes on beside it. */
   private static final Duration PATIENCE = Duration.ZERO;
 
@@ -81,7 +84,12 @@ final class AdminRequests {
     return target != null
         && leader.leases.stateOf(target) == State.UP
         && leader.mover.isAtRest(range)
+        && !isInDoubt(range)
         && range.owner() != target.id();
+  }
+
+  private boolean isInDoubt(Range range) {
+    return leader.state.doubts().touch(range.interval());
   }
 
   private Ranges located(long position) {
@@ -104,6 +112,9 @@ final class AdminRequests {
       if (health == State.DRAINING || health == State.UNFIT) {
         return reply(new Refused(name + " " + whyItTakesNothing(target)));
       }
+      if (isInDoubt(range)) {
+        return reply(new NotYet(IN_DOUBT, false));
+      }
       if (health == State.WARMING) {
         return reply(new NotYet(name + " is warming up", false));
       }
@@ -114,8 +125,8 @@ final class AdminRequests {
       leader.pinned.pin(range);
       move = startTimed(range, target);
     }
-    return move.done.thenApply(arrived ->
-        arrived ? located(position) : new NotYet(name + " did not take the range", true));
+    return move.done.thenApply(
+        arrived -> arrived ? located(position) : new NotYet(name + whyItDidNotTake(target), true));
   }
 
   /** A slow move outlasts the request that started it, so it is timed here. */
@@ -128,6 +139,12 @@ final class AdminRequests {
       }
     });
     return move;
+  }
+
+  private static String whyItDidNotTake(ServerRecord target) {
+    return target.storageTroubleAt == null
+        ? " did not take the range"
+        : " cannot reach storage, so the range stays where it is";
   }
 
   private String whyItTakesNothing(ServerRecord server) {
@@ -152,7 +169,7 @@ final class AdminRequests {
     if (!leader.mover.isAtRest(range)) {
       return reply(new NotYet("the range is moving", false));
     }
-    return leader.leaderTerm.commit(new Command.Split(position)).thenCompose(_ -> split(position));
+    return leader.mover.split(position).thenCompose(_ -> split(position));
   }
 
   private CompletableFuture<AdminMessage> merge(long position) {
@@ -167,10 +184,13 @@ final class AdminRequests {
     if (!leader.mover.isAtRest(low) || !leader.mover.isAtRest(high)) {
       return reply(new NotYet("one of the ranges is moving", false));
     }
+    if (isInDoubt(low) || isInDoubt(high)) {
+      return reply(new NotYet(IN_DOUBT, false));
+    }
     if (low.owner() != high.owner()) {
       return reply(new Refused("the two ranges have different owners; move one of them first"));
     }
-    return leader.leaderTerm.commit(new Command.Merge(position)).thenCompose(_ -> merge(position));
+    return leader.mover.merge(position).thenCompose(_ -> merge(position));
   }
 
   private CompletableFuture<AdminMessage> drain(String name, boolean drained) {

@@ -29,7 +29,7 @@ import java.util.function.Function;
  * <p>A former owner may be serving on storage's word if its lease has ended (L10), or if its
  * release was too long ago (M6). So that fence is recorded, which lets the new owner serve, only
  * {@link LeaseMessage#FENCE_GRACE} after it went in. The former owner's hits stay right meanwhile,
- * since nobody can write.
+ * since nobody can write. A range that is in doubt is fenced only once it no longer is (I7).
  */
 final class Fencer implements GuardInstaller.Listener {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -103,6 +103,11 @@ final class Fencer implements GuardInstaller.Listener {
         (anyTaker || range.owner() != CacheServer.NOBODY ? awaited : unwanted).add(range);
       }
     }
+    if (!effects.trusted.isEmpty()) {
+      state.ranges().unfenced().stream()
+          .filter(range -> Timer.NONE.equals(pending.get(range.first())))
+          .forEach(awaited::add);
+    }
     watch(awaited, PATIENCE);
     watch(unwanted, Duration.ZERO);
   }
@@ -134,7 +139,8 @@ final class Fencer implements GuardInstaller.Listener {
 
   private void installIfOverdue(Range range) {
     if (Timer.NONE.equals(pending.get(range.first()))
-        && state.ranges().at(range.first()).equals(range)) {
+        && state.ranges().at(range.first()).equals(range)
+        && !state.doubts().touch(range.interval())) {
       pending.put(range.first(), installer.install(range.claim(), state.holderIdOf(range))::cancel);
     }
   }

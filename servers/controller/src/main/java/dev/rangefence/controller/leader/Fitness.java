@@ -2,6 +2,7 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.control.lease.LoadReport.Complaint;
+import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.store.Store;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
@@ -16,8 +17,12 @@ import java.util.TreeMap;
  *
  * <p>A server is cut off from storage if it says so while the leader's own probes of the same
  * position succeed. It is cut off from its clients if those that have not heard it for a second
- * send more reads to its backups than it gets itself. If either seems true of most servers, the
- * fault is elsewhere, and nothing is done.
+ * send more reads to its backups than it gets itself. If either seems true of most
+ * servers, the fault is elsewhere, and nothing is done.
+ *
+ * <p>A server that is cut off from storage stays unfit until it has reached storage. Only owning
+ * ranges shows whether its clients are back, so that one goes on trial: it gets a few ranges, and
+ * twice as many each time that it has carried them with no complaint.
  */
 final class Fitness {
   private static final Logger LOG = System.getLogger(Fitness.class.getName());
@@ -29,25 +34,31 @@ final class Fitness {
 
   private static final Duration STORAGE_BAN = Duration.ofSeconds(5);
 
-  /** Only owning ranges again shows whether clients are back, so each failed trial doubles this. */
+  /** Each failed trial doubles this. */
   private static final Duration FIRST_CLIENT_BAN = Duration.ofSeconds(30);
 
   private static final int MAX_BAN_DOUBLINGS = 4;
+
+  /** A trial starts with this fraction of an even share. */
+  private static final int FIRST_TRIAL_DIVISOR = 64;
 
   /** The case against one server. */
   static final class Evidence {
     int probesPassed;
     boolean probing;
     int complaintChecks;
+    int quietChecks;
     int clientBans;
     long banEndNanos;
   }
 
   private final LeaderTerm leaderTerm;
+  private final RangeTable ranges;
   private final Leases leases;
   private final Store store;
 
-  Fitness(LeaderTerm leaderTerm, Leases leases, Store store) {
+  Fitness(LeaderTerm leaderTerm, RangeTable ranges, Leases leases, Store store) {
+    this.ranges = ranges;
     this.leaderTerm = leaderTerm;
     this.leases = leases;
     this.store = store;
@@ -57,6 +68,7 @@ final class Fitness {
   /** Forgets the case against a server, on an operator's word. */
   void pardon(ServerRecord server) {
     server.evidence = new Evidence();
+    server.allowance = Integer.MAX_VALUE;
     server.unfit = false;
   }
 
@@ -76,9 +88,10 @@ final class Fitness {
       checkStorage(server, against, here && 3 * suspects <= 2L * present.size());
       boolean complained = here && isShunned(server, complaints);
       checkClients(server, against, complained && 3 * shunned <= 2L * present.size());
-      if (server.unfit && leaderTerm.nanos() - against.banEndNanos >= 0) {
+      if (server.storageTroubleAt == null && leaderTerm.nanos() - against.banEndNanos >= 0) {
         server.unfit = false;
       }
+      checkTrial(server, against, complaints.containsKey(server.id()));
     }
   }
 
@@ -107,10 +120,25 @@ final class Fitness {
 
   private void checkClients(ServerRecord server, Evidence against, boolean shunned) {
     against.complaintChecks = shunned && !server.unfit ? against.complaintChecks + 1 : 0;
-    if (against.complaintChecks >= COMPLAINTS_TO_CONVICT) {
+    if (against.complaintChecks >= (server.isOnTrial() ? 1 : COMPLAINTS_TO_CONVICT)) {
+      server.allowance = Math.max(1, evenShare() / FIRST_TRIAL_DIVISOR);
       long factor = 1L << Math.min(against.clientBans++, MAX_BAN_DOUBLINGS);
       ban(server, against, FIRST_CLIENT_BAN.multipliedBy(factor), "its clients cannot reach it");
     }
+  }
+
+  private void checkTrial(ServerRecord server, Evidence against, boolean anyComplaint) {
+    boolean carries = !server.unfit && !anyComplaint && leases.hasItsAllowance(server);
+    against.quietChecks = carries ? against.quietChecks + 1 : 0;
+    if (against.quietChecks >= COMPLAINTS_TO_CONVICT) {
+      against.quietChecks = 0;
+      int doubled = 2 * server.allowance;
+      server.allowance = doubled > evenShare() / 2 ? Integer.MAX_VALUE : doubled;
+    }
+  }
+
+  private int evenShare() {
+    return ranges.size() / leases.all().size();
   }
 
   private void ban(ServerRecord server, Evidence against, Duration period, String why) {

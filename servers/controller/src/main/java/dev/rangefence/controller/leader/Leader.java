@@ -10,6 +10,7 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.controller.state.Effects;
 import dev.rangefence.controller.state.Range;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Receiver;
@@ -20,12 +21,14 @@ import dev.rangefence.raft.Replica;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,14 +58,17 @@ public final class Leader {
   private final Consumer<Runnable> afterNextLook;
   private boolean vouched;
   private final StorageMarker marker;
-  private final CheckIns checkIns;
   private boolean renumbering;
+
+  /** Owners ask for a fresh token once in a session, and these have to wait for theirs (I7). */
+  private final Set<Claim> unrefreshed = new LinkedHashSet<>();
 
   private final AdminRequests adminRequests;
   private final Set<Link<LeaseMessage>> links = new LinkedHashSet<>();
 
   /**
-   * Starts to lead. Until {@link #onVouched}, it only renews leases that have never lapsed (I4).
+   * Starts to lead. Until {@link #onVouched}, it only renews leases, and says so in each renewal
+   * (I4).
    *
    * @param state must hold all that earlier leaders committed (L3)
    * @param afterNextLook runs a task once storage has vouched anew
@@ -89,18 +95,22 @@ public final class Leader {
       database.gate().follow(new Ruling.Open(state.database().id(), state.database().mark()));
     }
     this.leases = new Leases(leaderTerm, state, () -> history != null && history.isInDoubt());
-    this.checkIns = new CheckIns(state, leases);
     this.mapFeed = new MapFeed(leaderTerm, state, leases);
-    this.mover = new Mover(leaderTerm, state, leases);
-    this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
     this.marker = new StorageMarker(leaderTerm, state, store);
-    this.fitness = new Fitness(leaderTerm, leases, store);
+    this.mover = new Mover(leaderTerm, state, leases, marker);
+    this.fencer = new Fencer(leaderTerm, state, leases, store, mover::windowOf, this::refresh);
+    this.fitness = new Fitness(leaderTerm, state.ranges(), leases, store);
     this.loads = new Loads(state);
     this.pinned = new PinnedRanges(leaderTerm);
     this.spreader = new Spreader(this);
     this.reports = new Reports(this);
 
     this.adminRequests = new AdminRequests(this, movedInNanos);
+  }
+
+  /** Notes for how long each lease had been silent when this leader began (L11). */
+  public void countSilences(LongFunction<Duration> silences) {
+    leases.all().forEach(server -> server.silentBefore = silences.apply(server.id()));
   }
 
   /** Storage has vouched for this leader, which may now change things. */
@@ -116,20 +126,13 @@ public final class Leader {
     marker.start();
   }
 
-  /** Of use until storage has vouched for this leader. */
-  public CheckIns checkIns() {
-    return checkIns;
-  }
-
-  void onReleased(Claim claim, boolean prompted) {
-    if (!vouched) {
-      checkIns.onReleased(claim);
-    }
-    mover.onReleased(claim, prompted);
-  }
-
   boolean isVouched() {
     return vouched;
+  }
+
+  /** Whether a renewal proves that nobody else has served any of the lease's ranges (L12). */
+  boolean isVouchedEverywhere() {
+    return vouched && state.doubts().isEmpty();
   }
 
   /**
@@ -143,6 +146,22 @@ public final class Leader {
       afterNextLook.accept(() -> leaderTerm.commit(command));
     } else {
       leaderTerm.commit(command);
+    }
+  }
+
+  /**
+   * Splits the ranges that wait for an owner or a fence at the bounds of {@code silent}, so that
+   * their other parts need not wait for that storage group (I7).
+   */
+  public void cutAround(List<Interval> silent) {
+    for (Interval interval : silent) {
+      // The last position's successor wraps round to the first, where a range starts anyway.
+      for (long bound : List.of(interval.first(), interval.last() + 1)) {
+        Range range = state.ranges().at(bound);
+        if (range.first() != bound && (!range.isFenced() || range.owner() == CacheServer.NOBODY)) {
+          mover.split(bound);
+        }
+      }
     }
   }
 
@@ -174,6 +193,12 @@ public final class Leader {
     loads.onApplied(effects);
     fencer.onApplied(effects);
     mover.onApplied(effects);
+    marker.onApplied(effects);
+    unrefreshed.addAll(effects.unrefreshed);
+    if (!effects.trusted.isEmpty() && !unrefreshed.isEmpty()) {
+      refresh(List.copyOf(unrefreshed), Token.NONE);
+      unrefreshed.clear();
+    }
     for (long lease : effects.remapped) {
       ServerRecord server = leases.get(lease);
       if (server != null) {
@@ -222,9 +247,6 @@ public final class Leader {
 
   void onRenewal(ServerRecord server, Renew renew) {
     server.renewing = true;
-    if (!vouched) {
-      checkIns.onRenewal(server.id());
-    }
     if (server.warming && !renew.warming()) {
       spreader.planSoon();
     }
@@ -250,7 +272,7 @@ public final class Leader {
 
   /** Whether the sharder may move or merge {@code range}. */
   boolean isSharders(Range range) {
-    return mover.isAtRest(range) && !pinned.holds(range);
+    return mover.isAtRest(range) && !pinned.holds(range) && !state.doubts().touch(range.interval());
   }
 
   void forget(Link<LeaseMessage> link) {

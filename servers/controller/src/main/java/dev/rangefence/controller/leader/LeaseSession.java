@@ -56,8 +56,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       case Renew renew -> onRenew(call, from, renew);
       case Prefetched prefetched -> leader.mover.onPrefetched(from, prefetched.interval());
       case Released released ->
-          released.claims().forEach(claim -> leader.onReleased(claim, released.prompted()));
-      case LeaseMessage.FencedEarly early -> leader.mover.onFencedEarly(from, early.claim());
+          released.claims().forEach(claim -> leader.mover.onReleased(claim, released.prompted()));
       case Installed installed ->
           installed
               .claims()
@@ -79,7 +78,6 @@ final class LeaseSession implements Receiver<LeaseMessage> {
 
   private void onHello(long call, Hello hello) {
     CacheServer self = hello.self();
-    leader.checkIns().onHello(holder(self.id(), hello.nonce()), hello.changes());
     if (self.id() != CacheServer.NOBODY) {
       resume(call, self.id(), hello.nonce());
       return;
@@ -88,12 +86,13 @@ final class LeaseSession implements Receiver<LeaseMessage> {
       link.close();
       return;
     }
-    ServerRecord namesake = leader.leases.newestNamed(self.name());
-    if (namesake != null
-        && leader.leases.isPresent(namesake)
-        && holder(namesake.id(), hello.nonce()) == null) {
-      link.send(call, new NameTaken(namesake.address()));
-      return;
+    for (ServerRecord other : leader.leases.all()) {
+      if ((other.name().equals(self.name()) || other.address().equals(self.address()))
+          && leader.leases.isPresent(other)
+          && holder(other.id(), hello.nonce()) == null) {
+        link.send(call, new NameTaken(other.address()));
+        return;
+      }
     }
     Duration term = leader.settings.leaseTerm();
     leader
@@ -136,7 +135,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             holder.changes(),
             grants,
             leader.leaderTerm.controllers(),
-            leader.isVouched()));
+            leader.isVouchedEverywhere()));
     if (leader.history != null) {
       leader.history.onWelcome(known);
     }
@@ -156,7 +155,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
                 new Renewed(
                     term,
                     leader.leaderTerm.controllers(),
-                    leader.isVouched(),
+                    leader.isVouchedEverywhere(),
                     leader.leaderTerm.applied()));
             leader.mapFeed.catchUp(from);
           }

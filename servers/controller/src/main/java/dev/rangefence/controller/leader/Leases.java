@@ -29,14 +29,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Deadlines are not replicated. A new leader starts each at a full term, which is after any that
- * an earlier leader promised, since that one confirmed its leadership after the renewal arrived. A
+ * an earlier leader promised, since that one confirmed its leaderTerm after the renewal arrived. A
  * lease is doomed before its expiry is submitted, so no renewal can slip in before the commit.
  *
  * <p>Expiring late is always safe. When no server at all is heard, the fault is more likely here,
  * and nobody could take the ranges anyway. So nothing expires until one is heard again, and the
  * others then get a term to follow it: a controller outage does not empty the cache (L4). For the
- * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an
- * expiry.
+ * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off
+ * an expiry.
  */
 final class Leases {
   private static final Logger LOG = System.getLogger(Leases.class.getName());
@@ -112,10 +112,20 @@ final class Leases {
     if (isDrained(server)) {
       return State.DRAINING;
     }
-    if (server.unfit) {
+    if (server.unfit || hasItsAllowance(server)) {
       return State.UNFIT;
     }
     return server.warming ? State.WARMING : State.UP;
+  }
+
+  /** Whether the controllers may pick this server for a move that could wait. */
+  boolean takesMoves(ServerRecord server) {
+    return stateOf(server) == State.UP && server.storageTroubleAt == null;
+  }
+
+  boolean hasItsAllowance(ServerRecord server) {
+    return server.isOnTrial()
+        && state.ranges().ownedBy(server.id()).size() + server.arriving >= server.allowance;
   }
 
   List<ServerRecord> inState(State wanted) {
@@ -161,6 +171,7 @@ final class Leases {
     server.heardNanos = now;
     server.deadlineNanos = now + server.termNanos;
     server.reprieved = false;
+    server.silentBefore = Duration.ZERO;
     return true;
   }
 
@@ -170,19 +181,6 @@ final class Leases {
       server.doomed = true;
       LOG.log(Level.WARNING, "lease " + server.id() + " of " + server.name() + " " + why);
     }
-  }
-
-  /**
-   * Stops renewing {@code leases} once this leader has waited its longest, and says whether all
-   * have run out since. That is left to {@link #check}, the one place that decides an expiry.
-   */
-  boolean outwait(List<Long> leases) {
-    if (!clock.passed(Patience.LONGEST, 0)) {
-      return false;
-    }
-    List<ServerRecord> silent = leases.stream().map(id -> Objects.requireNonNull(get(id))).toList();
-    silent.forEach(server -> doom(server, "is no longer renewed, since it is silent"));
-    return silent.stream().allMatch(server -> server.ending);
   }
 
   /** Ends the lease of a server that is leaving, once nothing names it. */

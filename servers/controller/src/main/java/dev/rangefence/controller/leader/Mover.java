@@ -4,8 +4,6 @@ import static dev.rangefence.protocol.map.CacheServer.NOBODY;
 
 import dev.rangefence.control.lease.Batch;
 import dev.rangefence.control.lease.Claim;
-import dev.rangefence.control.lease.Grant;
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Prefetch;
 import dev.rangefence.control.lease.LeaseMessage.Release;
 import dev.rangefence.controller.state.Command;
@@ -16,6 +14,7 @@ import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  * starting --B serves--> done
  * </pre>
  *
- * <p>One move at a time is lent the reserved token. Its target installs that while A releases, and
- * one commit then both grants the range and records the fence (M4). The other moves, and one whose
- * early install is late, commit the grant first and the fence after its install.
- *
  * <p>A move is only the leader's intention, and is not replicated. Its steps are safe without it: a
  * range that is released with no move under way, as after a failover, goes to nobody and is placed
  * like any other; and the {@link Fencer} finishes whatever was granted.
@@ -47,9 +42,6 @@ final class Mover {
 
   /** How long a move waits to hear that its target serves. The range has moved either way. */
   private static final Duration START_PATIENCE = Duration.ofSeconds(1);
-
-  /** How long a released range waits for an early install, before it is granted without. */
-  private static final Duration EARLY_PATIENCE = Duration.ofMillis(100);
 
   /** Five seconds, in which a recall fits many times. */
   private static final int MAX_CHECKS_UNRELEASED = 50;
@@ -76,11 +68,6 @@ final class Mover {
     private Token token;
     private int checksUnreleased;
     private boolean installedByTarget;
-
-    /** The reserved token, while it is lent to this move. */
-    private @Nullable Token lent;
-
-    private boolean fencedEarly;
     private @Nullable ReleaseWindow sinceAsked;
 
     /** Closed until the owner has answered the request to release, and if it was not prompted. */
@@ -99,11 +86,15 @@ final class Mover {
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
   private final Leases leases;
+  private final StorageMarker marker;
   private final Batch<Handover> handovers;
   private final Map<Long, Move> moves = new TreeMap<>();
-  private boolean tokenIsLent;
 
-  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases) {
+  /** A position in each range that a submitted split or merge is about to change. */
+  private final List<Long> reshaping = new ArrayList<>();
+
+  Mover(LeaderTerm leaderTerm, ControllerState state, Leases leases, StorageMarker marker) {
+    this.marker = marker;
     this.leaderTerm = leaderTerm;
     this.state = state;
     this.leases = leases;
@@ -120,9 +111,29 @@ final class Mover {
     return moves.get(range.first());
   }
 
-  /** Whether the range is neither moving nor waiting for its fence. */
+  /** Whether a move of the range could start: it is not being moved, split or merged. */
+  boolean isIdle(Range range) {
+    return of(range) == null && reshaping.stream().noneMatch(range.interval()::contains);
+  }
+
+  /** Whether the range is idle, and not waiting for its fence. */
   boolean isAtRest(Range range) {
-    return range.isFenced() && of(range) == null;
+    return range.isFenced() && isIdle(range);
+  }
+
+  CompletableFuture<Long> split(long position) {
+    return reshape(new Command.Split(position), List.of(position));
+  }
+
+  /** Joins the range that starts at {@code position} to the one before it. */
+  CompletableFuture<Long> merge(long position) {
+    return reshape(new Command.Merge(position), List.of(position - 1, position));
+  }
+
+  /** A move that began meanwhile would release more, or less, than it then grants. */
+  private CompletableFuture<Long> reshape(Command command, List<Long> positions) {
+    reshaping.addAll(positions);
+    return leaderTerm.commit(command).whenComplete((_, _) -> positions.forEach(reshaping::remove));
   }
 
   /**
@@ -135,59 +146,32 @@ final class Mover {
     Move move =
         new Move(range, target == null ? NOBODY : target.id(), leaderTerm.nanos(), deadlineNanos);
     moves.put(range.first(), move);
+    countArriving(move, 1);
     ServerRecord owner = leases.get(range.owner());
     if (owner == null) {
       grant(move, range.claim());
     } else if (target != null && leases.isPresent(owner)) {
       move.stage = Stage.PREFETCHING;
+      // It is sent even if nobody waits, since it tells the target whom to offer its token (M7).
       target.send(new Prefetch(range.interval(), owner.server, patience));
+      if (cannotWait(owner, target)) {
+        askRelease(move);
+      }
     } else {
       askRelease(move);
     }
     return move;
   }
 
+  /** A target answers a prefetch only once it has reached storage, but a drain must end anyway. */
+  private boolean cannotWait(ServerRecord owner, ServerRecord target) {
+    return leases.isDrained(owner) && target.storageTroubleAt != null;
+  }
+
   void onPrefetched(ServerRecord sender, Interval interval) {
     Move move = moves.get(interval.first());
     if (move != null && move.stage == Stage.PREFETCHING && move.to == sender.id()) {
       askRelease(move);
-      if (!tokenIsLent && state.ranges().at(interval.first()).isFenced()) {
-        tokenIsLent = true;
-        move.lent = state.reservedToken();
-        Claim claim = new Claim(move.interval, move.lent);
-        sender.send(
-            new LeaseMessage.FenceEarly(new Grant(claim, state.epoch() + 1, move.from, false)));
-      }
-    }
-  }
-
-  void onFencedEarly(ServerRecord sender, Claim claim) {
-    Move move = moves.get(claim.interval().first());
-    if (move != null
-        && move.to == sender.id()
-        && move.lent != null
-        && claim.equals(new Claim(move.interval, move.lent))) {
-      move.fencedEarly = true;
-      recordIfReady(move);
-    }
-  }
-
-  private void recordIfReady(Move move) {
-    if (move.lent != null
-        && move.fencedEarly
-        && move.window.isOpen()
-        && move.stage == Stage.RELEASING) {
-      move.stage = Stage.GRANTING;
-      move.installedByTarget = true;
-      Handover handover = new Handover(new Claim(move.interval, move.token), move.to);
-      leaderTerm.commit(new Command.Moved(handover, move.lent));
-    }
-  }
-
-  private void takeTokenBack(Move move) {
-    if (move.lent != null) {
-      tokenIsLent = false;
-      move.lent = null;
     }
   }
 
@@ -203,18 +187,6 @@ final class Mover {
     Move move = under(claim);
     if (move != null) {
       move.window = prompted && move.sinceAsked != null ? move.sinceAsked : ReleaseWindow.CLOSED;
-    }
-    if (move != null && move.lent != null) {
-      recordIfReady(move);
-      leaderTerm.after(
-          EARLY_PATIENCE,
-          () -> {
-            if (move.lent != null && move.stage == Stage.RELEASING) {
-              takeTokenBack(move);
-              grant(move, claim);
-            }
-          });
-    } else if (move != null) {
       grant(move, claim);
     } else {
       handovers.add(new Handover(claim, NOBODY));
@@ -252,7 +224,6 @@ final class Mover {
   /** Takes the next step of a move whose range has just changed. */
   private void follow(Move move, Range range) {
     move.token = range.token();
-    takeTokenBack(move);
     move.installedByTarget &= range.isFenced();
     if (move.stage == Stage.STARTING) {
       finish(move, range.owner() == move.to);
@@ -278,6 +249,12 @@ final class Mover {
 
   private void askRelease(Move move) {
     move.stage = Stage.RELEASING;
+    Range range = state.ranges().at(move.interval.first());
+    if (marker.outranks(range) && !state.doubts().touch(range.interval())) {
+      // The release is asked for once the owner has a token that it could fall back under (M6).
+      leaderTerm.commit(new Command.Refresh(List.of(range.claim()), Token.NONE));
+      return;
+    }
     if (move.sinceAsked == null) {
       move.sinceAsked = ReleaseWindow.open(leaderTerm.loop().clock());
     }
@@ -309,9 +286,16 @@ final class Mover {
     }
   }
 
+  private void countArriving(Move move, int change) {
+    ServerRecord target = leases.get(move.to);
+    if (target != null) {
+      target.arriving += change;
+    }
+  }
+
   private void finish(Move move, boolean arrived) {
     moves.remove(move.interval.first());
-    takeTokenBack(move);
+    countArriving(move, -1);
     leaderTerm.soon(() -> move.done.complete(arrived));
   }
 }

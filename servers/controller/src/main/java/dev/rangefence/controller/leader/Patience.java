@@ -19,6 +19,12 @@ final class Patience {
   /** From the last renewal, or from the start of this leader's term. */
   static final Duration LONGEST = Duration.ofSeconds(6);
 
+  /**
+   * What is left of that for a lease that was silent long before this leader began. Should these
+   * controllers be a copy whose original still renews it, the original has halted by then (I4).
+   */
+  private static final Duration AFTER_LONG_SILENCE = Duration.ofSeconds(2);
+
   /** How long a sign of trouble counts. */
   private static final Duration MEMORY = Duration.ofSeconds(20);
 
@@ -53,7 +59,10 @@ final class Patience {
    */
   boolean isOver(ServerRecord server, boolean restarted, int silent, int servers) {
     boolean waitedLongest =
-        clock.passed(LONGEST.minusNanos(server.termNanos), server.deadlineNanos);
+        clock.passed(LONGEST.minusNanos(server.termNanos), server.deadlineNanos)
+            || (server.silentBefore.compareTo(LONGEST) >= 0
+                && !databaseInDoubt.getAsBoolean()
+                && clock.passed(AFTER_LONG_SILENCE, server.deadlineNanos));
     // A server that this leader has not heard lately may still be looking for it.
     boolean wasInTouch = server.renewing && !server.reprieved;
     boolean evident =

@@ -1,9 +1,8 @@
 package dev.rangefence.controller.leader;
 
 import dev.rangefence.controller.state.Range;
+import dev.rangefence.core.internal.IntervalMap;
 import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 
 /** Ranges that an operator has lately moved or split, which the sharder leaves as they are. */
 final class PinnedRanges {
@@ -11,22 +10,26 @@ final class PinnedRanges {
 
   private final LeaderTerm leaderTerm;
 
-  /** When each was pinned, by its first position, oldest first. */
-  private final SequencedMap<Long, Long> pinnedNanos = new LinkedHashMap<>();
+  /** When each position was last pinned. A pin outlasts its range's splits and merges. */
+  private final IntervalMap<Long> pinnedNanos = new IntervalMap<>();
 
   PinnedRanges(LeaderTerm leaderTerm) {
     this.leaderTerm = leaderTerm;
+    leaderTerm.every(PERIOD, this::forgetOld);
+  }
+
+  private void forgetOld() {
+    pinnedNanos.spans().stream()
+        .filter(pin -> leaderTerm.passed(PERIOD, pin.value()))
+        .forEach(pin -> pinnedNanos.remove(pin.interval()));
   }
 
   void pin(Range range) {
-    pinnedNanos.putLast(range.first(), leaderTerm.nanos());
-    while (leaderTerm.passed(PERIOD, pinnedNanos.firstEntry().getValue())) {
-      pinnedNanos.pollFirstEntry();
-    }
+    pinnedNanos.put(range.interval(), leaderTerm.nanos());
   }
 
   boolean holds(Range range) {
-    Long since = pinnedNanos.get(range.first());
-    return since != null && !leaderTerm.passed(PERIOD, since);
+    return pinnedNanos.spans(range.interval()).stream()
+        .anyMatch(pin -> !leaderTerm.passed(PERIOD, pin.value()));
   }
 }

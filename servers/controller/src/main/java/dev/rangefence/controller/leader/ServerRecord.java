@@ -5,6 +5,7 @@ import dev.rangefence.control.lease.LoadReport;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.protocol.map.CacheServer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one lease's server beyond the state. A new leader starts afresh. */
@@ -18,6 +19,9 @@ final class ServerRecord {
 
   long deadlineNanos;
   long heardNanos;
+
+  /** For how long it had been silent when this leader began. Void once it is heard. */
+  Duration silentBefore = Duration.ZERO;
 
   /** It has renewed on its session, which a delayed greeting from a dead process never does. */
   boolean renewing;
@@ -51,6 +55,12 @@ final class ServerRecord {
   /** It renews, but is kept from owning ranges (L8). */
   boolean unfit;
 
+  /** How many ranges it may own while it is on trial, after its clients could not reach it. */
+  int allowance = Integer.MAX_VALUE;
+
+  /** How many moves are on their way to it. */
+  int arriving;
+
   Fitness.Evidence evidence = new Fitness.Evidence();
 
   ServerRecord(CacheServer server, long termNanos, long nowNanos) {
@@ -58,6 +68,10 @@ final class ServerRecord {
     this.termNanos = termNanos;
     this.joinedNanos = nowNanos;
     this.deadlineNanos = nowNanos + termNanos;
+  }
+
+  boolean isOnTrial() {
+    return allowance != Integer.MAX_VALUE;
   }
 
   long id() {

@@ -2,7 +2,6 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.lease.LoadReport.PositionLoad;
-import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import java.time.Duration;
@@ -78,7 +77,7 @@ final class Sharder {
     boolean split = false;
     for (PositionLoad hot : server.report.hot()) {
       Range range = ranges.at(hot.position());
-      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
+      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.isSharders(range)) {
         split |= split(range, hot.position());
         split |= split(range, hot.position() + 1);
       }
@@ -96,7 +95,10 @@ final class Sharder {
     int moved = 0;
     for (Range range : busiestFirst) {
       ServerRecord idlest =
-          servers.stream().min(Comparator.comparingDouble(t -> t.load)).orElseThrow();
+          servers.stream()
+              .filter(leader.leases::takesMoves)
+              .min(Comparator.comparingDouble(t -> t.load))
+              .orElse(server);
       float load = leader.loads.of(range);
       double room = Math.min(server.load - mean, OVERLOADED * mean - idlest.load);
       if (load <= room && moved < MAX_MOVES_PER_SERVER) {
@@ -112,7 +114,7 @@ final class Sharder {
     }
     if (moved < MAX_MOVES_PER_SERVER && server.load > OVERLOADED * mean) {
       busiestFirst.stream()
-          .filter(range -> leader.mover.isAtRest(range))
+          .filter(range -> leader.isSharders(range))
           .filter(range -> leader.loads.of(range) > 2 * COLD_RANGE * mean)
           .forEach(range -> split(range, leader.loads.medianOf(range)));
     }
@@ -124,7 +126,7 @@ final class Sharder {
             && position != range.first()
             && ranges.size() < 2 * leader.state.targetRanges() + 64;
     if (possible) {
-      leader.leaderTerm.commit(new Command.Split(position));
+      leader.mover.split(position);
     }
     return possible;
   }
@@ -157,7 +159,7 @@ final class Sharder {
     boolean lowIsLarger = low.interval().share() >= high.interval().share();
     ServerRecord host = leader.leases.get((lowIsLarger ? low : high).owner());
     if (low.owner() == high.owner()) {
-      leader.leaderTerm.commit(new Command.Merge(high.first()));
+      leader.mover.merge(high.first());
     } else if (host != null && leader.leases.stateOf(host) == State.UP) {
       leader.mover.start(lowIsLarger ? high : low, host, PATIENCE);
     }

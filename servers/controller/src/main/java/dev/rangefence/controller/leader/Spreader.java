@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,13 +143,18 @@ final class Spreader {
 
     void carryOut() {
       List<ServerRecord> up = new ArrayList<>(leader.leases.inState(State.UP));
-      if (up.isEmpty() || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
+      if (up.stream().noneMatch(leader.leases::takesMoves)
+          || ranges.ownedBy(NOBODY).size() > ranges.size() / 2) {
         up.addAll(leader.leases.inState(State.WARMING)); // A cold server is better than none.
       }
       List<ServerRecord> sound =
           up.stream().filter(server -> server.storageTroubleAt == null).toList();
-      List<ServerRecord> best = sound.isEmpty() ? up : sound;
-      enlist(best.isEmpty() ? leader.leases.inState(State.UNFIT) : best);
+      List<ServerRecord> proven = sound.stream().filter(server -> !server.isOnTrial()).toList();
+      enlist(
+          Stream.of(proven, sound, up)
+              .filter(servers -> !servers.isEmpty())
+              .findFirst()
+              .orElseGet(() -> leader.leases.inState(State.UNFIT)));
       placeVacant();
       for (Outlook outlook : outlooks.values()) {
         ServerRecord server = outlook.server;
@@ -162,6 +168,7 @@ final class Spreader {
           && sound.size() > 1
           && calm
           && ranges.unfenced().size() < MAX_EVENING_MOVES) {
+        enlist(sound);
         evenOut();
       }
     }
@@ -184,7 +191,8 @@ final class Spreader {
       for (Range range : vacant) {
         if (grants.size() == GRANTS_PER_PLAN) {
           break;
-        } else if (leader.mover.of(range) == null) {
+        } else if (leader.mover.isIdle(range)
+            && !leader.state.doubts().touch(range.interval())) {
           long heir = heirOf(range).server.id();
           grants.add(new Handover(range.claim(), heir));
           adjust(heir, range.interval().share());
@@ -222,7 +230,7 @@ final class Spreader {
         if (source.moves >= maxMoves && !takers.isEmpty()) {
           return;
         }
-        if (leader.mover.of(range) == null) {
+        if (leader.mover.isIdle(range)) {
           move(range, takers.isEmpty() ? null : takers.first(), patience);
         }
       }
@@ -244,7 +252,9 @@ final class Spreader {
           return;
         }
         Range range = spare(most.server, (most.share - least.share) * 2 / 3);
-        if (range == null) {
+        if (leader.leases.hasItsAllowance(least.server)) {
+          takers.remove(least);
+        } else if (range == null) {
           evening = false;
         } else {
           allowance--;

@@ -4,37 +4,46 @@ import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.GuardInstaller;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.Effects;
+import dev.rangefence.controller.state.Range;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Puts a token that nobody holds into storage whenever the leader or the voters have changed (I4).
- * Every copy of the controllers from before the change is then older than storage, even while no
- * range moves. So a former leader that still has a majority, of twins or of former voters, halts at
- * its next look.
+ * Puts a token that nobody holds into every storage group whenever the leader or the voters have
+ * changed (I4). Every copy of the controllers from before the change is then older than storage,
+ * even while no range moves. So a former leader that still has a majority, of twins or of former
+ * voters, halts at its next look.
  *
- * <p>The token guards a single position. Should a key hash to it, its owner takes a fresh token.
- * The guard names that owner, which would otherwise find that its guards no longer stand (L10).
+ * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
+ * finds it in whichever group answers. The guard names that position's owner, which would
+ * otherwise find that its guards no longer stand (L10). Should a key hash to it, or its
+ * range be moved, the owner takes a fresh token.
  */
 final class StorageMarker implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);
-  private static final Interval POSITION = Interval.at(Long.MAX_VALUE);
 
   private final LeaderTerm leaderTerm;
   private final ControllerState state;
+  private final Store store;
   private final GuardInstaller installer;
+  private final List<GuardInstaller.Install> installs = new ArrayList<>();
+  private final Set<Long> positions = new HashSet<>();
   private List<Address> marked = List.of();
-  private GuardInstaller.@Nullable Install install;
+  private Token token = Token.NONE;
 
   StorageMarker(LeaderTerm leaderTerm, ControllerState state, Store store) {
     this.leaderTerm = leaderTerm;
     this.state = state;
+    this.store = store;
     this.installer = new GuardInstaller(leaderTerm.loop(), store, this);
   }
 
@@ -49,32 +58,47 @@ final class StorageMarker implements GuardInstaller.Listener {
   }
 
   void close() {
-    if (install != null) {
-      install.cancel();
+    installs.forEach(GuardInstaller.Install::cancel);
+    installs.clear();
+  }
+
+  void onApplied(Effects effects) {
+    if (token.isAbove(Token.NONE) && !effects.trusted.isEmpty()) {
+      markGroupsOf(effects.trusted);
     }
+  }
+
+  /** Whether a marker may be above the range's token, which its owner could not fall back under. */
+  boolean outranks(Range range) {
+    return token.isAbove(range.token()) && positions.stream().anyMatch(range.interval()::contains);
   }
 
   private void checkVoters() {
     if (!leaderTerm.controllers().equals(marked)) {
       marked = leaderTerm.controllers();
-      leaderTerm.commit(new Command.TakeFloor()).thenAccept(token -> mark(new Token(token)));
+      leaderTerm.commit(new Command.TakeFloor()).thenAccept(floor -> mark(new Token(floor)));
     }
   }
 
-  private void mark(Token token) {
+  private void mark(Token next) {
     close();
-    HolderId owner = state.holderIdOf(state.ranges().at(POSITION.first()));
-    install = installer.install(new Claim(POSITION, token), owner);
+    token = next;
+    markGroupsOf(state.doubts().outside(Interval.ALL));
+  }
+
+  private void markGroupsOf(List<Interval> intervals) {
+    for (List<Interval> share : store.byGroup(intervals)) {
+      long position = share.getLast().last();
+      positions.add(position);
+      HolderId owner = state.holderIdOf(state.ranges().at(position));
+      installs.add(installer.install(new Claim(Interval.at(position), token), owner));
+    }
   }
 
   @Override
-  public void installed(Claim claim, Token replaced) {
-    install = null;
-  }
+  public void installed(Claim claim, Token replaced) {}
 
   /** Storage has a higher token there, which outdates older controllers just as well. */
   @Override
-  public void outranked(Claim claim, Token above) {
-    install = null;
-  }
+  public void outranked(Claim claim, Token above) {}
 }

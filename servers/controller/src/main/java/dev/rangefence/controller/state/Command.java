@@ -2,6 +2,7 @@ package dev.rangefence.controller.state;
 
 import dev.rangefence.control.lease.Claim;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.ClusterId;
@@ -38,28 +39,24 @@ public sealed interface Command {
   @Tag(4)
   record Retire(long lease) implements Command {}
 
-  /** A {@link Transfer} from before a token was reserved. It is only read, from old logs. */
+  /** A {@link Transfer} that skips no token. It is only read, from logs of format 1. */
   @Tag(5)
   record TransferOfFormat1(List<Handover> handovers) implements Command {}
 
   /**
-   * Grants ranges that were released, or had no owner, under new tokens. It passes over the
-   * reserved one, so that storage shows at once if it is forgotten (I4).
+   * Grants ranges that were released, or had no owner, under new tokens. It skips one token first.
    */
   @Tag(20)
   record Transfer(List<Handover> handovers) implements Command {}
 
   /**
-   * Grants a released range under the reserved token, which its target has installed, and records
-   * that fence (M4). If the token is no longer the reserved one, this is a {@link Transfer}.
+   * Grants a released range under the next token and records its fence, or is a {@link Transfer} if
+   * {@code token} is not the next. It is only read, from old logs.
    */
   @Tag(21)
   record Moved(Handover handover, Token token) implements Command {}
 
-  /**
-   * Uses up the reserved token, ends leases that have run out, and frees released ranges, all in
-   * one step, because any of those leases may be serving any of those ranges (M5).
-   */
+  /** Frees released ranges and ends leases, in one step. It is only read, from old logs. */
   @Tag(22)
   record Distrust(List<Long> leases, List<Claim> released) implements Command {}
 
@@ -109,6 +106,10 @@ public sealed interface Command {
    */
   @Tag(16)
   record Vouch(long term, Token above, boolean newMap) implements Command {}
+
+  /** Leaves {@code silent} in doubt, and nothing else (I7). */
+  @Tag(18)
+  record Doubt(List<Interval> silent) implements Command {}
 
   /** Names the instance of the database that the cluster uses from now on (H2). */
   @Tag(30)

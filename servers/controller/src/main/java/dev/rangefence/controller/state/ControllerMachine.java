@@ -25,10 +25,15 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Tag(2)
   record Version2(Image image, Instance database, WitnessState witnessState) implements Stored {}
 
+  /** Written only while there are doubts, or a drained server has lost its lease. */
+  @Tag(3)
+  record Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained)
+      implements Stored {}
+
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
-  /** Hears of leadership, and of each command while the state is exactly as that left it. */
+  /** Hears of leaderTerm, and of each command while the state is exactly as that left it. */
   public interface Observer {
     void onLead();
 
@@ -72,7 +77,11 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   @Override
   public SnapshotWriter snapshot() {
-    Stored stored = new Version2(state.image(), state.database(), state.witnessState());
+    Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
+    Stored stored = 
+        state.doubts().isEmpty() && state.drainedProcesses().isEmpty()
+            ? rest
+            : new Version3(rest, state.doubts().image(), state.drainedProcesses());
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -82,9 +91,15 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
     state =
         switch (STORED.decode(bytes)) {
           case Version1(ImageOfFormat1 image) -> new ControllerState(image.convert());
-          case Version2(Image image, Instance database, WitnessState witnessState) ->
-              new ControllerState(image, database, witnessState);
+          case Version2 stored -> restored(stored, Doubts.Image.NONE, List.of());
+          case Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained) ->
+              restored(rest, doubts, drained);
         };
+  }
+
+  private static ControllerState restored(
+      Version2 stored, Doubts.Image doubts, List<DrainedProcess> drained) {
+    return new ControllerState(stored.image(), stored.database(), stored.witnessState(), doubts, drained);
   }
 
   @Override

@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A range leaves its owner in two ways only: the owner has released it under its current token,
  * or the owner's lease has ended. Either way it gets a token above all earlier ones (G1), and the
  * map goes on naming the former owner until storage has that token (L7). Lease ids are never used
- * twice, so an ended lease stays ended (L3).
+ * twice, so an ended lease stays ended (L3). A position that is in {@link Doubts doubt} gets
+ * neither a new owner nor a fresh token (I7).
  */
 public final class ControllerState {
   /** The whole state, as a snapshot holds it. */
@@ -55,9 +56,17 @@ public final class ControllerState {
   /** Epochs that follow a skip start at its token times this, above any that were forgotten. */
   private static final long EPOCHS_PER_TOKEN = 1 << 12;
 
+  /** Servers that never come back must not be remembered without limit. */
+  private static final int MAX_DRAINED_PROCESSES = 4096;
+
   private final Map<Long, LeaseHolder> holders = new TreeMap<>();
   private final RangeTable ranges = new RangeTable();
   private final MapHistory maps = new MapHistory();
+  private final Doubts doubts;
+
+  /** Those whose leases have run out, until a server of that name joins. */
+  private final List<DrainedProcess> drainedProcesses = new ArrayList<>();
+
   private Token lastToken;
   private long lastLease;
   private long moves;
@@ -69,10 +78,12 @@ public final class ControllerState {
   private Effects effects = new Effects();
 
   ControllerState(Image image) {
-    this(image, Instance.NONE, WitnessState.NONE);
+    this(image, Instance.NONE, WitnessState.NONE, Doubts.Image.NONE, List.of());
   }
 
-  ControllerState(Image image, Instance database, WitnessState witnessState) {
+  ControllerState(Image image, Instance database, WitnessState witnessState, Doubts.Image doubts, List<DrainedProcess> drained) {
+    drainedProcesses.addAll(drained);
+    this.doubts = new Doubts(doubts);
     this.witnessState = witnessState;
     this.database = database;
     lastToken = image.lastToken();
@@ -110,14 +121,17 @@ public final class ControllerState {
     return witnessState;
   }
 
+  public Doubts doubts() {
+    return doubts;
+  }
+
+  List<DrainedProcess> drainedProcesses() {
+    return List.copyOf(drainedProcesses);
+  }
+
   /** No higher token has been issued. */
   public Token lastToken() {
     return lastToken;
-  }
-
-  /** The one token that may be installed before it is issued (M4). */
-  public Token reservedToken() {
-    return lastToken.next();
   }
 
   /** The lowest token whose skip takes the map past {@code epoch}. */
@@ -226,7 +240,7 @@ public final class ControllerState {
                   halt);
       case Command.Vouch vouch -> vouch(vouch);
       case Command.Join join -> {
-        issueToken(); // M5: whoever forgets a join cannot take its grants for a reserved token.
+        issueToken(); // Unused, but logs that are already written must replay to the same tokens.
         effects.result = join(join);
       }
       case Command.JoinOfFormat1(String name, Address address, long nonce, Duration term) ->
@@ -248,7 +262,12 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
-      case Command.TakeFloor _ -> effects.result = issueToken().value();
+      case Command.TakeFloor _ -> {
+        effects.result = issueToken().value();
+        doubts.noteFloor(lastToken);
+      }
+      case Command.Doubt(List<Interval> silent) ->
+          effects.trusted.addAll(doubts.set(silent, lastToken));
       case Command.AdmitDatabase(Instance instance) -> admit(instance, instance.mark());
       case Command.RaiseMark(CommitMark mark) -> admit(database, mark);
     }
@@ -274,6 +293,7 @@ public final class ControllerState {
     if (reset.above().isAbove(lastToken)) {
       List.copyOf(ranges.all()).forEach(ranges::remove);
       holders.clear();
+      doubts.set(List.of(), lastToken);
       targetRanges = 0;
       begin(reset.ranges(), reset.sharder());
       witnessState =
@@ -314,14 +334,27 @@ public final class ControllerState {
       }
     }
     CacheServer server = new CacheServer(++lastLease, join.name(), join.address(), join.zone());
-    holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), false, false, 0));
+    DrainedProcess process = DrainedProcess.of(join.name(), join.nonce());
+    boolean drained =
+        drainedProcesses.contains(process)
+            || holders().stream()
+                .anyMatch(old -> old.drained() && process.equals(DrainedProcess.of(old)));
+    drainedProcesses.removeIf(old -> old.name().equals(join.name()));
+    holders.put(server.id(), new LeaseHolder(server, join.nonce(), join.term(), drained, false, 0));
     effects.joined.add(server);
     return server.id();
   }
 
   private void expire(long lease) {
-    if (holder(lease) != null) {
+    LeaseHolder holder = holder(lease);
+    if (holder != null) {
       expiredLeases++;
+      if (holder.drained()) {
+        drainedProcesses.add(DrainedProcess.of(holder));
+        if (drainedProcesses.size() > MAX_DRAINED_PROCESSES) {
+          drainedProcesses.removeFirst();
+        }
+      }
       end(lease);
     }
   }
@@ -345,7 +378,7 @@ public final class ControllerState {
     if (range.claim().equals(handover.claim())
         && range.isFenced()
         && to != NOBODY
-        && token.equals(reservedToken())) {
+        && token.equals(lastToken.next())) {
       revoke(range, to);
       replaceWithFenced(range, range.grantedTo(to, issueToken(), epoch() + 1).fenced());
     } else {
@@ -369,8 +402,9 @@ public final class ControllerState {
   }
 
   private void grant(Range range, long to) {
-    revoke(range, to);
-    replace(range, range.grantedTo(to, issueToken(), epoch() + 1));
+    long heir = doubts.touch(range.interval()) ? NOBODY : to;
+    revoke(range, heir);
+    replace(range, range.grantedTo(heir, issueToken(), epoch() + 1));
   }
 
   private void revoke(Range range, long to) {
@@ -405,7 +439,15 @@ public final class ControllerState {
         .flatMap(claim -> ranges.under(claim).stream())
         .distinct()
         .toList()
-        .forEach(range -> replace(range, range.refreshed(issueToken())));
+        .forEach(this::refresh);
+  }
+
+  private void refresh(Range range) {
+    if (doubts.touch(range.interval())) {
+      effects.unrefreshed.add(range.claim());
+    } else {
+      replace(range, range.refreshed(issueToken()));
+    }
   }
 
   private void split(long position) {
@@ -422,10 +464,10 @@ public final class ControllerState {
       return;
     }
     Range low = ranges.at(position - 1);
-    if (low.owner() == high.owner() && low.isFenced() && high.isFenced()) {
+    Interval both = new Interval(low.first(), high.interval().last());
+    if (low.owner() == high.owner() && low.isFenced() && high.isFenced() && !doubts.touch(both)) {
       Range later = low.firstEpoch() > high.firstEpoch() ? low : high;
       remove(high);
-      Interval both = new Interval(low.first(), high.interval().last());
       replace(low, later.over(both).refreshed(issueToken()));
     }
   }

@@ -1,6 +1,8 @@
 package dev.rangefence.controller.state;
 
+import dev.rangefence.control.lease.Claim;
 import dev.rangefence.control.lease.LeaseMessage.Assigned;
+import dev.rangefence.core.Interval;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.util.ArrayList;
@@ -28,6 +30,12 @@ public final class Effects {
 
   /** Whether the map has stopped naming an ended lease somewhere. */
   public boolean tookOver;
+
+  /** The positions that are no longer in doubt (I7). */
+  public final List<Interval> trusted = new ArrayList<>();
+
+  /** The ranges that did not get the fresh tokens that were asked for, since they are in doubt. */
+  public final List<Claim> unrefreshed = new ArrayList<>();
 
   public final List<CacheServer> joined = new ArrayList<>();
   public final List<Long> ended = new ArrayList<>();

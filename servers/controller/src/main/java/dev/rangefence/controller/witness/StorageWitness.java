@@ -3,11 +3,13 @@ package dev.rangefence.controller.witness;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.controller.ControllerSettings;
-import dev.rangefence.controller.leader.CheckIns;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
+import dev.rangefence.controller.state.Doubts;
 import dev.rangefence.controller.state.Halt;
+import dev.rangefence.controller.witness.TokenSearch.Findings;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.Affiliation;
@@ -15,6 +17,7 @@ import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.RestorableStore;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
@@ -36,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Controllers cannot tell a restart from a restore, but storage can. A server serves a range
  * only after the controllers have recorded that its guard is in (I5). So if a forgotten grant was
  * ever used, its token was in storage before this leader took over, and the first look finds it.
- * Tokens that were forgotten and never used are skipped. Only the reserved token can be in storage
- * without having been issued, and {@link CheckIns} then decides.
+ * Tokens that were forgotten and never used are skipped.
+ *
+ * <p>That argument holds for each position by itself, so a leader need not wait for a silent group.
+ * It first commits that group's positions as {@link Doubts}, and takes them out as the group
+ * answers (I7). Only founding, recovering and ending a halt need an answer from every group.
  *
  * <p>A halt is written to the log, so that every controller reports it. It lasts only as long as
  * its cause: no token is issued meanwhile, so waiting cannot hide it.
@@ -67,14 +73,17 @@ public final class StorageWitness {
     /** A look that began at {@code wallMillis} found the cluster at work (I3). */
     void onAgreed(ClusterId cluster, long wallMillis);
 
+    /** Some storage groups have now missed two looks in a row, while others answer. */
+    void onSilent(List<Interval> positions);
+
     /** Whether some voter has yet to answer this leader, or was away for long before it did. */
     boolean missedAVoter();
 
+    /** Whether this process followed a leader that storage vouched for until just before it led. */
+    boolean tookOverAtOnce();
+
     /** Whether the next leader may have forgotten map epochs that are still in use. */
     boolean needsNewMap();
-
-    /** What the cache servers have told this leader. It begins to listen, if it did not yet. */
-    CheckIns checkIns();
   }
 
   private final LeaderTerm leaderTerm;
@@ -89,8 +98,11 @@ public final class StorageWitness {
   private boolean recoveryWanted;
   private boolean vouched;
   private boolean looking;
+  private boolean sawAll;
   private long lookedNanos;
   private long waitingSinceNanos;
+  private int failedLooks;
+  private volatile @Nullable String trouble;
   private volatile @Nullable String waitingFor = "storage has yet to answer";
 
   /** {@code term} must be its own: the witness outlasts the leaders that it vouches for. */
@@ -119,7 +131,15 @@ public final class StorageWitness {
     return waitingFor;
   }
 
-  /** Runs {@code task} if a look that starts after this call finds nothing wrong. */
+  /** What of storage has stopped answering a leader that acts, or null. For any thread. */
+  public @Nullable String trouble() {
+    return trouble;
+  }
+
+  /**
+   * Runs {@code task} if a look that starts after this call hears every group, and finds nothing
+   * wrong.
+   */
   public void afterNextLook(Runnable task) {
     afterNextLook.add(task);
   }
@@ -167,12 +187,13 @@ public final class StorageWitness {
         .whenCompleteAsync(
             (_, failure) -> {
               looking = false;
+              noteTrouble(failure);
               if (failure != null) {
                 afterNextLook.addAll(waiting);
                 waitingFor = vouched ? null : describe(Causes.unwrap(failure));
               } else if (vouched && ours != null) {
                 listener.onAgreed(ours, wallMillis);
-                waiting.forEach(Runnable::run);
+                waiting.forEach(sawAll ? Runnable::run : afterNextLook::add);
               } else if (state.witnessState().halt() == null) {
                 afterNextLook.addAll(waiting);
               }
@@ -180,9 +201,26 @@ public final class StorageWitness {
             leaderTerm::soon);
   }
 
+  /** One failed look may have met an election. */
+  private void noteTrouble(@Nullable Throwable failure) {
+    failedLooks = failure == null || !vouched ? 0 : failedLooks + 1;
+    if (failure != null && failedLooks > 1) {
+      String store = this.store instanceof RestorableStore ? "the database" : "storage";
+      trouble =
+          store
+              + " does not answer this controller, so no range can change owners ("
+              + Causes.unwrap(failure).getMessage()
+              + ")";
+    } else if (vouched && !state.doubts().isEmpty()) {
+      trouble = "some storage groups have yet to answer, so their ranges cannot change owners";
+    } else {
+      trouble = null;
+    }
+  }
+
   private static String describe(Throwable failure) {
     return failure instanceof StoreUnavailable
-        ? "no range is granted until all of storage has answered, so see to its health ("
+        ? "no range is granted until storage has answered, so see to its health ("
             + failure.getMessage()
             + ")"
         : String.valueOf(failure.getMessage());
@@ -209,22 +247,47 @@ public final class StorageWitness {
 
   private CompletableFuture<Void> examine(ClusterId ours, StorageSurvey.Finding found) {
     return ours.equals(found.cluster())
-        ? store.highestToken().thenComposeAsync(this::judge, leaderTerm::soon)
+        ? TokenSearch.run(store, state, vouched).thenComposeAsync(this::judge, leaderTerm::soon)
         : halt(Halt.OTHER_STORAGE);
   }
 
-  private CompletableFuture<Void> judge(Token highest) {
-    if (highest.equals(state.reservedToken()) && mayHaveLentIt()) {
-      return vouched ? completedFuture(null) : hearServers(listener.checkIns());
-    } else if (isBehind(highest)) {
-      if (recoveryWanted || state.witnessState().halt() == Halt.REBUILDING) {
-        return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
-      }
+  private CompletableFuture<Void> judge(Findings found) {
+    Halt halt = state.witnessState().halt();
+    boolean rebuilding = recoveryWanted || halt == Halt.REBUILDING;
+    if (vouched && !sawAll && !isBehind(found)) {
+      listener.onSilent(found.silent());
+    }
+    sawAll = found.isComplete();
+    if (isBehind(found) && !rebuilding && !wasLent(found.highest())) {
       return haltAsOld();
+    } else if (!sawAll && (isBehind(found) || halt != null || !state.hasBegun())) {
+      throw StoreUnavailable.unreachable("this step needs every storage group");
+    } else if (isBehind(found) && wasLent(found.highest()) && cannotHaveForgotten()) {
+      return vouch();
+    } else if (isBehind(found)) {
+      Token highest = found.highest().max(state.lastToken());
+      return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
     } else if (!state.hasBegun()) {
       return commit(new Command.Reset(settings.ranges(), settings.sharder(), firstToken()));
     }
-    return vouched ? completedFuture(null) : vouch();
+    return doubt(found.silent()).thenCompose(_ -> vouched ? completedFuture(null) : vouch());
+  }
+
+  /** A group that has vouched for this leader once may fall silent without harm. */
+  private CompletableFuture<Void> doubt(List<Interval> silent) {
+    Doubts doubts = state.doubts();
+    List<Interval> left =
+        vouched ? silent.stream().flatMap(part -> doubts.within(part).stream()).toList() : silent;
+    if (left.equals(doubts.within(Interval.ALL))) {
+      return completedFuture(null);
+    }
+    LOG.log(
+        Level.INFO,
+        left.isEmpty()
+            ? "every storage group has now answered"
+            : "some storage groups are silent, and their ranges get no new owners until they"
+                + " answer");
+    return commit(new Command.Doubt(left));
   }
 
   private CompletableFuture<Void> haltAsOld() {
@@ -232,22 +295,24 @@ public final class StorageWitness {
     return halt(state.hasBegun() ? old : Halt.STATE_LOST);
   }
 
-  private boolean mayHaveLentIt() {
-    Halt halt = state.witnessState().halt();
-    return state.hasBegun() && (halt == null || !halt.isRecoverable());
+  /**
+   * The previous release installed a move's token before it issued it. Storage that it left in that
+   * step is one token ahead of sound controllers, and must open without an operator.
+   */
+  private boolean wasLent(Token highest) {
+    return !vouched
+        && state.witnessState().halt() == null
+        && state.hasBegun()
+        && highest.equals(state.lastToken().next());
   }
 
-  /** Storage has the reserved token, and cannot tell whether its move was ever recorded (M5). */
-  private CompletableFuture<Void> hearServers(CheckIns checkIns) {
-    if (checkIns.showForgetting()) {
-      return haltAsOld();
-    } else if (checkIns.areComplete()) {
-      return vouch();
-    }
-    waitingSinceNanos = leaderTerm.nanos();
-    waitingFor = "the cache servers have yet to say whether the last move was recorded";
-    Command distrust = checkIns.forTheSilent();
-    return distrust == null ? completedFuture(null) : commit(distrust);
+  /**
+   * A lent token may also be that of a move which was recorded, served and then forgotten, and only
+   * a rebuild is safe against that. But forgetting takes a voter's restart on an old disk, and
+   * there is no time for one when the lead passes straight on, as it does in a rolling upgrade.
+   */
+  private boolean cannotHaveForgotten() {
+    return listener.tookOverAtOnce() && state.doubts().isEmpty();
   }
 
   private CompletableFuture<Void> vouch() {
@@ -267,8 +332,8 @@ public final class StorageWitness {
     return leaderTerm.commit(command).thenAccept(_ -> {});
   }
 
-  private boolean isBehind(Token highestInStorage) {
-    return highestInStorage.isAbove(state.lastToken());
+  private static boolean isBehind(Findings found) {
+    return found.foreign();
   }
 
   private Token firstToken() {

@@ -32,7 +32,12 @@ class ControllerStateTest {
       claims.add(ledger.ranges().at(anyOf(POSITIONS, random)).claim());
       Command command = anyCommand(random, claims, ledger.image().lastLease());
       Image before = ledger.image();
-      ControllerState restored = new ControllerState(IMAGES.decode(IMAGES.encode(before)));
+      ControllerState restored = new ControllerState(
+              IMAGES.decode(IMAGES.encode(before)),
+              ledger.database(),
+              ledger.witnessState(),
+              ledger.doubts().image(),
+              ledger.drainedProcesses());
       List<Range> old = POSITIONS.stream().map(ledger.ranges()::at).toList();
 
       ledger.apply(command);

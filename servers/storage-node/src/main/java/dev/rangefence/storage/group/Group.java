@@ -129,7 +129,9 @@ public final class Group {
           case ReadVersions read -> now.reads().versions(read);
           case Scan scan -> now.reads().scan(scan);
           case ListKeys list -> now.reads().list(list);
-          case ReadHighestToken read -> now.reads().highestToken(read);
+          case ReadHighestToken read -> now.reads().highestToken(read.position(), Interval.ALL);
+          case StorageMessage.ReadTabletsHighestToken(long position) ->
+              now.reads().highestToken(position, Interval.at(position));
           case ReadGuards read -> now.reads().guards(read);
           case Apply(Write write) -> now.committer().write(write);
           case Install install -> now.committer().install(install);

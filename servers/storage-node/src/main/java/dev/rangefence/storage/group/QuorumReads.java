@@ -3,23 +3,24 @@ package dev.rangefence.storage.group;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
+import dev.rangefence.store.HighestToken;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.replicated.StorageMessage.Found;
-import dev.rangefence.store.replicated.StorageMessage.HighestToken;
+import dev.rangefence.store.replicated.StorageMessage.Highest;
 import dev.rangefence.store.replicated.StorageMessage.Later;
 import dev.rangefence.store.replicated.StorageMessage.ListKeys;
 import dev.rangefence.store.replicated.StorageMessage.Listed;
 import dev.rangefence.store.replicated.StorageMessage.Read;
 import dev.rangefence.store.replicated.StorageMessage.ReadGuards;
-import dev.rangefence.store.replicated.StorageMessage.ReadHighestToken;
 import dev.rangefence.store.replicated.StorageMessage.ReadVersions;
 import dev.rangefence.store.replicated.StorageMessage.Reply;
 import dev.rangefence.store.replicated.StorageMessage.Scan;
@@ -116,18 +117,23 @@ final class QuorumReads {
         });
   }
 
-  CompletableFuture<Reply> highestToken(ReadHighestToken read) {
+  /** Speaks for the tablets that reach into {@code window}, if {@code position} is here. */
+  CompletableFuture<Reply> highestToken(long position, Interval window) {
     return admit(
-        List.of(read.position()),
+        List.of(position),
         () -> {
           List<Tablet> owned =
-              term.tablets().all().stream().filter(tablet -> tablet.phase().isOwned()).toList();
+              term.tablets().all().stream()
+                  .filter(tablet ->
+                      tablet.phase().isOwned() && tablet.bounds().intersection(window) != null)
+                  .toList();
           // A tablet that has lost its floor knows no token. It must answer all the same, since
           // it gets a floor only from controllers that storage has vouched for.
           Reply reply =
-              new HighestToken(
-                  owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
-                  owned.stream().map(Tablet::bounds).toList());
+              new Highest(
+                  new HighestToken(
+                      owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
+                      owned.stream().map(Tablet::bounds).toList()));
           return _ -> reply;
         });
   }

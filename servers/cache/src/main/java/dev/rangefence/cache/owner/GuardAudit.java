@@ -1,0 +1,106 @@
+package dev.rangefence.cache.owner;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.Store;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Finds the ranges whose guards are gone although no write has met them (G6). They then get fresh
+ * tokens, and until they do, storage is not asked to renew them together with the others (L12).
+ *
+ * <p>It asks one storage group at a time about many ranges, and after a no about each of those. No
+ * answer here lets anything be served. One loop only.
+ */
+final class GuardAudit {
+  private static final int RANGES_PER_PASS = 4096;
+  private static final int SINGLE_QUESTIONS_AT_ONCE = 64;
+
+  private final Store store;
+  private final Supplier<HolderId> holder;
+  private final Holdings holdings;
+  private final Queue<List<Interval>> shares = new ArrayDeque<>();
+  private final Queue<HeldRange> suspects = new ArrayDeque<>();
+  private final Set<HeldRange> denied = new LinkedHashSet<>();
+  private long nextPosition = Long.MIN_VALUE;
+  private boolean asking;
+
+  GuardAudit(Store store, Supplier<HolderId> holder, Holdings holdings) {
+    this.store = store;
+    this.holder = holder;
+    this.holdings = holdings;
+  }
+
+  /** The held ranges that storage has denied. */
+  List<Interval> denied() {
+    denied.removeIf(range -> !holdings.isHeld(range));
+    return denied.stream().map(range -> range.claim.interval()).toList();
+  }
+
+  /** Asks the next group, unless a question is open. */
+  void step() {
+    if (asking) {
+      return;
+    }
+    if (shares.isEmpty()) {
+      beginPass();
+    }
+    List<Interval> share = Suspensions.without(shares.isEmpty() ? List.of() : shares.remove(), denied());
+    if (!share.isEmpty()) {
+      asking = true;
+      store
+          .isGuardedFor(holder.get(), share)
+          .whenComplete((stand, _) -> {
+            if (Boolean.FALSE.equals(stand)) {
+              share.stream().flatMap(holdings::guardedIn).distinct().forEach(suspects::add);
+            }
+            askSuspects();
+          });
+    }
+  }
+
+  private void beginPass() {
+    List<Interval> some =
+        holdings
+            .guardedIn(new Interval(nextPosition, Long.MAX_VALUE))
+            .limit(RANGES_PER_PASS)
+            .map(range -> range.claim.interval())
+            .toList();
+    nextPosition = some.size() < RANGES_PER_PASS ? Long.MIN_VALUE : some.getLast().last() + 1;
+    shares.addAll(store.byGroup(some));
+  }
+
+  private void askSuspects() {
+    asking = !suspects.isEmpty();
+    if (asking) {
+      CompletableFuture.allOf(
+              Stream.generate(suspects::remove)
+                  .limit(Math.min(suspects.size(), SINGLE_QUESTIONS_AT_ONCE))
+                  .map(this::askAbout)
+                  .toArray(CompletableFuture[]::new))
+          .whenComplete((_, failure) -> {
+            if (failure != null) {
+              suspects.clear(); // The next pass finds them again.
+            }
+            askSuspects();
+          });
+    }
+  }
+
+  private CompletableFuture<Void> askAbout(HeldRange range) {
+    return store
+        .isGuardedFor(holder.get(), List.of(range.claim.interval()))
+        .thenAccept(stands -> {
+          if (!stands && holdings.isHeld(range) && denied.add(range)) {
+            holdings.guardDenied(range);
+          }
+        });
+  }
+}
