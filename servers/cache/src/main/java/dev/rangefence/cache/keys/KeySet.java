@@ -78,16 +78,23 @@ final class KeySet {
   /** Takes a key's {@link Key#hashCode}. */
   void add(int keyHash) {
     int[] table = hashes;
-    if (insert(table, hashOf(keyHash)) && ++size * 4L > table.length * 3L) {
-      int[] larger = new int[table.length * 2];
-      for (int hash : table) {
-        if (hash != 0) {
-          insert(larger, hash);
-        }
-      }
-      hashes = larger;
-      onNewTable.run();
+    if (!lacks(table, keyHash)) {
+      return;
     }
+    if (++size * 4L <= table.length * 3L) {
+      insert(table, hashOf(keyHash));
+      return;
+    }
+    // The old table is left as it is, since an export may be copying it, and must not be too full.
+    int[] larger = new int[table.length * 2];
+    for (int hash : table) {
+      if (hash != 0) {
+        insert(larger, hash);
+      }
+    }
+    insert(larger, hashOf(keyHash));
+    hashes = larger;
+    onNewTable.run();
   }
 
   /** A copy of the table, for {@link #inherit}. Any thread. */
@@ -139,13 +146,13 @@ final class KeySet {
     return (long) Integer.BYTES * (hashes.length - MIN_SLOTS);
   }
 
-  private static boolean insert(int[] table, int hash) {
+  private static void insert(int[] table, int hash) {
     int mask = table.length - 1;
     int at = hash & mask;
     while (table[at] != 0 && table[at] != hash) {
       at = (at + 1) & mask;
     }
-    return (int) SLOT.getAndSet(table, at, hash) == 0;
+    SLOT.setVolatile(table, at, hash);
   }
 
   /** Never 0, which is an empty slot. */

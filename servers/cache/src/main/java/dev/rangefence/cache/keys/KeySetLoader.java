@@ -60,12 +60,21 @@ final class KeySetLoader {
       }
     }
     shard.markedKeysIn(spanOf(fresh.getFirst(), fresh.getLast())).forEach(this::mayExist);
-    inheritOrScan();
+    fresh.forEach(set -> settle(set.part()));
+    startScans();
   }
 
-  /** Call it whenever an {@link Arrival} has been settled. */
-  void inheritOrScan() {
-    for (KeySet set : List.copyOf(awaitingLastOwner)) {
+  /** Call it for each slice's {@code part} of an {@link Arrival} that has been settled. */
+  void inheritOrScan(Interval part) {
+    settle(part);
+    startScans();
+  }
+
+  private void settle(Interval part) {
+    for (KeySet set : sets.at(part.first())) {
+      if (!part.contains(set.part().first()) || !awaitingLastOwner.contains(set)) {
+        continue;
+      }
       Arrival arrival = shard.transfers().arrivalAt(set.part().first());
       if (arrival == null || arrival.isSettled()) {
         awaitingLastOwner.remove(set);
@@ -78,7 +87,6 @@ final class KeySetLoader {
         }
       }
     }
-    startScans();
   }
 
   /** Call it before a write to {@code key} is sent. */

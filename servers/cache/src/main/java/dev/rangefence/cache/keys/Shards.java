@@ -251,7 +251,7 @@ public final class Shards {
         interval,
         (number, part) -> {
           shards.get(number).hints().check(part);
-          shards.get(number).keySetLoader().inheritOrScan();
+          shards.get(number).keySetLoader().inheritOrScan(part);
         });
   }
 

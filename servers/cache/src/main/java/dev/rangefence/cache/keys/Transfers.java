@@ -1,12 +1,11 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.cache.memory.BySlice;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -16,21 +15,21 @@ public final class Transfers {
   /** About 12 MB of heap. A log that would pass it is closed, and its copy checked by storage. */
   private static final int MAX_HASHES = 1 << 18;
 
-  private final List<WriteLog> logs = new CopyOnWriteArrayList<>();
+  private final BySlice<WriteLog> logs = new BySlice<>();
   private final AtomicInteger hashes = new AtomicInteger();
-  private final List<Arrival> arrivals = new CopyOnWriteArrayList<>();
+  private final BySlice<Arrival> arrivals = new BySlice<>();
   private final Map<Long, Arrival> byLabel = new ConcurrentHashMap<>();
   private final AtomicLong lastLabel = new AtomicLong();
 
   /** The caller must close the log. */
   public WriteLog logWrites(Interval interval) {
     WriteLog log = new WriteLog(this, interval);
-    logs.add(log);
+    logs.add(interval, log);
     return log;
   }
 
   void willWrite(Key key) {
-    for (WriteLog log : logs) {
+    for (WriteLog log : logs.near(key.position())) {
       log.willWrite(key);
     }
   }
@@ -40,8 +39,8 @@ public final class Transfers {
     return hashes.addAndGet(count) <= MAX_HASHES;
   }
 
-  void forget(WriteLog log) {
-    logs.remove(log);
+  void forget(Interval interval, WriteLog log) {
+    logs.remove(interval, log);
   }
 
   /** A negative number, which no tenure has and no other arrival has had. */
@@ -58,21 +57,21 @@ public final class Transfers {
   /** The caller must close it. See {@link Arrival} for when to call this. */
   public Arrival expect(Interval interval) {
     Arrival arrival = new Arrival(this, interval);
-    arrivals.add(arrival);
+    arrivals.add(interval, arrival);
     return arrival;
   }
 
   /** The latest one, if there are several. */
   @Nullable Arrival arrivalAt(long position) {
     Arrival latest = null;
-    for (Arrival arrival : arrivals) {
+    for (Arrival arrival : arrivals.near(position)) {
       latest = arrival.interval().contains(position) ? arrival : latest;
     }
     return latest;
   }
 
   void forget(Arrival arrival, Collection<Long> labels) {
-    arrivals.remove(arrival);
+    arrivals.remove(arrival.interval(), arrival);
     labels.forEach(byLabel::remove);
   }
 }

@@ -54,7 +54,7 @@ public final class WriteLog {
     int[] last = hashes();
     if (last != null) {
       hashes = null;
-      transfers.forget(this);
+      transfers.forget(interval, this);
       transfers.chargeHashes(-last.length);
     }
     return last;
