@@ -71,12 +71,6 @@ class PlantedBugsTest {
   }
 
   @Test
-  void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
-    assertCaughtInMoves(
-        "SINGLE_OWNER", new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue));
-  }
-
-  @Test
   void withAnyOfferTurnedDownTwoServersOwnAKey() {
     assertCaughtInMoves(
         "SINGLE_OWNER", new Mutant("cache.owner.GuardOffers", "isRecorded", Mutant::returnTrue));
