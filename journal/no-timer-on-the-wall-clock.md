@@ -1,7 +1,5 @@
 # No timer waits on the wall clock
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
 Evidence: a step of one hour backwards, shown to a storage node alone through a preloaded library, at a moment when its flush was waiting.
 
 ## The problem

@@ -68,8 +68,19 @@ public interface Replica<C, R> {
   /** The members as far as this replica knows, a change in progress included. Any thread. */
   Membership membership();
 
+  /** The voters of {@link #membership}, and also those whose address is unknown. Any thread. */
+  default List<String> voterNames() {
+    return membership().voters().stream().map(Member::name).toList();
+  }
+
   /** Says where peers may be found now. It counts for those that do not answer. Any thread. */
   void locate(List<Member> peers);
+
+  /**
+   * Gives a replica that knows of no founders the list that {@link Consensus#open} would have
+   * taken. It may have been reopened after a crash that came before it had stored them. Any thread.
+   */
+  void nameFounders(List<Member> founders);
 
   /**
    * Adds {@code member} as a learner, waits until it has caught up, and makes it a voter. The

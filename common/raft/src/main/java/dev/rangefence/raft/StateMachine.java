@@ -1,6 +1,7 @@
 package dev.rangefence.raft;
 
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.raft.disk.FileCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +26,7 @@ public interface StateMachine<C, R> {
      * Fills {@code folder}, which is empty, with plain files and no subfolders. It runs on another
      * thread while applies go on, and ends before any {@code restore} or {@code close}. The caller
      * syncs and checksums the files. A hard link is read only once, so its file must never change,
-     * and the machine must notice damage to it by itself.
+     * and {@link #fileCheck} must notice damage from before.
      */
     void writeTo(Path folder) throws IOException;
   }
@@ -69,6 +70,11 @@ public interface StateMachine<C, R> {
    * writer to capture some later state.
    */
   SnapshotWriter snapshot();
+
+  /** It is put to each file that enters a snapshot, here or by a copy, and again now and then. */
+  default FileCheck fileCheck() {
+    return FileCheck.NONE;
+  }
 
   /**
    * Replaces the state with the snapshot in {@code folder}, whose files it may read or hard-link

@@ -50,7 +50,7 @@ public final class Roster {
   private final Member self;
   private final AddressBook addresses;
   private final List<Address> seeds;
-  private final List<String> founders;
+  private volatile List<String> founders;
   private final Function<Image, CompletableFuture<Boolean>> writer;
   private final Map<String, Long> numbers = new TreeMap<>();
 
@@ -109,6 +109,15 @@ public final class Roster {
   /** The voters, until the log names any. */
   public List<String> founders() {
     return founders;
+  }
+
+  /** Takes {@code names} for the founders unless it knows of any, and says whether it did. */
+  public boolean nameFounders(List<String> names) {
+    boolean wanted = founders.isEmpty() && names.contains(self.name());
+    if (wanted) {
+      founders = List.copyOf(names);
+    }
+    return wanted;
   }
 
   public long lineage() {

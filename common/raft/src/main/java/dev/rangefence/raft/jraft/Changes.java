@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class Changes {
   private final VoterProgress progress;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
+  private volatile List<String> voterNames = List.of();
   private volatile Membership membership = new Membership(List.of(), List.of());
 
   Changes(
@@ -66,8 +68,13 @@ final class Changes {
     return membership;
   }
 
+  List<String> voterNames() {
+    return voterNames;
+  }
+
   void refresh() {
     List<String> voters = votersOf(node);
+    voterNames = voters;
     progress.setVoters(voters);
     Stream<String> others =
         Stream.concat(Stream.ofNullable(learner).map(Member::name), log.storedMembers().stream())
@@ -111,6 +118,13 @@ final class Changes {
       return CompletableFuture.completedFuture(false);
     }
     return await(() -> followed.get().filter(name::equals).isPresent(), TRANSFER_PATIENCE);
+  }
+
+  /** Whether each other voter answers, and is as {@code test} asks. */
+  boolean everyPeerIs(Predicate<ReplicaState> test) {
+    return voterNames.stream()
+        .filter(name -> !name.equals(roster.self().name()))
+        .allMatch(name -> gossip.stateOf(name).filter(test).isPresent());
   }
 
   boolean canLead(String name) {

@@ -24,6 +24,8 @@ final class ForkCheck {
   private final LongConsumer onFork;
   private long leaderTerm;
   private long settledIndex;
+  private volatile long machineIndexAtStart;
+  private volatile long logTermAtStart;
 
   /** {@code onFork} is given the term of the leader. */
   ForkCheck(SegmentLog log, Shelf shelf, LongSupplier committedIndex, LongConsumer onFork) {
@@ -31,6 +33,28 @@ final class ForkCheck {
     this.log = log;
     this.shelf = shelf;
     this.committedIndex = committedIndex;
+  }
+
+  /**
+   * A machine can start ahead of its log: that was cut, or had yet to follow a copied snapshot. It
+   * will skip the entries in between, so those must be the very ones that it has applied.
+   */
+  void noteMachineAt(long index) {
+    logTermAtStart = logEnd().term();
+    machineIndexAtStart = index > logEnd().index() ? index : 0;
+  }
+
+  /** While it is, the replica must not lead, since it would write other entries there. */
+  boolean isMachineAhead() {
+    return machineIndexAtStart > 0 && endsBeforeTheMachine(logEnd());
+  }
+
+  boolean endsBeforeTheMachine(LogPosition last) {
+    return last.index() < machineIndexAtStart;
+  }
+
+  private LogPosition logEnd() {
+    return snapshotEnd().max(log.last());
   }
 
   /** {@code append} must not be from an earlier term than the replica's. */
@@ -65,6 +89,9 @@ final class ForkCheck {
     if (index <= snapshot.index()) {
       return index == snapshot.index() ? term != snapshot.term() : term > snapshot.term();
     }
-    return log.positionAt(index).filter(own -> own.term() != term).isPresent();
+    // Of an entry beyond the log, only one of the same term is sure to be the same.
+    return log.positionAt(index)
+        .map(own -> own.term() != term)
+        .orElse(index <= machineIndexAtStart && term != logTermAtStart);
   }
 }

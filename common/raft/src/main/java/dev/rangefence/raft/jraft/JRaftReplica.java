@@ -79,6 +79,11 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public void nameFounders(List<Member> founders) {
+    supervisor.nameFounders(founders);
+  }
+
+  @Override
   public void notePromise(long term) {
     run()
         .filter(run -> run.leaderTerm.leading())
@@ -88,6 +93,11 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   @Override
   public Membership membership() {
     return run().map(run -> run.changes.membership()).orElse(new Membership(List.of(), List.of()));
+  }
+
+  @Override
+  public List<String> voterNames() {
+    return run().map(run -> run.changes.voterNames()).orElse(List.of());
   }
 
   @Override
@@ -116,7 +126,7 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   public ReplicaStatus status() {
     return run()
         .map(run -> new ReplicaStatus(run.vitals.term(), run.driver.appliedIndex(), run.trouble()))
-        .orElse(new ReplicaStatus(0, 0, supervisor.whyDown()));
+        .orElse(new ReplicaStatus(ReplicaStatus.UNKNOWN_TERM, 0, supervisor.whyDown()));
   }
 
   private CompletableFuture<Boolean> change(Function<Changes, CompletableFuture<Boolean>> change) {

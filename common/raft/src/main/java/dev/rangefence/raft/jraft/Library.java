@@ -49,8 +49,6 @@ final class Library {
     options.setCatchupMargin(256);
     // A copy takes as long as it takes. It fails when its connection does.
     options.setRpcInstallSnapshotTimeout(Integer.MAX_VALUE);
-    options.setSharedTimerPool(true);
-    options.setTimerPoolSize(1);
 
     RaftOptions raft = options.getRaftOptions();
     raft.setMaxElectionDelayMs(ElectionPacer.NARROW_SPREAD_MS);

@@ -18,6 +18,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.snapshot.Manifest;
 import dev.rangefence.raft.snapshot.Shelf;
 import java.io.IOException;
@@ -198,6 +199,9 @@ final class MachineDriver<C, R> implements com.alipay.sofa.jraft.StateMachine {
                           ? Status.OK()
                           : new Status(SnapshotPolicy.STORED_WITHOUT_A_CUT, "stored"));
                 } catch (IOException | RuntimeException e) {
+                  if (e instanceof DamagedException) {
+                    faults.accept(e);
+                  }
                   // Not EIO, which would stop the node: the log still has everything.
                   done.run(new Status(RaftError.EAGAIN, "%s", e));
                 }

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class Run<C, R> {
   private static final Logger LOG = System.getLogger(Run.class.getName());
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final String SHORT_LOG =
+      "waiting for a peer with more of the log, which ends here before the data does: start the"
+          + " group's voters";
 
   final Shelf shelf;
   final Vitals vitals;
@@ -54,6 +57,8 @@ final class Run<C, R> {
   private final SnapshotPolicy snapshots;
   private final Scrubber scrubber;
   private final FullDisks fullDisks;
+  private final ForkCheck forks;
+  private final boolean rebuilt;
   private Timer ticker = Timer.NONE;
   private boolean machineOpen;
   private String reported = "";
@@ -67,11 +72,12 @@ final class Run<C, R> {
   Run(Group<C, R> group, Roster roster, boolean rebuilt, Consumer<Throwable> faults)
       throws IOException {
     this.group = group;
+    this.rebuilt = rebuilt;
     this.context = group.context();
     Path data = Folders.create(group.data());
     votes = new VoteFile(data.resolve("vote"), this::mayVoteFor, faults);
     vitals = new Vitals(votes, context, faults);
-    shelf = new Shelf(data.resolve("snapshots"));
+    shelf = new Shelf(data.resolve("snapshots"), group.machine().fileCheck());
     long snapshotIndex = shelf.latest().map(Manifest::index).orElse(0L);
     log =
         new SegmentLog(
@@ -101,12 +107,12 @@ final class Run<C, R> {
     replica = new NodeView(group, node, log, shelf, vitals, leaderTerm, pacer, roster);
     admission = replica.admission;
     gossip = new Gossip(context.loop(), roster, replica, context.peersOf(group.name()));
-    ForkCheck forks =
+    forks =
         new ForkCheck(
             log,
             shelf,
             () -> Math.max(node.getLastCommittedIndex(), driver.appliedIndex()),
-            term -> onFork(term, rebuilt));
+            this::onFork);
     changes =
         new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
     gate =
@@ -135,9 +141,11 @@ final class Run<C, R> {
   void start() throws IOException {
     options.setServiceFactory(new OpenStorage(logStorage, votes, snapshotStorage));
     machineOpen = driver.open(group.machineFolder());
+
     if (!machineOpen || !node.init(options)) {
       throw new IOException("the log, the snapshot and the machine's files do not fit together");
     }
+    forks.noteMachineAt(driver.appliedIndex());
   }
 
   /** Starts to talk to peers. Call it on the peer loop. */
@@ -185,24 +193,33 @@ final class Run<C, R> {
     if (context.disk().low()) {
       return "the disk is full";
     }
-    return vitals.responsive() ? obstacle : "the disk has stalled";
+    if (!vitals.responsive()) {
+      return "the disk has stalled";
+    }
+    return obstacle != null ? obstacle : snapshots.trouble();
   }
 
   private void tick() {
     vitals.catchUp.check(leaderTerm.leading(), replica.appliedIndex());
     obstacle =
         admission.mayStand() && !vitals.catchUp.done() ? "catching up" : admission.obstacle();
-    report();
     changes.refresh();
+    if (admission.mayStand() && forks.isMachineAhead() && driver.followed().isEmpty()) {
+      obstacle = SHORT_LOG;
+      if (!rebuilt && changes.everyPeerIs(peer -> forks.endsBeforeTheMachine(peer.last()))) {
+        vitals.fail(new ForkException()); // The witnesses have let the group go on without them.
+      }
+    }
+    report();
     snapshots.tick();
-    pacer.allowElections(admission.mayStand());
+    pacer.allowElections(mayStand());
     if (admission.mayFollow()) {
       pacer.tick();
     }
     fullDisks.tick(leaderTerm.leading());
   }
 
-  private void onFork(long term, boolean rebuilt) {
+  private void onFork(long term) {
     if (rebuilt && !vitals.catchUp.done()) {
       admission.noteFork(term);
     } else {
@@ -211,7 +228,11 @@ final class Run<C, R> {
   }
 
   private boolean mayVoteFor(String candidate) {
-    return admission.mayStand() || !candidate.equals(context.self().name());
+    return mayStand() || !candidate.equals(context.self().name());
+  }
+
+  private boolean mayStand() {
+    return admission.mayStand() && !forks.isMachineAhead();
   }
 
   /** Logs each change of state that an operator would want to trace. */

@@ -9,6 +9,7 @@ import dev.rangefence.raft.snapshot.Shelf;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when to take a snapshot, and when to cut the log. It goes by bytes, where JRaft goes by
@@ -27,6 +28,7 @@ final class SnapshotPolicy {
   private static final Duration WEIGHING_PAUSE = Duration.ofSeconds(5);
   private static final Duration HURRIED_WEIGHING_PAUSE = Duration.ofMillis(300);
 
+  private static final int LASTING_FAILURES = 3;
   private static final long SHORTEST_LOG_BYTES = 2 << 20;
   private static final int LOG_BYTES_PER_SMALL_STATE_BYTE = 4;
   private static final int LARGE_STATE_BYTES_PER_LOG_BYTE = 16;
@@ -47,7 +49,8 @@ final class SnapshotPolicy {
   private final long slackBytes;
   private long takenBytesAtCut;
   private long allowedBytes;
-  private boolean failing;
+  private int failures;
+  private volatile @Nullable String trouble;
   private long logBytesAtSnapshot;
   private long logBytesAtCut;
   private long weighedNanos;
@@ -71,6 +74,11 @@ final class SnapshotPolicy {
     this.driver = driver;
     this.context = group.context();
     this.weighedNanos = context.loop().clock().nanos();
+  }
+
+  /** Any thread may ask. */
+  @Nullable String trouble() {
+    return trouble;
   }
 
   void tick() {
@@ -106,7 +114,7 @@ final class SnapshotPolicy {
     long slack = slackBytes + LOG_BYTES_PER_SMALL_STATE_BYTE * stateBytes;
     // It falls only with a cut, or the end of a peer's copy would stop all writes.
     allowedBytes = Math.max(allowedBytes, (long) cutAfterBytes(stateBytes) + slack);
-    if (failing || context.disk().brimful()) {
+    if (failures > 0 || context.disk().brimful()) {
       limit.set(Long.MAX_VALUE);
     } else {
       limit.set(log.overflowBytes() > slackBytes ? 0 : takenBytesAtCut + allowedBytes);
@@ -166,8 +174,10 @@ final class SnapshotPolicy {
       takenBytesAtCut = taken;
       allowedBytes = 0;
     }
-    failing = !status.isOk() && status.getRaftError() != STORED_WITHOUT_A_CUT;
-    if (!failing) {
+    failures = status.isOk() || status.getRaftError() == STORED_WITHOUT_A_CUT ? 0 : failures + 1;
+    boolean lasting = failures >= LASTING_FAILURES && status.getRaftError() == RaftError.EAGAIN;
+    trouble = lasting ? "its snapshots fail, so its log grows: " + status.getErrorMsg() : null;
+    if (failures == 0) {
       logBytesAtSnapshot = total;
       // Replicas drift apart, so that a majority is seldom busy with one at the same time.
       stretch = context.loop().random().nextDouble(0.75, 1.25);

@@ -116,6 +116,22 @@ final class Supervisor<C, R> {
     passOnHints();
   }
 
+  /** JRaft takes its first voters only at its start, so this ends the run. */
+  void nameFounders(List<Member> founders) {
+    locate(founders);
+    context
+        .loop()
+        .execute(() -> {
+          CompletableFuture<Optional<Throwable>> end = runEnd;
+          Roster known = roster;
+          if (run != null
+              && known != null
+              && known.nameFounders(founders.stream().map(Member::name).toList())) {
+            end.complete(Optional.empty());
+          }
+        });
+  }
+
   private void passOnHints() {
     Roster known = roster;
     if (known != null) {
@@ -140,7 +156,7 @@ final class Supervisor<C, R> {
       damageReported = false;
       Optional<Throwable> fault = runOnce(members, rebuilt);
       if (fault.isEmpty()) {
-        return;
+        continue;
       }
       report(fault.get());
       rebuilt = fault.get() instanceof ForkException && setAside(group.machineFolder());
@@ -169,7 +185,7 @@ final class Supervisor<C, R> {
     }
   }
 
-  /** Returns the fault that ended the run, or nothing if the replica was closed. */
+  /** Returns the fault that ended the run, or nothing if it was ended on purpose. */
   private Optional<Throwable> runOnce(List<Member> members, boolean rebuilt)
       throws InterruptedException {
     CompletableFuture<Optional<Throwable>> end = new CompletableFuture<>();

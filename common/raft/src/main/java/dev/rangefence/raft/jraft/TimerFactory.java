@@ -1,5 +1,7 @@
 package dev.rangefence.raft.jraft;
 
+import com.alipay.sofa.jraft.core.Scheduler;
+import com.alipay.sofa.jraft.core.TimerManager;
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.Timeout;
@@ -7,6 +9,7 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -20,6 +23,7 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
   private static final Timer ELECTIONS = new SharedTimer("raft-elections");
 
   private static final Timer STEP_DOWNS = new SharedTimer("raft-step-downs");
+  private static final Scheduler ERRANDS = new BoundedScheduler();
 
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
@@ -39,6 +43,35 @@ public final class TimerFactory extends DefaultRaftTimerFactory {
   @Override
   public Timer getSnapshotTimer(boolean shared, String name) {
     return STEP_DOWNS;
+  }
+
+  @Override
+  public Scheduler getRaftScheduler(boolean shared, int threads, String name) {
+    return ERRANDS;
+  }
+
+  /**
+   * Runs heartbeats, retries and the end of a transfer, none of which is due more than an election
+   * timeout ahead. JRaft works most of these delays out from two readings of the wall clock, so a
+   * backward step between the two would stop a follower's heartbeats for the length of the step.
+   */
+  private static final class BoundedScheduler extends TimerManager {
+    private static final long LONGEST_NANOS = RaftSettings.defaults().electionTimeout().toNanos();
+
+    BoundedScheduler() {
+      super(1, "raft-errands-");
+    }
+
+    @Override
+    public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+      return super.schedule(
+          task, Math.min(unit.toNanos(delay), LONGEST_NANOS), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void shutdown() {
+      // It serves the other nodes.
+    }
   }
 
   private static final class SharedTimer implements Timer {

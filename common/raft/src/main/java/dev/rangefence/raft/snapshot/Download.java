@@ -5,6 +5,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.NoRoomException;
+import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -174,7 +175,7 @@ public final class Download {
       out.getFD().sync();
     }
     try {
-      Shelf.check(part, partial);
+      shelf.check(part, partial);
     } catch (DamagedException e) {
       // Unless the leader finds out, it will offer the same bad file for ever.
       await(leader.apply(new Recheck(group, index, number)), Listing.class);

@@ -6,6 +6,7 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
+import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.raft.disk.Shrinker;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
@@ -41,11 +42,13 @@ public final class Shelf {
   private static final long CHECKED_AT_START_BYTES = 256L << 20;
 
   private final Path folder;
+  private final FileCheck fileCheck;
   private final List<Manifest> lent = new CopyOnWriteArrayList<>();
   private volatile @Nullable Manifest latest;
 
   /** Finds the latest snapshot, and checks it. */
-  public Shelf(Path folder) throws IOException {
+  public Shelf(Path folder, FileCheck fileCheck) throws IOException {
+    this.fileCheck = fileCheck;
     this.folder = Folders.create(folder);
     Optional<Long> newest = storedIndexes().stream().max(Long::compare);
     if (newest.isPresent()) {
@@ -57,7 +60,7 @@ public final class Shelf {
         Path file = home.resolve(FILES).resolve(part.name());
         checkedBytes += part.bytes();
         if (checkedBytes <= CHECKED_AT_START_BYTES || !isShared(file)) {
-          check(part, file);
+          checkSum(part, file);
         } else {
           checkSize(part, file);
         }
@@ -192,7 +195,13 @@ public final class Shelf {
     }
   }
 
-  static void check(Part part, Path file) throws IOException {
+  /** Earlier releases summed whatever the disk held, so a right sum alone proves too little. */
+  void check(Part part, Path file) throws IOException {
+    checkSum(part, file);
+    fileCheck.verify(part.name(), file);
+  }
+
+  private static void checkSum(Part part, Path file) throws IOException {
     checkSize(part, file);
     if (checksum(file) != part.checksum()) {
       throw new DamagedException(file, "its checksum is wrong");
@@ -234,7 +243,10 @@ public final class Shelf {
       return known;
     }
     Folders.sync(file);
-    return new Part(name, Files.size(file), checksum(file));
+    // In this order, damage from before the sum is found now, and damage from after it by the sum.
+    Part part = new Part(name, Files.size(file), checksum(file));
+    fileCheck.verify(name, file);
+    return part;
   }
 
   private static long checksum(Path file) throws IOException {

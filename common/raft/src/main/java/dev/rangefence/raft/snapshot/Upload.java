@@ -1,6 +1,7 @@
 package dev.rangefence.raft.snapshot;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import dev.rangefence.raft.snapshot.SnapshotMessage.Chunk;
 import dev.rangefence.raft.snapshot.SnapshotMessage.GetChunk;
@@ -31,7 +32,7 @@ public final class Upload {
         case GetManifest _ -> new Listing(lent.get());
         case Recheck doubted -> {
           Part part = lent.get().parts().get(doubted.part());
-          Shelf.check(part, shelf.filesOf(lent.get()).resolve(part.name()));
+          shelf.check(part, shelf.filesOf(lent.get()).resolve(part.name()));
           yield new Listing(lent.get());
         }
         case GetChunk wanted -> {

@@ -18,7 +18,7 @@ class ShrinkerTest {
 
   @Test
   void aNewSnapshotLeavesWholeWhatTheMachineOrAPeerStillReads() throws IOException {
-    Shelf shelf = new Shelf(folder.resolve("shelf"));
+    Shelf shelf = new Shelf(folder.resolve("shelf"), FileCheck.NONE);
     Path machinesFile = Files.write(folder.resolve("live"), LARGE);
     Files.createLink(shelf.newDraft().resolve("live"), machinesFile);
     publish(shelf, 1);

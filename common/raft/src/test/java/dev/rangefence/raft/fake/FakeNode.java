@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 /** One node's disk, and the replicas of its current process. */
 final class FakeNode implements Consensus {
   private final FakeRaft raft;
-  private final Set<String> stored = new TreeSet<>();
+  final Set<String> stored = new TreeSet<>();
   private final Map<String, FakeReplica<?, ?>> open = new TreeMap<>();
   final Map<String, Witnesses> witnesses = new TreeMap<>();
   Member self;

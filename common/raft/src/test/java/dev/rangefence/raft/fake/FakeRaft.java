@@ -97,4 +97,9 @@ public final class FakeRaft {
   void later(Runnable task) {
     loop.schedule(loop.random().nextLong(maxDelayNanos + 1), task);
   }
+
+  /** Puts a folder beside the node's replicas, as an operator might. */
+  public void leaveFolder(String node, String name) {
+    nodes.get(node).stored.add(name);
+  }
 }

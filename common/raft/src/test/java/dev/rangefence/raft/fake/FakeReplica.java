@@ -134,6 +134,10 @@ final class FakeReplica<C, R> implements Replica<C, R> {
     // Replicas here need no addresses.
   }
 
+  /** A fake group keeps its founders itself, so no crash can lose them. */
+  @Override
+  public void nameFounders(List<Member> founders) {}
+
   @Override
   public void notePromise(long term) {
     // No replica here asks for one.

@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +114,24 @@ class BadDiskTest {
       for (TestNode node : group.nodes) {
         node.start();
       }
+      group.write(5, 100);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aGroupThatCrashedBeforeItStoredItsFoundersIsFoundedOnceItIsToldAgain() throws IOException {
+    try (TestGroup group = new TestGroup(root, 0, RaftSettings.defaults(), Diary::new)) {
+      List<TestNode> nodes = List.of(group.newNode(), group.newNode(), group.newNode());
+      nodes.forEach(node -> node.open(List.of()));
+      List<Member> founders = nodes.stream().map(node -> node.member).toList();
+
+      group.await(
+          "a leader",
+          () -> {
+            nodes.forEach(node -> node.replica.nameFounders(founders));
+            return nodes.stream().anyMatch(node -> node.replica.leading());
+          });
       group.write(5, 100);
       group.awaitAgreement();
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.disk.DamagedException;
+import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
 import java.io.File;
 import java.io.IOException;
@@ -12,6 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SnapshotTest {
@@ -37,6 +43,9 @@ class SnapshotTest {
 
     private Path home;
     private long index;
+
+    /** Whether it stands for a release that summed whatever the disk held. */
+    volatile boolean trusting;
 
     @Override
     public void open(Path folder) throws IOException {
@@ -85,6 +94,17 @@ class SnapshotTest {
       load(folder);
       Files.write(home.resolve("state"), state());
       restores.incrementAndGet();
+    }
+
+    @Override
+    public FileCheck fileCheck() {
+      return (name, file) -> {
+        if (!trusting
+            && name.equals("table2")
+            && !Arrays.equals(Files.readAllBytes(file), table(2))) {
+          throw new DamagedException(file, "it has rotted");
+        }
+      };
     }
 
     private void load(Path folder) throws IOException {
@@ -192,6 +212,84 @@ class SnapshotTest {
       group.awaitAgreement();
       assertThat(table).hasBinaryContent(DurableDiary.table(2));
     }
+  }
+
+  @Test
+  void rotFromBeforeAFileEntersASnapshotIsFoundAndMadeGood() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      TestNode rotten = group.leader();
+      Path table = rot(rotten);
+      group.write(20, 20_000);
+
+      group.await("the leader to find out", () -> !rotten.replica.leading());
+      group.write(5, 100);
+      group.awaitAgreement();
+      assertThat(table).hasBinaryContent(DurableDiary.table(2));
+    }
+  }
+
+  @Test
+  void rotThatAnEarlierReleaseSummedIsNotPassedOn() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      TestNode rotten = group.leader();
+      TestNode late = group.others(rotten).getFirst();
+      ((DurableDiary) rotten.diary).trusting = true;
+      Path table = rot(rotten);
+      late.wipe();
+      outrunTheLog(group);
+      ((DurableDiary) rotten.diary).trusting = false;
+      late.start();
+
+      group.await("a new copy", () -> rotten.diary.restores.get() > 0);
+      group.awaitAgreement();
+      assertThat(table).hasBinaryContent(DurableDiary.table(2));
+    }
+  }
+
+  @Test
+  void snapshotsThatKeepFailingShowAsTrouble() throws IOException {
+    try (TestGroup group = new TestGroup(root, 1, OFTEN, DurableDiary::new)) {
+      TestNode node = group.leader();
+      Files.delete(node.file("data/machine/table2"));
+      group.write(10, 20_000);
+
+      group.await("trouble", () -> node.trouble() != null);
+      assertThat(node.trouble()).contains("snapshots fail");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aMachineThatIsAheadOfItsLogSkipsNoEntryOfAnotherHistory(int voters) throws IOException {
+    try (TestGroup group =
+        new TestGroup(root, voters, RaftSettings.defaults(), DurableDiary::new)) {
+      TestNode ahead = group.nodes.getFirst();
+      goBackExceptForTheMachineOf(ahead, group);
+
+      group.write(20, 10);
+      group.awaitAgreement();
+      assertThat(ahead.diary.lines).noneMatch(line -> line.startsWith("given up"));
+    }
+  }
+
+  /** Every log and the witness go back by ten lines, which only one machine still has. */
+  private static void goBackExceptForTheMachineOf(TestNode ahead, TestGroup group)
+      throws IOException {
+    group.write(3, 10);
+    group.awaitAgreement();
+    group.nodes.forEach(TestNode::kill);
+    List<String> later = new ArrayList<>(Files.readAllLines(ahead.file("data/machine/state")));
+    later.set(0, Long.toString(Long.parseLong(later.getFirst()) + 10));
+    IntStream.range(0, 10).forEach(i -> later.add("given up " + i));
+    Files.write(ahead.file("data/machine/state"), later);
+    for (TestNode node : group.nodes) {
+      node.start();
+    }
+  }
+
+  private static Path rot(TestNode node) throws IOException {
+    return Files.write(
+        node.file("data/machine/table2"), new byte[] {1, 2, 3}, StandardOpenOption.WRITE);
   }
 
   @Test

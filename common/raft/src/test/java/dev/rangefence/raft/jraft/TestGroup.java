@@ -65,7 +65,9 @@ final class TestGroup implements AutoCloseable {
       newNode();
     }
     nodes.forEach(node -> node.open(founders()));
-    awaitAgreement();
+    if (founders > 0) {
+      awaitAgreement();
+    }
   }
 
   TestNode newNode() throws IOException {

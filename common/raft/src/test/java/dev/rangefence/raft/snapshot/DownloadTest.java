@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.disk.DiskSpace;
+import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.raft.disk.NoRoomException;
+import dev.rangefence.raft.disk.Throttle;
 import dev.rangefence.raft.snapshot.Manifest.Part;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +37,7 @@ class DownloadTest {
 
   /** The two snapshots share 9,000 bytes, and the disk has 1,000 to spare. */
   private Download downloadOf3000MoreBytes(int outdatedBytes) throws IOException {
-    Shelf shelf = new Shelf(folder.resolve("snapshots"));
+    Shelf shelf = new Shelf(folder.resolve("snapshots"), FileCheck.NONE);
     Path draft = shelf.newDraft();
     Files.write(draft.resolve("both"), new byte[9000]);
     Files.write(draft.resolve("outdated"), new byte[outdatedBytes]);

@@ -1,5 +1,6 @@
 package dev.rangefence.storage.engine;
 
+import dev.rangefence.raft.disk.FileCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -17,6 +18,11 @@ public interface Engine extends AutoCloseable {
   @FunctionalInterface
   interface Opener {
     Engine open(Path folder) throws IOException;
+
+    /** For the files of its engines' checkpoints. */
+    default FileCheck fileCheck() {
+      return FileCheck.NONE;
+    }
   }
 
   /** One step of a write. */

@@ -1,6 +1,7 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.disk.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.System.Logger;
@@ -108,6 +109,7 @@ final class RocksEngine implements Engine {
     try (Checkpoint checkpoint = Checkpoint.create(db)) {
       checkpoint.createCheckpoint(made.toString());
     } catch (RocksDBException e) {
+      requireValueFiles(db);
       throw fault(e).getCause();
     }
     for (Path file : Folders.list(made)) {
@@ -210,8 +212,33 @@ final class RocksEngine implements Engine {
   }
 
   private RocksDB openDatabase() throws IOException {
+    RocksDB opened;
     try {
-      return RocksDB.open(context.options(), live.toString());
+      opened = RocksDB.open(context.options(), live.toString());
+    } catch (RocksDBException e) {
+      throw fault(e).getCause();
+    }
+    try {
+      requireValueFiles(opened);
+      return opened;
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+  }
+
+  /** RocksDB looks for a blob file only when it wants a value from it. */
+  private void requireValueFiles(RocksDB database) throws IOException {
+    try {
+      for (String name : database.getLiveFiles(false).files) {
+        Path file = Path.of(live + name);
+        // A compaction may have replaced it since the first look.
+        if (name.endsWith(".blob")
+            && Files.notExists(file)
+            && database.getLiveFiles(false).files.contains(name)) {
+          throw new DamagedException(file, "it is missing");
+        }
+      }
     } catch (RocksDBException e) {
       throw fault(e).getCause();
     }

@@ -1,6 +1,7 @@
 package dev.rangefence.storage.engine;
 
 import dev.rangefence.raft.disk.DiskSpace;
+import dev.rangefence.raft.disk.FileCheck;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +83,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             // The log shares the disk, and its syncs must not queue behind a whole file.
-            .setRateLimiter(pace.limiter)
+            .setListeners(List.of(pace))
             .setBytesPerSync(256 << 10)
             .setStrictBytesPerSync(true)
             // Every snapshot copies the manifest, which by default grows to 1 GiB. With this it is
@@ -111,6 +112,11 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
         new RocksEngine(folder, new EngineContext(options, writes, janitor, disk, pace, open));
     open.add(engine);
     return engine;
+  }
+
+  @Override
+  public FileCheck fileCheck() {
+    return RocksFiles::verify;
   }
 
   /** Keeps {@link SpareRoom} in {@code folder} from now on. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.StateMachine;
+import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.storage.engine.Engine;
 import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.store.Write;
@@ -119,6 +120,11 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   @Override
   public SnapshotWriter snapshot() {
     return engine()::checkpoint;
+  }
+
+  @Override
+  public FileCheck fileCheck() {
+    return engines.fileCheck();
   }
 
   @Override

@@ -3,7 +3,10 @@ package dev.rangefence.storage.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.raft.Folders;
+import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.DiskSpace;
+import dev.rangefence.raft.disk.Throttle;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -11,16 +14,22 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What storage assumes of RocksDB. */
 final class RocksEngineTest {
@@ -108,6 +117,55 @@ final class RocksEngineTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {".blob", ".sst", "MANIFEST"})
+  void aFlippedBitInACheckpointIsFound(String kind) throws IOException {
+    for (int i = 0; i < 3; i++) {
+      engine.write(List.of(new Engine.Put(key(i), Arrays.copyOf(value(i), 2048))));
+    }
+    Path file =
+        Folders.list(checkpoint()).stream()
+            .filter(it -> it.getFileName().toString().contains(kind))
+            .findFirst()
+            .orElseThrow();
+    String name = file.getFileName().toString();
+    engines.fileCheck().verify(name, file);
+    byte[] whole = Files.readAllBytes(file);
+    Path copy = folder.resolve("partial");
+    // The end of a table's footer has padding that nothing reads.
+    for (int at = 0; at < whole.length - (kind.equals(".sst") ? 53 : 0); at += 3) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= (byte) (1 << (at % 8));
+      Files.write(copy, flipped);
+      assertThatThrownBy(() -> engines.fileCheck().verify(name, copy), "byte %d", at)
+          .isInstanceOf(DamagedException.class);
+    }
+  }
+
+  @Test
+  void aManifestOfManyBlocksPassesTheCheck() throws IOException {
+    for (int i = 0; i < 12; i++) {
+      engine.write(List.of(new Engine.Put(Arrays.copyOf(value(i), 3001), value(i))));
+      for (Path file : Folders.list(checkpoint())) {
+        engines.fileCheck().verify(file.getFileName().toString(), file);
+      }
+    }
+    assertThat(Folders.list(checkpoint()))
+        .anyMatch(it -> it.toString().contains("MANIFEST") && it.toFile().length() > 65_536);
+  }
+
+  @Test
+  void aMissingValueFileIsDamageAtTheNextCheckpointAndTheNextStart() throws IOException {
+    write(1);
+    checkpoint();
+    Files.delete(blobs().getFirst().toPath());
+
+    assertThatThrownBy(this::checkpoint).isInstanceOf(DamagedException.class);
+    engine.close();
+    assertThatThrownBy(() -> engines.open(folder.resolve("live")))
+        .isInstanceOf(DamagedException.class);
+  }
+
   @Test
   @Timeout(60)
   void theSpaceOfADeletedRangeComesBackWithNoFurtherWrites() throws Exception {
@@ -157,13 +215,35 @@ final class RocksEngineTest {
     assertThat(rocks.unflushedBytes()).isGreaterThan(VALUE_BYTES);
     assertThat(rocks.isBehind()).isFalse();
     try (BackgroundPace pace = new BackgroundPace()) {
-      long idle = pace.limiter.getBytesPerSecond();
+      long idle = pace.throttle.bytesPerSecond();
       pace.noteArrived(idle);
       pace.adjust(Duration.ofMillis(100), false);
-      long busy = pace.limiter.getBytesPerSecond();
+      long busy = pace.throttle.bytesPerSecond();
       pace.adjust(Duration.ofMillis(100), true);
-      assertThat(busy).isGreaterThan(idle).isLessThan(pace.limiter.getBytesPerSecond());
+      assertThat(busy).isGreaterThan(idle).isLessThan(pace.throttle.bytesPerSecond());
     }
+  }
+
+  /** A thread that waits in RocksDB's own rate limiter is not one that Java knows. */
+  @Test
+  @Timeout(60)
+  void aFlushWaitsForItsTurnOnTheMonotonicClock() throws IOException {
+    AtomicBoolean waited = new AtomicBoolean();
+    CompletableFuture<Void> watcher =
+        CompletableFuture.runAsync(() -> {
+          while (Thread.getAllStackTraces().values().stream()
+              .flatMap(Stream::of)
+              .noneMatch(frame -> frame.getClassName().equals(Throttle.class.getName()))) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          waited.set(true);
+        });
+    while (!waited.get()) {
+      IntStream.range(0, KEYS).forEach(this::write);
+      Folders.delete(checkpoint());
+      assertThat(Thread.interrupted()).as("the test's time is up").isFalse();
+    }
+    assertThat(watcher).succeedsWithin(Duration.ofSeconds(10));
   }
 
   @Test
