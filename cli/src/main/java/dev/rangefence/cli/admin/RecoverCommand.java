@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -25,6 +26,11 @@ public final class RecoverCommand extends TargetedCommand {
   @Option(names = "--yes", description = "Do not ask.")
   private boolean yes;
 
+  @Option(
+      names = "--without-missing",
+      description = "Go on without storage groups that do not answer. Their keys are lost.")
+  private boolean withoutMissing;
+
   @Override
   protected void run() throws IOException {
     if (target.isLocal()) {
@@ -36,17 +42,22 @@ public final class RecoverCommand extends TargetedCommand {
         """
         The controllers are %s. Recovery will:
           - take the cluster's id, its tablets and its highest token from storage, and change no key;
+        - ask again before it gives up keys that storage has lost;
           - fence every former owner, and wait 13 s until every earlier lease has ended;
           - grant all ranges anew, so that cache servers start cold. Drains and manual splits are forgotten.
         Make sure that no other controllers of this cluster are running.\
         """
             .formatted(empty ? "empty, but storage holds data" : "older than storage"));
-    if (!yes && !confirmed()) {
+    if (!confirmed()) {
       throw new CommandFailure(Exit.REFUSED, "nothing was changed; answer 'yes', or give --yes");
     }
-    admin.withTimeout(LIMIT).recover().join();
+    CompletableFuture<Void> recovering = admin.withTimeout(LIMIT).recover();
+    StorageLosses losses = new StorageLosses(target.storage(), withoutMissing, this::confirmed);
+    losses.settleDuring(recovering);
+    // The request may have run out of time while a question was open.
+    (losses.hasAsked() ? admin.withTimeout(LIMIT).recover() : recovering).join();
     awaitOwners(admin);
-    System.out.println("the controllers were rebuilt from storage");
+    System.out.println("the controllers were rebuilt from storage" + losses.summary());
   }
 
   /** A local controller stays down after it has been wiped. */
@@ -63,7 +74,10 @@ public final class RecoverCommand extends TargetedCommand {
     }
   }
 
-  private static boolean confirmed() {
+  private boolean confirmed() {
+    if (yes) {
+      return true;
+    }
     String answer = IO.readln("Go on? [yes/no] ");
     return answer != null && List.of("y", "yes").contains(answer.strip().toLowerCase(Locale.ROOT));
   }

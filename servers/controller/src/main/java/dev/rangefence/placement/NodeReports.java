@@ -67,6 +67,7 @@ final class NodeReports {
   private long nowNanos;
   private long anyHeardNanos;
   private long hearingSinceNanos;
+  private long firstHeardNanos;
 
   NodeReports(Plan plan, Clock clock, Duration goneAfter) {
     this.plan = plan;
@@ -87,6 +88,9 @@ final class NodeReports {
 
   void hear(NodeReport report) {
     readClock();
+    if (heard.isEmpty() || nowNanos - anyHeardNanos >= SILENT_AFTER.toNanos()) {
+      firstHeardNanos = nowNanos;
+    }
     anyHeardNanos = nowNanos;
     List<NodeReport> earlier =
         isReporting(report.name())
@@ -134,6 +138,16 @@ final class NodeReports {
 
   boolean isReporting(String node) {
     return silenceNanos(node) < SILENT_AFTER.toNanos();
+  }
+
+  /** Whether nodes have been heard for so long that each one that is up has reported. */
+  boolean hasHeardForARound() {
+    return !heard.isEmpty() && nowNanos - firstHeardNanos >= SILENT_AFTER.toNanos();
+  }
+
+  /** Whether the node's replica has never taken part in its group, and so holds nothing. */
+  boolean isBlank(String node, int group) {
+    return replica(node, group).filter(it -> it.term() == 0 && it.appliedIndex() == 0).isPresent();
   }
 
   boolean isGone(String node) {

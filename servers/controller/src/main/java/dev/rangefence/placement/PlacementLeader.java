@@ -3,6 +3,7 @@ package dev.rangefence.placement;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
@@ -56,6 +57,7 @@ final class PlacementLeader {
 
   final NodeReports reports;
   final WitnessRequests witnesses;
+  final Reconciler reconciler;
   private final Plan plan;
   private final Replica<Decision, Boolean> replica;
   private final Loop loop;
@@ -95,6 +97,7 @@ final class PlacementLeader {
                 over
                     ? completedFuture(false)
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
+    this.reconciler = new Reconciler(this, initialNodes);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
     // By the first look every live node has reported to this leader.
@@ -124,6 +127,9 @@ final class PlacementLeader {
 
   /** Enters what a group says that it has into the directory. */
   CompletableFuture<Void> learn(int group, List<TabletInfo> tablets) {
+    if (isRebuilding()) {
+      return completedFuture(null);
+    }
     List<TabletRoute> routes =
         tablets.stream().filter(t -> t.phase().isOwned()).map(TabletInfo::route).toList();
     if (routes.equals(learned.get(group))) {
@@ -153,12 +159,14 @@ final class PlacementLeader {
     }
     // Until it is adopted, a group that the plan lacks needs its peers' addresses to elect a
     // leader.
-    for (NodeReport.ReplicaReport held : report.replicas()) {
-      if (!plan.groups.containsKey(held.group()) && !plan.ended.contains(held.group())) {
+    Set<Integer> held = new TreeSet<>(reconciler.leaderlessGroupsOf(node));
+    report.replicas().forEach(replica -> held.add(replica.group()));
+    for (int id : held) {
+      if (!plan.groups.containsKey(id) && !plan.ended.contains(id)) {
         duties.add(
             new Duty(
-                held.group(),
-                reports.holders().getOrDefault(held.group(), List.of()).stream()
+                id,
+                reports.holders().getOrDefault(id, List.of()).stream()
                     .filter(peer -> !peer.equals(node) && plan.nodes.containsKey(peer))
                     .map(peer -> new NodeName(peer, plan.addressOf(peer)))
                     .toList()));
@@ -237,6 +245,16 @@ final class PlacementLeader {
         });
   }
 
+  /** Fails unless the node gives an {@code answer}. */
+  <T> CompletableFuture<T> ask(String node, NodeMessage question, Class<T> answer) {
+    Address address = reports.lastReport(node).orElseThrow().address();
+    return nodes.call(address, question, ORDER_TIMEOUT).thenApply(answer::cast);
+  }
+
+  CompletableFuture<Void> order(int group, Order order) {
+    return order(nodes, group, order, ORDER_TIMEOUT);
+  }
+
   /** Sends an order to a group's leader, and learns from the answer. */
   CompletableFuture<Void> order(
       Caller<NodeMessage> caller, int group, Order order, Duration timeout) {
@@ -261,12 +279,16 @@ final class PlacementLeader {
   private void tick() {
     reports.readClock();
     witnesses.tick();
+    if (isRebuilding()) {
+      rebuild();
+      return;
+    }
     trouble =
         plan.groups.values().stream()
             .filter(group -> reports.hasNoData(group) && plan.routesTo(group.id()))
             .findFirst()
             .map(group ->
-                "storage group %d has no data left on %s: bring back their disks, or empty the controllers' folders too to start a new cluster"
+                "storage group %d has no data left on %s: bring back their disks, or see \"Lost disks\" in deployment.md"
                     .formatted(group.id(), group.members()))
             .orElse(null);
     if (undecided == 0) {
@@ -282,6 +304,21 @@ final class PlacementLeader {
     }
   }
 
+  /** The controllers were lost, and storage may have lost something too. */
+  private boolean isRebuilding() {
+    return plan.directory.isEmpty() && !gate.storageIsNew();
+  }
+
+  private void rebuild() {
+    trouble = reconciler.trouble().orElse(null);
+    if (undecided == 0) {
+      AdoptionPlanner.steps(reports, busy).forEach(this::take);
+    }
+    if (undecided == 0) {
+      reconciler.tick();
+    }
+  }
+
   private void take(Step step) {
     switch (step) {
       case Decide(Decision decision) -> decide(decision);
@@ -291,7 +328,7 @@ final class PlacementLeader {
         busy.addAll(involved);
         int transfers = order instanceof Order.TransferLead ? 1 : 0;
         openTransfers += transfers;
-        order(nodes, group, order, ORDER_TIMEOUT)
+        order(group, order)
             .thenCompose(_ -> then == null ? completedFuture(null) : decide(then))
             .whenComplete((_, failure) -> {
               LOG.log(

@@ -2,6 +2,7 @@ package dev.rangefence.placement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Audit;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Peer;
@@ -77,6 +78,10 @@ final class StorageAdminRequests {
       case SetDraining(String node, boolean draining) -> setDraining(node, draining);
       case PlacementMessage.NoteBackup(long instantMillis) ->
           outcomeOf(leader.decide(new Decision.NoteBackup(instantMillis)));
+      case PlacementMessage.Reconcile(List<Interval> giveUp, boolean despiteDoubts) -> {
+        leader.reconciler.allow(giveUp, despiteDoubts);
+        yield completedFuture(new PlacementMessage.Reconciling(leader.reconciler.state()));
+      }
       case GetRefusals(long position) -> refusals(position);
       default -> fail(Kind.REFUSED, "not a request");
     };

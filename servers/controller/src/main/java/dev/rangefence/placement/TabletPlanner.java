@@ -5,6 +5,8 @@ import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.Order;
 import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
+import dev.rangefence.store.directory.TabletRoute;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +49,10 @@ final class TabletPlanner {
       if (lead == null || busy.contains(group.id())) {
         continue;
       }
-      if (lead.isMovingTablets()) {
+      Optional<Order> outdated = planner.outdatedCopy(lead);
+      if (outdated.isPresent()) {
+        planner.steps.add(new Send(group.id(), outdated.get()));
+      } else if (lead.isMovingTablets()) {
         planner.clearLeftover(group, lead);
       } else if (group.stage() == Stage.RETIRING
           ? !lead.owned().isEmpty()
@@ -59,6 +64,32 @@ final class TabletPlanner {
     }
     planner.pair(free);
     return planner.steps;
+  }
+
+  /**
+   * G15. A group that went back, or was given up and has returned, may claim what another has. The
+   * directory's choice has taken the writes since, and moving the other copy would make it win.
+   */
+  private Optional<Order> outdatedCopy(Lead lead) {
+    for (TabletInfo tablet : lead.owned()) {
+      TabletRoute own = tablet.route();
+      for (TabletRoute known : reports.plan.directory.routes(own.bounds())) {
+        if (known.group() != own.group()
+            && known.generation() >= own.generation()
+            && tablet.phase() == TabletPhase.SERVING
+            && isServed(known)) {
+          return Optional.of(new Order.Cede(own, known.bounds()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean isServed(TabletRoute route) {
+    GroupPlan group = reports.plan.groups.get(route.group());
+    Lead lead = group == null ? null : reports.lead(group);
+    return lead != null
+        && lead.owned().stream().anyMatch(it -> it.route().bounds().contains(route.bounds()));
   }
 
   private void clearLeftover(GroupPlan group, Lead lead) {

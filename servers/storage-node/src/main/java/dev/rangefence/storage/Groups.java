@@ -33,7 +33,12 @@ final class Groups {
     this.outside = outside;
     this.context = context;
     this.loops = loops;
-    context.consensus().storedGroups().forEach(name -> hold(Group.idOf(name), List.of()));
+    for (String name : context.consensus().storedGroups()) {
+      Group.idOf(name)
+          .ifPresentOrElse(
+              id -> hold(id, List.of()),
+              () -> LOG.log(Level.WARNING, "ignoring the folder {0}, which is no replica", name));
+    }
   }
 
   @Nullable Group get(int id) {

@@ -158,19 +158,23 @@ public final class StorageServer {
     return switch (request) {
       case NodeMessage.GetRefusals(long position) ->
           completedFuture(new NodeMessage.Refusals(counts.refusalsAt(position)));
-      case NodeMessage.ToGroup(int id, Order order) -> obey(groups.get(id), order);
+      case NodeMessage.ToGroup(int id, Order order) ->
+          ask(groups.get(id), group -> group.obey(order).thenApply(NodeMessage.Done::new));
+      case NodeMessage.GetVoters(int id) -> ask(groups.get(id), it -> completedFuture(it.voters()));
+      case NodeMessage.GetHoldings(int id) -> ask(groups.get(id), Group::holdings);
       default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
     };
   }
 
-  private CompletableFuture<NodeMessage> obey(@Nullable Group group, Order order) {
+  private CompletableFuture<NodeMessage> ask(
+      @Nullable Group group, Function<Group, CompletableFuture<? extends NodeMessage>> question) {
     if (group == null) {
       return completedFuture(
           new NodeMessage.Failed(Kind.UNAVAILABLE, self.name() + " has no such group"));
     }
-    return group
-        .obey(order)
-        .<NodeMessage>thenApply(NodeMessage.Done::new)
+    return question
+        .apply(group)
+        .thenApply(NodeMessage.class::cast)
         .exceptionally(failure -> {
           StorageAdminException cause = StorageAdminException.in(failure);
           return new NodeMessage.Failed(cause.kind(), cause.why());

@@ -60,13 +60,15 @@ final class SimStorage {
   long splitBytes = 1 << 30;
   boolean faultTesting = true;
   boolean floorsAvailable = true;
+  boolean storageIsNew = true;
+  int initialNodes = 3;
 
   /** How many of the controllers a storage node is told of at its start. */
   int seeds = CONTROLLERS.size();
 
   private final List<Address> controllers = CONTROLLERS.stream().map(SimWorld::addressOf).toList();
-  private final SimProcess cache;
-  private final Store store;
+  private SimProcess cache;
+  private Store store;
   private Token lastToken = new Token(100);
 
   SimStorage(long seed, Path folder) {
@@ -74,6 +76,16 @@ final class SimStorage {
     raft = new FakeRaft(world.process("raft", Role.CLIENT).loop(), folder).withSnapshotEvery(500);
     SimProcess operator = world.process("operator", Role.CLIENT);
     admin = new StorageAdmin(operator, operator.loop(), controllers);
+    startCache();
+  }
+
+  /** Its store forgets what it has witnessed. */
+  void restartCache() {
+    cache.crash();
+    startCache();
+  }
+
+  private void startCache() {
     cache = world.process("cache-1", Role.CACHE);
     store = ReplicatedStore.opener(cache, controllers).open(cache.loop());
   }
@@ -99,12 +111,12 @@ final class SimStorage {
             consensus,
             all,
             () -> all,
-            new NoControllers(),
+            new NoControllers(storageIsNew),
             Witnesses.NONE,
             process,
             process,
             process.loop(),
-            PlacementSettings.defaults().withGoneAfter(GONE_AFTER));
+            PlacementSettings.defaults().withGoneAfter(GONE_AFTER).withInitialNodes(initialNodes));
       } else {
         servers.put(
             name,
@@ -204,7 +216,7 @@ final class SimStorage {
   }
 
   /** Placement runs alone here. */
-  private static final class NoControllers implements PlacementGate {
+  private record NoControllers(boolean storageIsNew) implements PlacementGate {
     @Override
     public boolean admits(Peer caller, PlacementMessage request) {
       return true;
@@ -213,11 +225,6 @@ final class SimStorage {
     @Override
     public ControllerLog exchange(ControllerLog remembered) {
       return ControllerLog.NONE;
-    }
-
-    @Override
-    public boolean storageIsNew() {
-      return true;
     }
   }
 }

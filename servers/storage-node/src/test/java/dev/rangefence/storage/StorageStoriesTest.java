@@ -455,4 +455,14 @@ final class StorageStoriesTest {
         .allMatch(share -> share > 0.8 && share < 1.2);
     return overview;
   }
+
+  @Test
+  void aStrayFolderIsIgnored() {
+    storage.up().crash("storage-1");
+    storage.raft.leaveFolder("storage-1", "group-1.bak");
+
+    storage.start("storage-1");
+
+    assertThat(storage.settle().groups()).hasSize(3).allMatch(StorageOverview.Group::whole);
+  }
 }

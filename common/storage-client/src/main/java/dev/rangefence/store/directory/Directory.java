@@ -34,6 +34,10 @@ public final class Directory {
         .anyMatch(span -> span.value().generation() > route.generation());
   }
 
+  public boolean isEmpty() {
+    return routes.isEmpty();
+  }
+
   public @Nullable TabletRoute at(long position) {
     return routes.get(position);
   }

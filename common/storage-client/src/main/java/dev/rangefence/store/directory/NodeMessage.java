@@ -26,4 +26,19 @@ public sealed interface NodeMessage {
 
   @Tag(4)
   record Failed(StorageAdminException.Kind kind, String why) implements NodeMessage {}
+
+  /** Asks the leader of {@code group}, which has a majority confirm its answer. */
+  @Tag(5)
+  record GetHoldings(int group) implements NodeMessage {}
+
+  /** What a group has, and where it sent the tablets that it had. */
+  @Tag(6)
+  record Holdings(List<Holding> tablets, List<TabletRoute> forwards) implements NodeMessage {}
+
+  /** Asks any replica of {@code group} whom its log names. */
+  @Tag(7)
+  record GetVoters(int group) implements NodeMessage {}
+
+  @Tag(8)
+  record Voters(List<String> names) implements NodeMessage {}
 }

@@ -45,4 +45,12 @@ public sealed interface Order {
   /** Changes nothing, and is answered like any other order with the group's tablets. */
   @Tag(9)
   record Describe() implements Order {}
+
+  /** Drops {@code part} of a tablet, of which another group has a newer copy (G15). */
+  @Tag(10)
+  record Cede(TabletRoute tablet, Interval part) implements Order {}
+
+  /** Takes positions that nobody has, on an operator's word (G15). */
+  @Tag(11)
+  record Adopt(TabletRoute tablet) implements Order {}
 }

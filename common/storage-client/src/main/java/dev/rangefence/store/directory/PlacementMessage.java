@@ -1,6 +1,7 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
@@ -89,6 +90,18 @@ public sealed interface PlacementMessage {
   /** Says that a backup as of this instant, since 1970, has been saved whole. */
   @Tag(15)
   record NoteBackup(long instantMillis) implements PlacementMessage {}
+
+  /**
+   * Asks how a rebuilt directory is getting on, and gives an operator's word (G15).
+   *
+   * @param giveUp positions that may start again without their data
+   * @param despiteDoubts whether to go on without the groups that have not been heard
+   */
+  @Tag(16)
+  record Reconcile(List<Interval> giveUp, boolean despiteDoubts) implements PlacementMessage {}
+
+  @Tag(17)
+  record Reconciling(Reconciliation state) implements PlacementMessage {}
 
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)

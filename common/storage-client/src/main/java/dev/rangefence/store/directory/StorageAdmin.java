@@ -1,6 +1,7 @@
 package dev.rangefence.store.directory;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.directory.PlacementMessage.Done;
@@ -11,6 +12,7 @@ import dev.rangefence.store.directory.PlacementMessage.GetRefusals;
 import dev.rangefence.store.directory.PlacementMessage.MoveTablet;
 import dev.rangefence.store.directory.PlacementMessage.NotLeader;
 import dev.rangefence.store.directory.PlacementMessage.Overview;
+import dev.rangefence.store.directory.PlacementMessage.Reconciling;
 import dev.rangefence.store.directory.PlacementMessage.Refusals;
 import dev.rangefence.store.directory.PlacementMessage.SetDraining;
 import dev.rangefence.store.directory.PlacementMessage.SplitTablet;
@@ -73,6 +75,12 @@ public final class StorageAdmin implements AutoCloseable {
   public CompletableFuture<Void> noteBackup(Instant instant) {
     return ask(new PlacementMessage.NoteBackup(instant.toEpochMilli()), Done.class, true)
         .thenAccept(_ -> {});
+  }
+
+  /** See {@link PlacementMessage.Reconcile}. With an empty list and false, it only looks. */
+  public CompletableFuture<Reconciliation> reconcile(List<Interval> giveUp, boolean despiteDoubts) {
+    return ask(new PlacementMessage.Reconcile(giveUp, despiteDoubts), Reconciling.class, true)
+        .thenApply(Reconciling::state);
   }
 
   /** The recent writes to {@code position} that were refused, by any node that can be reached. */

@@ -21,10 +21,13 @@ import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.storage.tablet.TabletMachine;
+import dev.rangefence.storage.tablet.Tablets;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.backup.BackupMessage;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.Holding;
+import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport.LeaderReport;
 import dev.rangefence.store.directory.NodeReport.ReplicaReport;
 import dev.rangefence.store.directory.Order;
@@ -32,6 +35,7 @@ import dev.rangefence.store.directory.PlacementMessage.NodeName;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import dev.rangefence.store.replicated.StorageMessage;
 import dev.rangefence.store.replicated.StorageMessage.Apply;
@@ -102,8 +106,11 @@ public final class Group {
     return "group-" + id;
   }
 
-  public static int idOf(String name) {
-    return Integer.parseInt(name.substring(name.indexOf('-') + 1));
+  /** Nothing for a name that no group has, such as that of an operator's copy of a folder. */
+  public static Optional<Integer> idOf(String name) {
+    return name.matches("group-[1-9][0-9]{0,8}")
+        ? Optional.of(Integer.parseInt(name.substring(name.indexOf('-') + 1)))
+        : Optional.empty();
   }
 
   /** Where the leader listens, if it is known and is not this replica. */
@@ -187,6 +194,24 @@ public final class Group {
             }));
   }
 
+  /** Fails with a {@link StorageAdminException} unless a majority confirms this leader. */
+  public CompletableFuture<NodeMessage.Holdings> holdings() {
+    return onLoop(() ->
+        replica()
+            .barrier()
+            .thenCompose(leads -> {
+              Tablets tablets = machine.tablets();
+              List<Holding> held = tablets.all().stream().map(Tablet::holding).toList();
+              return leads
+                  ? completedFuture(new NodeMessage.Holdings(held, tablets.forwards()))
+                  : LeaderTerm.deposed();
+            }));
+  }
+
+  public NodeMessage.Voters voters() {
+    return new NodeMessage.Voters(replica().voterNames());
+  }
+
   public CompletableFuture<BackupMessage> backUp(long view, BackupMessage.Step step) {
     return onLoop(() ->
         backups.answer(
@@ -215,9 +240,16 @@ public final class Group {
         .map(why -> nameOf(id) + ": " + why);
   }
 
-  /** Passes on where the controllers last heard from this group's other nodes. */
+  /**
+   * Passes on where the controllers last heard from this group's nodes. They name this one too
+   * while the group is being founded.
+   */
   public void locate(List<Member> peers) {
     replica().locate(peers);
+    String self = context.consensus().self().name();
+    if (peers.stream().anyMatch(peer -> peer.name().equals(self))) {
+      replica().nameFounders(peers);
+    }
   }
 
   /** Closes the replica and deletes its data. */
@@ -232,6 +264,12 @@ public final class Group {
       case Order.Split(long position) -> now.upkeep().split(position);
       case Order.Move(TabletRoute tablet, GroupRoute to) -> now.upkeep().move(tablet, to);
       case Order.Discard(TabletRoute tablet) -> now.term().commit(new Command.Discard(tablet));
+      case Order.Cede(TabletRoute tablet, Interval part) ->
+          // Most are planned on a report from before a move, and need not reach the log.
+          machine.tablets().find(tablet, TabletPhase.SERVING) == null
+              ? completedFuture(null)
+              : now.term().commit(new Command.Cede(tablet, part));
+      case Order.Adopt(TabletRoute tablet) -> now.term().commit(new Command.Adopt(tablet));
       case Order.Describe _ -> completedFuture(null);
       case Order.Retire _ -> now.term().commit(new Command.Retire());
       case Order.DropGuards(boolean floorToo) ->

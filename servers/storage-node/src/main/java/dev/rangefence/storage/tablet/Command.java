@@ -51,6 +51,15 @@ public sealed interface Command {
   @Tag(6)
   record SetFloor(Token floor, long askedAfter) implements Command {}
 
+  /** The steps that follow a loss of disks, which {@link Repairs} describes. */
+  sealed interface Repair extends Command {}
+
+  @Tag(30)
+  record Cede(TabletRoute tablet, Interval part) implements Repair {}
+
+  @Tag(31)
+  record Adopt(TabletRoute tablet) implements Repair {}
+
   /** The steps of a move, which {@link Moves} describes. */
   sealed interface MoveStep extends Command {}
 

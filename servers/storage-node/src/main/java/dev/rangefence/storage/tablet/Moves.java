@@ -143,11 +143,7 @@ final class Moves {
         new Tablet(
             new Tablet.Image(incoming.nextRoute(route.group()), TabletPhase.SERVING, guards, null));
     tablet.bytes = incoming.bytes;
-    tablets.put(tablet);
-    tablets.setForward(route.bounds(), null);
-    if (tablet.isFloorLost()) {
-      tablets.noteFloorLost();
-    }
+    tablets.arrive(tablet);
     return true;
   }
 

@@ -33,6 +33,9 @@ final class Rows {
   /** A tablet's size, which every write changes, apart from its guards, which may be many. */
   static final byte SIZE = 'c';
 
+  /** The generation at which a tablet came. Tablets from before this row was kept have none. */
+  static final byte ARRIVAL = 'd';
+
   static final byte[] HEADER = {'a', 0};
   static final byte[] FORWARDS = {'a', 1};
 

@@ -61,6 +61,7 @@ final class Rules {
       case LoseGuards(boolean floorToo) -> loseGuards(floorToo);
       case SetFloor(Token floor, long askedAfter) -> setFloor(floor, askedAfter);
       case MoveStep step -> Moves.apply(step, tablets, edits);
+      case Command.Repair repair -> Repairs.apply(repair, tablets, edits);
     };
   }
 
@@ -121,8 +122,8 @@ final class Rules {
   private boolean seed(List<Interval> bounds) {
     if (tablets.life == GroupLife.FORMING) {
       tablets.life = GroupLife.ACTIVE;
-      bounds.forEach(
-          each -> tablets.put(Tablet.empty(new TabletRoute(each, 1, group), TabletPhase.SERVING)));
+      bounds.forEach(each ->
+          tablets.arrive(Tablet.empty(new TabletRoute(each, 1, group), TabletPhase.SERVING)));
     }
     return true;
   }
@@ -140,17 +141,9 @@ final class Rules {
     if (whole == null || !tablets.hasRoom()) {
       return false;
     }
-    addHalf(whole, new Interval(route.bounds().first(), cut.last()), cut.lowerBytes());
-    addHalf(whole, new Interval(cut.last() + 1, route.bounds().last()), cut.upperBytes());
+    tablets.put(whole.part(new Interval(route.bounds().first(), cut.last()), cut.lowerBytes()));
+    tablets.put(whole.part(new Interval(cut.last() + 1, route.bounds().last()), cut.upperBytes()));
     return true;
-  }
-
-  private void addHalf(Tablet whole, Interval bounds, long bytes) {
-    TabletRoute route = new TabletRoute(bounds, whole.route.generation() + 1, group);
-    Tablet half =
-        new Tablet(new Tablet.Image(route, TabletPhase.SERVING, whole.guards.image(), null));
-    half.bytes = bytes;
-    tablets.put(half);
   }
 
   private boolean forgetTombstones(List<Key> keys) {

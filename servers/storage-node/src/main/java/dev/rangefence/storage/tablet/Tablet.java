@@ -5,6 +5,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.Holding;
 import dev.rangefence.store.directory.TabletInfo;
 import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
@@ -25,6 +26,9 @@ public final class Tablet {
   TabletPhase phase;
   long bytes;
   @Nullable GroupRoute destination;
+
+  /** As in {@link Holding}. */
+  long arrival;
 
   /** Not replicated: lets the leader note which keys change while it copies the tablet. */
   private Consumer<Key> watcher = _ -> {};
@@ -91,6 +95,19 @@ public final class Tablet {
 
   public TabletInfo info() {
     return new TabletInfo(route, phase, bytes(), guards.fragments());
+  }
+
+  public Holding holding() {
+    return new Holding(route, phase, arrival);
+  }
+
+  /** The tablet that serves {@code bounds} of this one from the next generation on. */
+  Tablet part(Interval bounds, long partBytes) {
+    TabletRoute next = new TabletRoute(bounds, route.generation() + 1, route.group());
+    Tablet part = new Tablet(new Image(next, TabletPhase.SERVING, guards.image(), null));
+    part.bytes = partBytes;
+    part.arrival = arrival;
+    return part;
   }
 
   Image image() {

@@ -44,6 +44,13 @@ public final class Tablets {
   private record Header(
       int format, GroupLife life, long appliedIndex, long floorLostAt, int tablets) {}
 
+  /** An older release leaves this row as it is, so it holds for one generation only. */
+  private record Arrival(long arrival, long generation) {
+    long of(Tablet tablet) {
+      return generation == tablet.route.generation() ? arrival : 0;
+    }
+  }
+
   private record Forwarded(Interval interval, Forward forward) {}
 
   private record Forwards(List<Forwarded> all) {}
@@ -51,6 +58,7 @@ public final class Tablets {
   private static final Codec<Header> HEADER = Codec.of(Header.class);
   private static final Codec<Forwards> FORWARDS = Codec.of(Forwards.class);
   private static final Codec<Tablet.Image> TABLET = Codec.of(Tablet.Image.class);
+  private static final Codec<Arrival> ARRIVAL = Codec.of(Arrival.class);
   private static final Codec<Long> SIZE = Codec.of(long.class);
 
   GroupLife life = GroupLife.FORMING;
@@ -89,6 +97,8 @@ public final class Tablets {
           Tablet tablet = new Tablet(outdated ? Format1.tablet(image) : TABLET.decode(image));
           tablet.bytes =
               SIZE.decode(requireNonNull(view.get(Rows.start(Rows.SIZE, tablet.bounds()))));
+          byte[] arrival = view.get(Rows.start(Rows.ARRIVAL, tablet.bounds()));
+          tablet.arrival = arrival == null ? 0 : ARRIVAL.decode(arrival).of(tablet);
           tablets.byFirst.put(tablet.bounds().first(), tablet);
           return true;
         });
@@ -131,6 +141,16 @@ public final class Tablets {
 
   public List<Tablet> all() {
     return List.copyOf(byFirst.values());
+  }
+
+  /** Where the tablets that were here went, each cut to the part that has not come back. */
+  public List<TabletRoute> forwards() {
+    return forwards.spans().stream()
+        .map(span -> {
+          TabletRoute sent = span.value().tablet();
+          return new TabletRoute(span.interval(), sent.generation(), sent.group());
+        })
+        .toList();
   }
 
   /** The tablet at {@code position}, in whatever phase. */
@@ -237,6 +257,16 @@ public final class Tablets {
     grow(tablet, 0);
   }
 
+  /** Adds a tablet that this group answers for from now on. */
+  void arrive(Tablet tablet) {
+    tablet.arrival = tablet.route.generation();
+    put(tablet);
+    setForward(tablet.bounds(), null);
+    if (tablet.isFloorLost()) {
+      noteFloorLost();
+    }
+  }
+
   void grow(Tablet tablet, long bytes) {
     tablet.bytes += bytes;
     resized.add(tablet.bounds().first());
@@ -265,6 +295,13 @@ public final class Tablets {
     edits.put(
         Rows.HEADER,
         HEADER.encode(new Header(FORMAT_VERSION, life, appliedIndex, floorLostAt, count())));
+    if (!changed.isEmpty()) {
+      store(
+          new TreeSet<>(changed),
+          Rows.ARRIVAL,
+          tablet -> ARRIVAL.encode(new Arrival(tablet.arrival, tablet.route.generation())),
+          edits);
+    }
     store(changed, Rows.TABLET, tablet -> TABLET.encode(tablet.image()), edits);
     store(resized, Rows.SIZE, tablet -> SIZE.encode(tablet.bytes), edits);
     if (forwardsChanged) {

@@ -106,6 +106,8 @@ final class Format1Test {
           new byte[] {'z'},
           (key, value) -> rows.put(HEX.formatHex(key), HEX.formatHex(value)) == null);
     }
+    // No old row says when its tablet arrived, though the old log does.
+    rows.keySet().removeIf(key -> key.startsWith(HEX.toHexDigits(Rows.ARRIVAL)));
     return rows;
   }
 

@@ -1,0 +1,97 @@
+package dev.rangefence.cli.admin;
+
+import dev.rangefence.cluster.Waiting;
+import dev.rangefence.core.Interval;
+import dev.rangefence.launcher.CommandFailure;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.store.directory.Reconciliation;
+import dev.rangefence.store.directory.StorageAdmin;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+
+/** The part of a recovery in which storage has lost something too, and an operator must agree. */
+final class StorageLosses {
+  /** Longer than groups take to elect their leaders after every node has been started. */
+  private static final long PATIENCE_NANOS = Duration.ofSeconds(25).toNanos();
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private final StorageAdmin storage;
+  private final boolean withoutMissing;
+  private final BooleanSupplier agrees;
+  private final Set<String> printed = new LinkedHashSet<>();
+  private List<Interval> givenUp = List.of();
+  private long calmNanos = System.nanoTime();
+
+  StorageLosses(StorageAdmin storage, boolean withoutMissing, BooleanSupplier agrees) {
+    this.storage = storage;
+    this.withoutMissing = withoutMissing;
+    this.agrees = agrees;
+  }
+
+  /** Returns once every position has its one owner, or {@code recovery} has ended. */
+  void settleDuring(CompletableFuture<?> recovery) {
+    while (!recovery.isDone()) {
+      // On PostgreSQL nobody answers, and placement does not until the controllers have their id.
+      CompletableFuture<Reconciliation> look =
+          storage.reconcile(List.of(), false).exceptionally(_ -> null);
+      CompletableFuture.anyOf(look, recovery).exceptionally(_ -> null).join();
+      Reconciliation state = look.getNow(null);
+      if (state != null && settle(state)) {
+        return;
+      }
+      Waiting.sleep(PAUSE);
+    }
+  }
+
+  boolean hasAsked() {
+    return !givenUp.isEmpty();
+  }
+
+  private boolean settle(Reconciliation state) {
+    state.changes().stream().filter(printed::add).forEach(System.out::println);
+    boolean inDoubt = !state.doubts().isEmpty();
+    if (!inDoubt) {
+      calmNanos = System.nanoTime();
+    }
+    if (state.isStuck() && (!inDoubt || System.nanoTime() - calmNanos > PATIENCE_NANOS)) {
+      if (inDoubt && !withoutMissing) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            String.join("; ", state.doubts())
+                + ". The recovery goes on once they are back. If their data is gone for good, run"
+                + " it again with --without-missing");
+      }
+      state.doubts().stream().filter(printed::add).forEach(System.out::println);
+      requireConsent(state.unowned());
+      storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();
+    }
+    return state.done();
+  }
+
+  /** What was given up, for the last line. */
+  String summary() {
+    return givenUp.isEmpty() ? "" : ", without " + Reconciliation.describe(givenUp);
+  }
+
+  private void requireConsent(List<Interval> unowned) {
+    if (unowned.stream().allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
+      return;
+    }
+    System.out.printf(
+        "No storage group has these positions, which hold %s:%n  %s%nGoing on gives their keys up:"
+            + " they will read as absent until they are written again.%n",
+        Reconciliation.describe(unowned),
+        unowned.stream().map(Interval::toString).collect(Collectors.joining("\n  ")));
+    if (!agrees.getAsBoolean()) {
+      throw new CommandFailure(
+          Exit.REFUSED, "no key was given up, and none is served until their disks are back");
+    }
+    givenUp = unowned;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.rangefence.store.directory;
+
+import dev.rangefence.core.Interval;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * How far placement is with a directory that it rebuilds from the groups (G15).
+ *
+ * @param done whether every position has one owner, and the directory says so
+ * @param unowned the positions that no group with a leader has
+ * @param doubts why a group that has not been heard may have positions, or newer copies of them
+ * @param changes what this leader has had groups drop or take, in an operator's words
+ */
+public record Reconciliation(
+    boolean done, List<Interval> unowned, List<String> doubts, List<String> changes) {
+  public boolean isStuck() {
+    return !done && !(unowned.isEmpty() && doubts.isEmpty());
+  }
+
+  public static String describe(List<Interval> positions) {
+    double share = positions.stream().mapToDouble(Interval::share).sum();
+    return String.format(Locale.ROOT, "%.3g%% of all keys", 100 * share);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.rangefence.placement;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.placement.NodeReports.Lead;
+import dev.rangefence.placement.Step.Send;
+import dev.rangefence.store.directory.GroupLife;
+import dev.rangefence.store.directory.NodeMessage.GetHoldings;
+import dev.rangefence.store.directory.NodeMessage.GetVoters;
+import dev.rangefence.store.directory.NodeMessage.Holdings;
+import dev.rangefence.store.directory.NodeMessage.Voters;
+import dev.rangefence.store.directory.Order;
+import dev.rangefence.store.directory.Reconciliation;
+import dev.rangefence.store.directory.TabletRoute;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Rebuilds an empty directory from storage that is not new, for one term (G15). The directory stays
+ * empty, and so nothing is served, until every position has exactly one owner.
+ *
+ * <p>It changes nothing while a group that it has not heard may know better, and gives up no
+ * position without an operator's word.
+ */
+final class Reconciler {
+  private static final Logger LOG = System.getLogger(Reconciler.class.getName());
+
+  /** Groups that were given up unheard may return, so their ids must not be used again. */
+  private static final int SKIPPED_GROUP_IDS = 1000;
+
+  private final PlacementLeader leader;
+  private final NodeReports reports;
+  private final Plan plan;
+  private final int initialNodes;
+  private final List<String> changes = new ArrayList<>();
+  private final Map<Integer, Set<String>> votersOfLeaderless = new TreeMap<>();
+  private List<Interval> unowned = List.of();
+  private List<String> doubts = List.of();
+  private List<Interval> givenUp = List.of();
+  private boolean despiteDoubts;
+  private boolean looking;
+
+  Reconciler(PlacementLeader leader, int initialNodes) {
+    this.leader = leader;
+    this.reports = leader.reports;
+    this.plan = reports.plan;
+    this.initialNodes = initialNodes;
+  }
+
+  Reconciliation state() {
+    return plan.directory.isEmpty()
+        ? new Reconciliation(false, unowned, doubts, List.copyOf(changes))
+        : new Reconciliation(true, List.of(), List.of(), List.copyOf(changes));
+  }
+
+  /** Takes an operator's word. It holds for this term, and only for these positions. */
+  void allow(List<Interval> positions, boolean evenInDoubt) {
+    if (!positions.isEmpty() || evenInDoubt) {
+      givenUp = positions;
+      despiteDoubts = evenInDoubt;
+    }
+  }
+
+  /** A voter that lost its disk must open a replica, or the group could never have a leader. */
+  List<Integer> leaderlessGroupsOf(String node) {
+    return votersOfLeaderless.entrySet().stream()
+        .filter(group -> group.getValue().contains(node))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  Optional<String> trouble() {
+    if (!state().isStuck()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        doubts.isEmpty()
+            ? "no storage group has %s: 'rangefence recover' asks whether to go on without them"
+                .formatted(Reconciliation.describe(unowned))
+            : "the recovery waits: " + doubts.getFirst());
+  }
+
+  /** Call it only while the plan has every group that has a leader. */
+  void tick() {
+    if (looking || !reports.hasHeardForARound()) {
+      return;
+    }
+    looking = true;
+    Map<Integer, Holdings> answers = new TreeMap<>();
+    CompletableFuture.allOf(
+            reports.everyLead().entrySet().stream()
+                .filter(group -> plan.groups.containsKey(group.getKey()))
+                .map(group ->
+                    leader
+                        .ask(
+                            group.getValue().node(),
+                            new GetHoldings(group.getKey()),
+                            Holdings.class)
+                        .thenAccept(held -> answers.put(group.getKey(), held)))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> settle(answers))
+        .whenComplete((_, failure) -> {
+          looking = false;
+          if (failure != null) {
+            LOG.log(Level.DEBUG, "rebuilding the directory: {0}", failure);
+          }
+        });
+  }
+
+  private CompletableFuture<Void> settle(Map<Integer, Holdings> answers) {
+    Claims claims = new Claims(answers);
+    Map<Integer, List<String>> unheard = reports.holders();
+    unheard.keySet().removeIf(id -> answers.containsKey(id) || plan.ended.contains(id));
+    votersOfLeaderless.keySet().retainAll(unheard.keySet());
+    unheard.forEach(this::askForVoters);
+    unowned = claims.isMoving() ? List.of() : claims.unowned();
+    doubts = doubtsOf(claims, unheard);
+    if (claims.isMoving() || (!doubts.isEmpty() && !despiteDoubts)) {
+      return completedFuture(null);
+    }
+    List<Send> cleanUp = claims.cleanUp();
+    if (!cleanUp.isEmpty()) {
+      return send(cleanUp);
+    } else if (unowned.isEmpty()) {
+      return finish(claims.routes(), unheard);
+    } else if (unowned.stream()
+        .allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
+      return adopt(claims, answers);
+    }
+    return completedFuture(null);
+  }
+
+  private void askForVoters(int group, List<String> holders) {
+    Set<String> known = votersOfLeaderless.computeIfAbsent(group, _ -> new TreeSet<>());
+    if (holders.size() < GroupPlan.COPIES) {
+      holders.forEach(node ->
+          leader
+              .ask(node, new GetVoters(group), Voters.class)
+              .thenAccept(voters -> known.addAll(voters.names())));
+    }
+  }
+
+  private List<String> doubtsOf(Claims claims, Map<Integer, List<String>> unheard) {
+    List<String> found = new ArrayList<>();
+    boolean groupIsLost = false;
+    for (Map.Entry<Integer, List<String>> group : unheard.entrySet()) {
+      List<String> withData =
+          group.getValue().stream().filter(node -> !reports.isBlank(node, group.getKey())).toList();
+      groupIsLost |= withData.isEmpty() && group.getValue().size() >= GroupPlan.COPIES;
+      if (!withData.isEmpty()) {
+        found.add(
+            "storage group %d has files on %s but no leader: see their health"
+                .formatted(group.getKey(), String.join(", ", withData)));
+      }
+    }
+    boolean everyNodeReports =
+        plan.nodes.size() >= initialNodes
+            && plan.nodes.keySet().stream().allMatch(reports::isReporting);
+    if (!(groupIsLost && everyNodeReports)
+        && !unowned.stream().allMatch(claims::wasLostOnArrival)) {
+      found.add(
+          "%s may be on storage nodes that do not report: start them"
+              .formatted(Reconciliation.describe(unowned)));
+    }
+    return found;
+  }
+
+  /** The next look gives what is left to the same or another heir, and the balancer spreads it. */
+  private CompletableFuture<Void> adopt(Claims claims, Map<Integer, Holdings> answers) {
+    Optional<Integer> heir =
+        reports.everyLead().entrySet().stream()
+            .filter(group -> answers.containsKey(group.getKey()))
+            .filter(group -> group.getValue().report().life() == GroupLife.ACTIVE)
+            .min(Map.Entry.comparingByValue(Comparator.comparingLong(Lead::bytes)))
+            .map(Map.Entry::getKey);
+    if (heir.isEmpty()) {
+      doubts = List.of("no storage group is left: create the cluster anew, and restore a backup");
+      return completedFuture(null);
+    }
+    CompletableFuture<Void> idsSkipped =
+        doubts.isEmpty()
+            ? completedFuture(null)
+            : leader.decide(new Decision.EndGroup(plan.nextGroup() + SKIPPED_GROUP_IDS));
+    return idsSkipped.thenCompose(_ -> send(claims.adoptions(heir.get())));
+  }
+
+  private CompletableFuture<Void> finish(
+      List<TabletRoute> routes, Map<Integer, List<String>> unheard) {
+    List<CompletableFuture<Void>> decided = new ArrayList<>();
+    unheard.forEach((id, nodes) -> {
+      if (nodes.stream().allMatch(node -> reports.isBlank(node, id))) {
+        decided.add(leader.decide(new Decision.EndGroup(id)));
+      }
+    });
+    decided.add(leader.decide(new Decision.Learn(routes)));
+    return CompletableFuture.allOf(decided.toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Void> send(List<Send> orders) {
+    return CompletableFuture.allOf(
+        orders.stream()
+            .map(send -> leader.order(send.group(), send.order()).thenRun(() -> note(send.order())))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void note(Order done) {
+    if (done instanceof Order.Cede(TabletRoute tablet, Interval part)) {
+      note("group %d dropped its outdated copy of %s".formatted(tablet.group(), part));
+    } else if (done instanceof Order.Adopt(TabletRoute tablet)) {
+      note("group %d took over %s, which no group had".formatted(tablet.group(), tablet.bounds()));
+    }
+  }
+
+  private void note(String change) {
+    LOG.log(Level.WARNING, change);
+    changes.add(change);
+  }
+}

@@ -1,0 +1,235 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.raft.fake.FakeGroup;
+import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.Reconciliation;
+import dev.rangefence.store.directory.StorageOverview;
+import dev.rangefence.store.directory.TabletRoute;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
+final class LostDisksStoriesTest {
+  private static final List<Key> KEYS =
+      IntStream.range(0, 200).mapToObj(i -> Key.of("key-" + i)).toList();
+  private static final Key KEY = KEYS.getFirst();
+  private static final List<String> NODES =
+      IntStream.rangeClosed(1, 6).mapToObj(i -> "storage-" + i).toList();
+
+  private SimStorage storage;
+  private SimWorld world;
+  private Token token;
+  private TabletRoute tablet;
+  private int other;
+
+  @BeforeEach
+  void prepare(@TempDir Path folder) {
+    storage = new SimStorage(5, folder);
+    world = storage.world;
+    storage.initialNodes = NODES.size();
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    NODES.forEach(storage::start);
+    StorageOverview overview = storage.settle();
+    token = storage.own();
+    KEYS.forEach(key -> storage.write(key, Version.of(token, 1), key.bytes()));
+    tablet = storage.tabletOf(KEY);
+    List<String> members = membersOf(tablet.group());
+    other =
+        overview.groups().stream()
+            .filter(group -> group.members().stream().noneMatch(members::contains))
+            .findFirst()
+            .orElseThrow()
+            .id();
+  }
+
+  @Test
+  void aTabletThatHadMovedAwayIsNotRevived() {
+    long before = end(tablet.group());
+    moveAndWrite();
+
+    goOnFrom(Map.of(tablet.group(), before));
+
+    assertThat(look().changes()).singleElement().asString().contains("outdated copy");
+    assertWholeWith(KEY, Version.of(token, 2));
+  }
+
+  /** The abort that follows gives the old copy the very generation that the moved one has. */
+  @Test
+  void norIsOneWhoseLogEndsInTheMiddleOfTheMove() {
+    goOnFromTheMiddleOfAMove();
+  }
+
+  private void goOnFromTheMiddleOfAMove() {
+    long begun = end(tablet.group()) + 1;
+    moveAndWrite();
+
+    goOnFrom(Map.of(tablet.group(), begun));
+
+    assertWholeWith(KEY, Version.of(token, 2));
+  }
+
+  @Test
+  void whicheverGroupHasTheHigherId() {
+    world.await(storage.admin.move(KEY.position(), other));
+    other = tablet.group();
+    tablet = storage.tabletOf(KEY);
+    goOnFromTheMiddleOfAMove();
+  }
+
+  @Test
+  void onlyTheHalfThatHadMovedIsDropped() {
+    long before = end(tablet.group());
+    world.await(storage.admin.split(KEY.position()));
+    moveAndWrite();
+
+    goOnFrom(Map.of(tablet.group(), before));
+
+    assertWholeWith(KEY, Version.of(token, 2));
+  }
+
+  @Test
+  void aTabletWhoseArrivalIsLostStartsEmptyOnceAnOperatorAgrees() {
+    long before = end(other);
+    moveAndWrite();
+
+    goOnFrom(Map.of(other, before));
+
+    assertThat(look())
+        .isEqualTo(new Reconciliation(false, List.of(tablet.bounds()), List.of(), List.of()));
+    giveUp(false);
+    assertWholeWithout(List.of(tablet.bounds()));
+  }
+
+  @Test
+  void aTabletThatWasHandedOverAndNeverArrivedIsTakenBack() {
+    long before = end(other);
+    long handedOver = end(tablet.group()) + List.of("Begin", "Freeze", "HandOver").size();
+    moveAndWrite();
+
+    goOnFrom(Map.of(other, before, tablet.group(), handedOver));
+    giveUp(false);
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
+  void nothingIsGivenUpForNodesThatAreOnlyDown() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+
+    assertThat(look().doubts()).singleElement().asString().contains("do not report");
+    giveUp(false);
+    assertThat(look().done()).isFalse();
+
+    down.forEach(storage::start);
+    assertWholeWithout(List.of());
+  }
+
+  @Test
+  void groupsThatWereGivenUpTakeNothingBackWhenTheyReturn() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+    List<Interval> lost = giveUp(true);
+    assertWholeWithout(lost);
+
+    down.forEach(storage::start);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertWholeWithout(lost);
+  }
+
+  @Test
+  void votersThatLostTheirDisksWithTheControllersAreToldToOpenTheirReplicas() {
+    List<String> wiped = membersOf(tablet.group()).subList(0, 2);
+    wiped.forEach(storage.raft::wipe);
+
+    goOnFrom(Map.of());
+
+    assertWholeWithout(List.of());
+  }
+
+  private List<String> membersOf(int group) {
+    return storage.overview().groups().get(group - 1).members();
+  }
+
+  private long end(int group) {
+    return raft(group).end().index();
+  }
+
+  private FakeGroup raft(int group) {
+    return storage.raft.group(Group.nameOf(group));
+  }
+
+  private void moveAndWrite() {
+    world.await(storage.admin.move(KEY.position(), other));
+    storage.write(KEY, Version.of(token, 2), KEY.bytes());
+  }
+
+  private void goOnFrom(Map<Integer, Long> logEnds) {
+    restartWithout(List.of(), logEnds);
+  }
+
+  private void restartWithout(List<String> down, Map<Integer, Long> logEnds) {
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    NODES.forEach(storage::crash);
+    storage.restartCache();
+    storage.raft.group("placement").rollBack(0);
+    logEnds.forEach((group, end) -> raft(group).rollBack(end));
+    storage.storageIsNew = false;
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    NODES.stream().filter(node -> !down.contains(node)).forEach(storage::start);
+    world.runFor(Duration.ofSeconds(10));
+  }
+
+  private Reconciliation look() {
+    return world.await(storage.admin.reconcile(List.of(), false));
+  }
+
+  private List<Interval> giveUp(boolean despiteDoubts) {
+    List<Interval> unowned = look().unowned();
+    assertThat(unowned).isNotEmpty();
+    world.await(storage.admin.reconcile(unowned, despiteDoubts));
+    world.runFor(Duration.ofSeconds(5));
+    return unowned;
+  }
+
+  private void assertWholeWith(Key moved, Version version) {
+    assertThat(versions())
+        .isEqualTo(
+            KEYS.stream().map(key -> key.equals(moved) ? version : Version.of(token, 1)).toList());
+  }
+
+  private void assertWholeWithout(List<Interval> lost) {
+    assertThat(versions())
+        .isEqualTo(
+            KEYS.stream()
+                .map(key -> lost.stream().anyMatch(gap -> gap.contains(key.position())))
+                .map(gone -> gone ? Version.ABSENT : Version.of(token, 1))
+                .toList());
+  }
+
+  /** A backup's view opens only if every position is owned exactly once. */
+  private List<Version> versions() {
+    StorageOverview overview = storage.settle();
+    SimProcess backup = world.process("backup", Role.CLIENT);
+    world.await(ClusterView.open(backup, backup.loop(), overview).thenCompose(ClusterView::close));
+    backup.crash();
+    return world.await(storage.callAlone(store -> store.versions(KEYS)));
+  }
+}
