@@ -24,8 +24,11 @@ public final class Mutant extends ClassLoader {
     registerAsParallelCapable();
   }
 
+  /** The one class that is changed, unless it is every method of {@link #everywhere}. */
   private final String type;
+
   private final String method;
+  private Predicate<String> everywhere = _ -> false;
   private final CodeTransform change;
 
   private Mutant(String type, String method, CodeTransform change) {
@@ -52,6 +55,13 @@ public final class Mutant extends ClassLoader {
           }
         };
     return new Mutant(type, method, change);
+  }
+
+  /** Changes every method of the classes whose names match, such as {@code example}. */
+  public static Mutant everywhere(String example, Predicate<String> classes, CodeTransform change) {
+    Mutant mutant = new Mutant(example, "", change);
+    mutant.everywhere = classes;
+    return mutant;
   }
 
   public static void returnTrue(CodeBuilder code) {
@@ -100,7 +110,17 @@ public final class Mutant extends ClassLoader {
       if (in == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] bytes = name.equals(type) ? mutate(in.readAllBytes()) : in.readAllBytes();
+      byte[] bytes = in.readAllBytes();
+      if (everywhere.test(name)) {
+        bytes =
+            ClassFile.of()
+                .transformClass(
+                    ClassFile.of().parse(bytes),
+                    ClassTransform.transformingMethodBodies(
+                        each -> !each.methodName().equalsString("<clinit>"), change));
+      } else if (name.equals(type)) {
+        bytes = mutate(bytes);
+      }
       return defineClass(name, bytes, 0, bytes.length);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);

@@ -16,12 +16,15 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Host} of real threads and sockets. Close it after its role. */
 public final class NodeHost implements Host, AutoCloseable {
+  private static final long WATCH_NANOS = 100_000_000;
+
   private final HostSettings settings;
   private final MeterRegistry meters;
   private final Network network;
@@ -34,6 +37,8 @@ public final class NodeHost implements Host, AutoCloseable {
   private volatile boolean started;
   private volatile boolean everReady;
   private volatile boolean draining;
+  private volatile boolean closing;
+  private volatile @Nullable Throwable uncaught;
   private @Nullable NettyServer server;
 
   public NodeHost(HostSettings settings, MeterRegistry meters) {
@@ -110,8 +115,10 @@ public final class NodeHost implements Host, AutoCloseable {
   /** Thread by thread, since a node may be linked into a process that is not ours. */
   private void failOnUncaught() {
     Thread.currentThread()
-        .setUncaughtExceptionHandler(
-            (thread, bug) -> fail(new IllegalStateException(thread.getName() + ": " + bug, bug)));
+        .setUncaughtExceptionHandler((thread, bug) -> {
+          uncaught = bug; // First, since the rest needs memory.
+          fail(new IllegalStateException(thread.getName() + ": " + bug, bug));
+        });
   }
 
   @Override
@@ -142,6 +149,26 @@ public final class NodeHost implements Host, AutoCloseable {
   /** Completes with the first cause that was given to {@link #fail}. */
   public CompletableFuture<Throwable> failure() {
     return failure;
+  }
+
+  /**
+   * Waits until the node has failed, also if there was no memory to say so, or a loop has died.
+   *
+   * @return the cause, or null if the host was closed first
+   */
+  public @Nullable Throwable awaitFailure() {
+    while (!failure.isDone()) {
+      boolean loopEnded = threads.stream().anyMatch(Loops::hasEndedLoop);
+      Throwable bug = uncaught;
+      if (closing) {
+        return null;
+      } else if (bug != null || loopEnded) {
+        fail(bug != null ? bug : new IllegalStateException("an event loop has ended"));
+      } else {
+        LockSupport.parkNanos(WATCH_NANOS);
+      }
+    }
+    return failure.join();
   }
 
   /** Says that the role has added all its health checks. Until then the node is not ready. */
@@ -190,6 +217,7 @@ public final class NodeHost implements Host, AutoCloseable {
 
   @Override
   public synchronized void close() {
+    closing = true;
     if (server != null) {
       server.close();
     }

@@ -37,6 +37,11 @@ public final class Loops implements AutoCloseable {
     return loops.get(Math.floorMod(turn.getAndIncrement(), loops.size()));
   }
 
+  /** Whether any loop has ended or is ending, by {@link #close} or by an error inside Netty. */
+  public boolean hasEndedLoop() {
+    return loops.stream().anyMatch(loop -> NettyLoop.unwrap(loop).isShuttingDown());
+  }
+
   /** Returns Netty's own form of these loops. */
   public EventLoopGroup group() {
     return group;

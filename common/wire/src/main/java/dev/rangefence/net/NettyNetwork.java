@@ -2,6 +2,7 @@ package dev.rangefence.net;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
+import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Protocol;
@@ -9,9 +10,12 @@ import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.DialedLink;
 import dev.rangefence.net.internal.HostLookup;
+import dev.rangefence.net.internal.UnopenedLink;
+import io.netty.channel.ChannelException;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -39,7 +43,17 @@ public final class NettyNetwork implements Network {
   @Override
   public <M> Link<M> connect(
       Address address, Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
-    DialedLink<M> link = new DialedLink<>(protocol, loop, security, identity, affiliation);
+    DialedLink<M> link;
+    try {
+      link = new DialedLink<>(protocol, loop, security, identity, affiliation);
+    } catch (ChannelException noSocket) {
+      Closure why =
+          Closure.lost(
+              "cannot open a socket: "
+                  + Objects.requireNonNullElse(noSocket.getCause(), noSocket).getMessage());
+      loop.execute(() -> receiver.onClosed(why));
+      return new UnopenedLink<>(loop);
+    }
     link.deliverTo(receiver);
     link.dial(resolve(address));
     return link;

@@ -65,6 +65,7 @@ public final class AnswerBatch {
   private long[] rows;
   private Payload[] attached = NO_VALUES;
   private int size;
+  private boolean loansEnded;
 
   /** Grows past {@code expectedSize} as needed. */
   public AnswerBatch(int expectedSize) {
@@ -217,7 +218,19 @@ public final class AnswerBatch {
     if (kind(row) != Kind.FOUND) {
       return Bytes.EMPTY;
     }
-    return frame == null ? attached[row] : new LentBytes(frame, high(row, PLACE), low(row, PLACE));
+    return frame == null ? attached[row] : new LentBytes(this, high(row, PLACE), low(row, PLACE));
+  }
+
+  /** Says that the frame's memory is about to hold other bytes. It allocates nothing. */
+  public void endLoans() {
+    loansEnded = true;
+  }
+
+  ByteBuf lentFrame() {
+    if (loansEnded || frame == null) {
+      throw new IllegalStateException("a value was used after its frame");
+    }
+    return frame;
   }
 
   private void writeTo(ByteBuf out) {

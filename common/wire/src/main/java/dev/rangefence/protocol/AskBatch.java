@@ -114,9 +114,9 @@ public final class AskBatch {
    */
   public AskBatch add(Key key, long heldVersion, boolean lease) {
     if (size == keys.length) {
-      keys = Arrays.copyOf(keys, 2 * size + 1);
-      held = Arrays.copyOf(held, keys.length);
-      wantsLease = Arrays.copyOf(wantsLease, keys.length);
+      held = Arrays.copyOf(held, 2 * size + 1);
+      wantsLease = Arrays.copyOf(wantsLease, held.length);
+      keys = Arrays.copyOf(keys, held.length); // Last, in case memory runs out on the way.
     }
     keys[size] = key;
     held[size] = heldVersion;

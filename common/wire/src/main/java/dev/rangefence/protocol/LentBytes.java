@@ -7,15 +7,16 @@ import java.nio.ByteBuffer;
 
 /**
  * A value where it lies in a received frame. It is valid only until the receiver's {@code
- * onMessage} returns, which spares a reader that keeps nothing from copying it to the heap.
+ * onMessage} returns, which spares a reader that keeps nothing from copying it to the heap. Once
+ * the loan has {@linkplain AnswerBatch#endLoans ended}, any use throws.
  */
 public final class LentBytes implements Payload.OffHeap {
-  private final ByteBuf frame;
+  private final AnswerBatch lender;
   private final int offset;
   private final int length;
 
-  LentBytes(ByteBuf frame, int offset, int length) {
-    this.frame = frame;
+  LentBytes(AnswerBatch lender, int offset, int length) {
+    this.lender = lender;
     this.offset = offset;
     this.length = length;
   }
@@ -27,17 +28,18 @@ public final class LentBytes implements Payload.OffHeap {
 
   @Override
   public void writeTo(ByteBuf out) {
-    out.writeBytes(frame, offset, length);
+    out.writeBytes(lender.lentFrame(), offset, length);
   }
 
+  /** Read-only. */
   public ByteBuffer view() {
-    return frame.nioBuffer(offset, length);
+    return lender.lentFrame().nioBuffer(offset, length).asReadOnlyBuffer();
   }
 
   /** Returns a copy, which may be kept. */
   public Bytes copy() {
     byte[] bytes = new byte[length];
-    frame.getBytes(offset, bytes);
+    lender.lentFrame().getBytes(offset, bytes);
     return Bytes.wrap(bytes);
   }
 }

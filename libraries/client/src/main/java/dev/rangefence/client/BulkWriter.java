@@ -29,7 +29,10 @@ public final class BulkWriter implements AutoCloseable {
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** A write has failed. All that were given before it are in, and some after it may be. */
+  /**
+   * A write has failed. All that were given before it are in, and some after it may be. None is
+   * still open.
+   */
   public static final class Stopped extends RuntimeException {
     private Stopped(Key key, WriteException cause) {
       super(key + ": " + cause.getMessage(), cause);
@@ -49,14 +52,14 @@ public final class BulkWriter implements AutoCloseable {
     this.repeatsUnknown = repeatsUnknown;
   }
 
-  /** Stops at an unknown outcome, since that write could land after a later value of its key. */
+  /** Stops at an unknown outcome, since a repeat could undo somebody else's write. */
   public static BulkWriter of(RangefenceClient client) {
     return new BulkWriter(client, false);
   }
 
   /**
-   * Also repeats a write of unknown outcome, whose first attempt may yet be applied. Use it only if
-   * no key comes twice and nobody else writes these keys.
+   * Also repeats a write of unknown outcome, so a value may be applied twice. Use it only if nobody
+   * else writes these keys meanwhile. Such a write stays unknown unless a repeat commits.
    */
   public static BulkWriter ofDistinctKeys(RangefenceClient client) {
     return new BulkWriter(client, true);
@@ -72,8 +75,8 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   /**
-   * As {@link #put(Key, Bytes)}. A conflict is no failure. {@code onEnd} hears the last outcome, in
-   * the order of the writes, during a later call of this writer.
+   * As {@link #put(Key, Bytes)}. A conflict is no failure. {@code onEnd} hears the outcome, in the
+   * order of the writes, during a later call of this writer.
    */
   public void put(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
     while (open.containsKey(key) || open.size() >= maxWrites || openBytes >= MAX_BYTES) {
@@ -104,21 +107,32 @@ public final class BulkWriter implements AutoCloseable {
     fastestNanos = Math.min(fastestNanos, write.tookNanos);
     boolean quick = write.tookNanos - fastestNanos < Math.min(QUEUE_NANOS, timeoutNanos / 8);
     maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
+    WriteOutcome doubt = null;
     Blocking.Stopwatch repeating = new Blocking.Stopwatch();
     while (mayRepeat(outcome) && repeating.nanos() < timeoutNanos) {
+      doubt = outcome instanceof WriteOutcome.Unknown ? outcome : doubt;
       LockSupport.parkNanos(PAUSE_NANOS);
       outcome = Blocking.outcome(write.attempt(), client.writeTimeout());
     }
+    // A refusal or a conflict says nothing of an earlier attempt, which may be its very cause.
+    WriteOutcome overall =
+        doubt == null || outcome instanceof WriteOutcome.Committed ? outcome : doubt;
     try {
-      write.onEnd.accept(outcome);
+      write.onEnd.accept(overall);
       if (!(outcome instanceof WriteOutcome.Conflict)) {
-        outcome.orThrow();
+        overall.orThrow();
       }
     } catch (WriteException e) {
-      open.clear();
-      openBytes = 0;
+      awaitOpenWrites();
       throw new Stopped(write.key, e);
     }
+  }
+
+  /** Otherwise those that are still unsent would be written after the caller has moved on. */
+  private void awaitOpenWrites() {
+    open.values().forEach(later -> Blocking.outcome(later.first, client.writeTimeout()));
+    open.clear();
+    openBytes = 0;
   }
 
   private boolean mayRepeat(WriteOutcome outcome) {

@@ -125,6 +125,11 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** The limit that was chosen, or the default. */
+  public long readMemoryBytes() {
+    return readMemoryBytes;
+  }
+
   /**
    * Runs the client on one of your {@link Loops}, which many clients may share, instead of on a
    * thread of its own. Calls made on that loop change no threads at all. Close the client first.

@@ -63,6 +63,8 @@ final class Connection implements Receiver<CacheMessage> {
   private static final int PURGE_TICKS = 50;
   private static final long NOT_AWAITING = Long.MAX_VALUE;
 
+  private static final Failure LOST = new Failure(Reason.UNAVAILABLE, "the link was lost");
+
   private final Address address;
   private final Clock clock;
   private final ConnectionListener listener;
@@ -250,9 +252,9 @@ final class Connection implements Receiver<CacheMessage> {
 
   private void beBusy() {
     if (!ticking) {
-      ticking = true;
       lookedNanos = clock.nanos();
       listener.onBusy(this);
+      ticking = true;
     }
   }
 
@@ -275,8 +277,18 @@ final class Connection implements Receiver<CacheMessage> {
     listener.onAvailabilityChanged(this);
   }
 
+  /** A call that is lost between its queue and the link would be counted as out for ever. */
   @Override
   public void onWritable() {
+    try {
+      sendWhatMayLeave();
+    } catch (OutOfMemoryError full) {
+      link.close();
+      throw full;
+    }
+  }
+
+  private void sendWhatMayLeave() {
     while (state == State.OPEN && !waiting.isEmpty() && link.writable()) {
       Call call = waiting.remove();
       if (!call.abandoned()) {
@@ -517,11 +529,12 @@ final class Connection implements Receiver<CacheMessage> {
     if (state == State.CLOSED) {
       return;
     }
+    state = State.CLOSED; // These three first, since they need no memory.
+    problem = LOST;
+    leases.dropAll();
     Reason reason = closure.rejected() ? Reason.DENIED : Reason.UNAVAILABLE;
     Failure why = new Failure(reason, address + ": " + closure.reason());
-    state = State.CLOSED;
     problem = why;
-    leases.dropAll();
     listener.onAvailabilityChanged(this);
     List<Call> unanswered = List.copyOf(sent.values());
     sent.clear();

@@ -7,10 +7,11 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,8 @@ final class Connections {
     final Backoff backoff = new Backoff(Duration.ofMillis(20), Duration.ofMillis(500));
     long reopenAtNanos;
 
-    Slot(Connection connection) {
+    Slot(Connection connection, long nowNanos) {
+      this.reopenAtNanos = nowNanos;
       this.connection = connection;
     }
   }
@@ -35,7 +37,7 @@ final class Connections {
   private final Loop loop;
   private final ConnectionListener listener;
   private final Map<Address, Slot> slots = new LinkedHashMap<>();
-  private List<Connection> busy = new ArrayList<>();
+  private final Queue<Connection> busy = new ArrayDeque<>();
 
   Connections(Network network, Loop loop, ConnectionListener listener) {
     this.network = network;
@@ -60,7 +62,7 @@ final class Connections {
   Connection to(Address address) {
     Slot slot = slots.get(address);
     if (slot == null) {
-      slot = new Slot(open(address, null));
+      slot = new Slot(open(address, null), loop.clock().nanos());
       slots.put(address, slot);
     } else if (slot.connection.closed() && loop.clock().nanos() - slot.reopenAtNanos >= 0) {
       slot.connection = open(address, slot.connection.problem());
@@ -97,11 +99,15 @@ final class Connections {
 
   /** Ticks only the connections with work, and says whether any has some left. */
   boolean tick() {
-    List<Connection> due = busy;
-    busy = new ArrayList<>();
-    for (Connection connection : due) {
-      if (connection.tick()) {
-        busy.add(connection);
+    for (int due = busy.size(); due > 0 && !busy.isEmpty(); due--) {
+      Connection connection = busy.remove();
+      boolean again = true; // Also if its tick throws.
+      try {
+        again = connection.tick();
+      } finally {
+        if (again) {
+          busy.add(connection);
+        }
       }
     }
     return !busy.isEmpty();

@@ -462,9 +462,12 @@ final class CopyTable {
     int slotsBefore = shard.slots().capacity();
     int sizeBytes = shard.sizeBytes(slot);
     Payload large = shard.slots().largeValue(slot);
-    shard.remove(slot);
-    spares.give(large);
-    account(shard, slotsBefore, -1, -sizeBytes);
+    try {
+      shard.remove(slot); // Only the shrinking that follows the removal can fail.
+      spares.give(large);
+    } finally {
+      account(shard, slotsBefore, -1, -sizeBytes);
+    }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.

@@ -12,7 +12,7 @@ final class InPlaceReads {
   static void end(InPlaceRead read, @Nullable Throwable failure) {
     try {
       read.ended(failure);
-    } catch (RuntimeException | Error thrown) {
+    } catch (Throwable thrown) {
       LOG.log(Logger.Level.WARNING, "an InPlaceRead threw at its end", thrown);
     }
   }

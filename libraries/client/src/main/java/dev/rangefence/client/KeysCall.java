@@ -11,7 +11,6 @@ import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ final class KeysCall extends Call {
   private final Connection connection;
   private final boolean backup;
   private final long mapEpoch;
-  private final List<Want> wants;
+  private final ArrayList<Want> wants;
   private final AskBatch asks;
   private Source source = Source.UNSENT;
   private int answered;
@@ -81,7 +80,12 @@ final class KeysCall extends Call {
   }
 
   void start() {
-    connection.startRead(this);
+    try {
+      connection.startRead(this);
+    } catch (OutOfMemoryError full) {
+      stopGrowing(); // It may never leave.
+      throw full;
+    }
   }
 
   void add(Query<?> query, int slot, Key key, int refusals) {
@@ -105,9 +109,12 @@ final class KeysCall extends Call {
     if (held != null) {
       scratch.lastIndexes[bucket] = (byte) (wants.size() & Byte.MAX_VALUE);
     }
-    wants.add(
-        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null));
+    // In this order, a failed allocation cannot leave the two lists out of step.
+    Want want =
+        new Want(query, slot, query.round(), refusals, held, key.hashCode(), place >= 0, null);
+    wants.ensureCapacity(wants.size() + 1);
     asks.add(key, offers ? copy.version : toConfirm, !backup && copies.wantsLease(key, place));
+    wants.add(want);
     if (query.hasPlace()) {
       asks.markRetried();
     }
@@ -187,11 +194,19 @@ final class KeysCall extends Call {
         take(answers, row, group);
       }
     } finally {
-      // Queries that this frame completed have used their values in place. Others copy them.
-      for (int taken = 0; taken < row; taken++) {
-        for (Want want = wants.get(answers.index(taken)); want != null; want = want.sharer()) {
-          want.query().outliveFrame(want.slot());
-        }
+      try {
+        outliveFrame(answers, Math.min(row + 1, answers.size()));
+      } finally {
+        answers.endLoans();
+      }
+    }
+  }
+
+  /** Queries that this frame completed have used their values in place. Others copy them. */
+  private void outliveFrame(AnswerBatch answers, int rows) {
+    for (int row = 0; row < rows; row++) {
+      for (Want want = wants.get(answers.index(row)); want != null; want = want.sharer()) {
+        want.query().outliveFrame(want.slot());
       }
     }
   }

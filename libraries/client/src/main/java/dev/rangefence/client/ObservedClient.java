@@ -32,8 +32,8 @@ final class ObservedClient implements RangefenceClient {
   }
 
   @Override
-  public List<Versioned> getAll(List<Key> keys) {
-    return time(Kind.READ, () -> client.getAll(keys));
+  public List<Versioned> getAll(List<Key> keys, Duration timeout) {
+    return time(Kind.READ, () -> client.getAll(keys, timeout));
   }
 
   @Override
@@ -85,7 +85,7 @@ final class ObservedClient implements RangefenceClient {
       T result = call.get();
       report(kind, Outcome.OK, null, startNanos);
       return result;
-    } catch (RuntimeException thrown) {
+    } catch (Throwable thrown) {
       reportFailure(kind, thrown, startNanos);
       throw thrown;
     }
@@ -96,7 +96,7 @@ final class ObservedClient implements RangefenceClient {
       Kind kind, Supplier<CompletableFuture<T>> call) {
     long startNanos = nanos.getAsLong();
     CompletableFuture<T> running = call.get();
-    CompletableFuture<T> reported = new CompletableFuture<>();
+    CompletableFuture<T> reported = running.newIncompleteFuture(); // With its rules on waiting.
     running.whenComplete((result, thrown) -> {
       if (thrown == null) {
         reportResult(kind, result, startNanos);
@@ -145,7 +145,7 @@ final class ObservedClient implements RangefenceClient {
   private void report(Kind kind, Outcome outcome, @Nullable Reason reason, long startNanos) {
     try {
       listener.onEnd(kind, outcome, reason, nanos.getAsLong() - startNanos);
-    } catch (RuntimeException | Error thrown) {
+    } catch (Throwable thrown) {
       LOG.log(
           listenerHasThrown ? Logger.Level.DEBUG : Logger.Level.WARNING,
           "a CallListener threw",

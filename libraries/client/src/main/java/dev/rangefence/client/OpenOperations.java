@@ -30,6 +30,7 @@ final class OpenOperations {
   private final Loop loop;
   private final Ticker ticker;
   private final Queue<Operation<?>> inbox = new ConcurrentLinkedQueue<>();
+  private final Runnable drain = this::drain;
   private final AtomicBoolean drainQueued = new AtomicBoolean();
   private final AtomicLong weightBytes = new AtomicLong();
   private final long maxGatheredBytes;
@@ -55,27 +56,53 @@ final class OpenOperations {
     } else if (weightBytes.addAndGet(operation.weightBytes) > MAX_WEIGHT_BYTES) {
       weightBytes.addAndGet(-operation.weightBytes);
       operation.fail(FULL);
-    } else if (loop.inLoop()) {
-      start(operation);
     } else {
-      inbox.add(operation);
-      if (closed) {
-        refuseInbox();
-      } else {
-        queueDrain();
+      try {
+        handIn(operation);
+      } catch (OutOfMemoryError full) {
+        operation.future.cancel(false); // Its caller never gets the future, and it may have begun.
+        throw full;
       }
+    }
+  }
+
+  private void handIn(Operation<?> operation) {
+    if (loop.inLoop()) {
+      start(operation);
+      return;
+    }
+    inbox.add(operation);
+    if (closed) {
+      refuseInbox();
+    } else {
+      queueDrain();
     }
   }
 
   private void queueDrain() {
     if (!drainQueued.get() && drainQueued.compareAndSet(false, true)) {
-      loop.execute(this::drain);
+      try {
+        loop.execute(drain);
+      } catch (OutOfMemoryError full) {
+        drainQueued.set(false);
+        throw full;
+      }
     }
   }
 
   /** Takes a bounded share, so that busy callers cannot keep the loop from its sockets. */
   private void drain() {
     drainQueued.set(false);
+    try {
+      startSome();
+    } finally {
+      if (!inbox.isEmpty()) {
+        queueDrain();
+      }
+    }
+  }
+
+  private void startSome() {
     for (int i = 0; i < STARTS_PER_TASK; i++) {
       Operation<?> operation = inbox.poll();
       if (operation == null) {
@@ -83,16 +110,27 @@ final class OpenOperations {
       }
       start(operation);
     }
-    queueDrain();
   }
 
-  private void start(Operation<?> operation) {
+  /** Undoes {@link #remove}. */
+  void takeBack(Operation<?> operation) {
+    weightBytes.addAndGet(operation.weightBytes);
+    gatheredBytes += operation.gatheredBytes;
+    link(operation);
+    ticker.hold(true);
+  }
+
+  private void link(Operation<?> operation) {
     operation.owner = this;
     operation.older = newest;
     if (newest != null) {
       newest.newer = operation;
     }
     newest = operation;
+  }
+
+  private void start(Operation<?> operation) {
+    link(operation);
     if (closed) {
       operation.fail(Failure.CLOSED);
     } else {
@@ -125,18 +163,19 @@ final class OpenOperations {
     if (operation.older != null) {
       operation.older.newer = operation.newer;
     }
-    if (operation.ticket != null) {
-      operation.ticket.end();
-    }
     ticker.hold(newest != null);
     operation.owner = null;
     operation.older = null;
     operation.newer = null;
     weightBytes.addAndGet(-operation.weightBytes);
+    if (operation.ticket != null) {
+      operation.ticket.end();
+    }
   }
 
   /** Ends what is overdue or cancelled, and says whether anything is still open. */
   boolean expire() {
+    startSome(); // In case there was no memory to queue a drain.
     long nowNanos = loop.clock().nanos();
     if (nowNanos - nextSweepNanos < 0) {
       return newest != null;

@@ -33,6 +33,8 @@ abstract class Operation<T> {
   @Nullable Operation<?> older;
   @Nullable Operation<?> newer;
 
+  private boolean doomed;
+
   Operation(long deadlineNanos, long weightBytes) {
     this.deadlineNanos = deadlineNanos;
     this.weightBytes = weightBytes;
@@ -55,16 +57,40 @@ abstract class Operation<T> {
   }
 
   final void failWith(Throwable thrown) {
-    leave();
-    if (future.completeExceptionally(thrown)) {
-      onEnd(thrown);
+    doom();
+    OpenOperations open = owner;
+    try {
+      leave();
+      if (future.completeExceptionally(thrown)) {
+        onEnd(thrown);
+      }
+    } finally {
+      keepIfUntold(open);
     }
   }
 
   final void finish(T result) {
-    leave();
-    if (future.complete(result)) {
-      onEnd(null);
+    OpenOperations open = owner;
+    try {
+      leave();
+      if (future.complete(result)) {
+        onEnd(null);
+      }
+    } finally {
+      keepIfUntold(open);
+    }
+  }
+
+  /** From now on it can only fail. This allocates nothing, where telling its caller does. */
+  final void doom() {
+    doomed = true;
+  }
+
+  /** With no memory to tell its caller, it stays open, and the next sweep tries again. */
+  private void keepIfUntold(@Nullable OpenOperations open) {
+    if (open != null && owner == null && !future.isDone()) {
+      doom();
+      open.takeBack(this);
     }
   }
 
@@ -73,7 +99,7 @@ abstract class Operation<T> {
 
   /** True too if the caller has cancelled it. */
   final boolean done() {
-    return future.isDone();
+    return doomed || future.isDone();
   }
 
   /** Counts a value that it must hold until it ends, and fails if there is no memory for that. */

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Query<T> extends Operation<T> {
   private static final boolean[] NO_SLOTS = {};
+  private static final Failure NO_MEMORY =
+      new Failure(Reason.OVERLOADED, "this process ran out of memory");
 
   private final Reads reads;
   private final ReadSet set;
@@ -80,8 +82,8 @@ final class Query<T> extends Operation<T> {
           openCount++;
         }
       }
-    } catch (RuntimeException | Error thrown) {
-      failWith(thrown);
+    } catch (Throwable thrown) {
+      failBy(thrown);
     }
     reads.copies().leaseAccount().countLocalReads(newKeys.length - openCount, openCount == 0);
     reads.counters().countQuery(newKeys.length - openCount, lookups.onLoop());
@@ -185,8 +187,8 @@ final class Query<T> extends Operation<T> {
       int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
     try {
       set.record(slot, version, value, fromNanos, untilNanos, group);
-    } catch (RuntimeException | Error thrown) {
-      failWith(thrown); // A reader's failure must not break the link that others share.
+    } catch (Throwable thrown) {
+      failBy(thrown); // A reader's failure must not break the link that others share.
     }
   }
 
@@ -195,8 +197,8 @@ final class Query<T> extends Operation<T> {
     awaitsLarge = true;
     try {
       set.announce(slot, length);
-    } catch (RuntimeException | Error thrown) {
-      failWith(thrown);
+    } catch (Throwable thrown) {
+      failBy(thrown);
     }
   }
 
@@ -233,8 +235,23 @@ final class Query<T> extends Operation<T> {
   /** Copies a value that is still in its frame, unless the query has ended meanwhile. */
   void outliveFrame(int slot) {
     if (!done() && set.holdsValues() && set.isAnswered(slot)) {
-      set.keep(slot);
+      try {
+        set.keep(slot);
+      } catch (OutOfMemoryError full) {
+        failBy(full);
+      }
     }
+  }
+
+  /**
+   * Takes whatever a reader or an allocation has thrown, after which the set is not to be trusted.
+   */
+  private void failBy(Throwable thrown) {
+    doom();
+    failWith(
+        thrown instanceof OutOfMemoryError
+            ? NO_MEMORY.causedBy(thrown.toString()).toReadException()
+            : thrown);
   }
 
   /** Takes the clocks as they were once the last answer had arrived, the wall clock read last. */
@@ -291,8 +308,8 @@ final class Query<T> extends Operation<T> {
     }
     try {
       finish(result.apply(set));
-    } catch (RuntimeException | Error thrown) {
-      failWith(thrown);
+    } catch (Throwable thrown) {
+      failBy(thrown);
     }
   }
 }

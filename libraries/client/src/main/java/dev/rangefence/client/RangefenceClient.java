@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * try (RangefenceClient client = RangefenceClient.builder("127.0.0.1:7200").build()) {
- *   Key key = Key.of("acl:alice");
+ *   Key key = Key.of("theme:alice");
  *   Versioned current = client.get(key);
- *   client.put(key, Bytes.utf8("editor"), Condition.ifVersion(current.version()));
+ *   client.put(key, Bytes.utf8("dark"), Condition.ifVersion(current.version()));
  * }
  * }</pre>
  *
@@ -68,8 +68,13 @@ public interface RangefenceClient extends AutoCloseable {
    * @throws ReadException if no fresh answer could be had for some key
    */
   default List<Versioned> getAll(List<Key> keys) {
+    return getAll(keys, readTimeout());
+  }
+
+  /** As {@link #getAll(List)}, with a timeout of its own. */
+  default List<Versioned> getAll(List<Key> keys, Duration timeout) {
     requireMayBlock();
-    return Blocking.read(getAllAsync(keys), readTimeout());
+    return Blocking.read(getAllAsync(keys, timeout), timeout);
   }
 
   /** As {@link #getAll}. The future fails only with a {@link ReadException}. */

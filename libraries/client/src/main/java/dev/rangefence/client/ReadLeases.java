@@ -66,8 +66,8 @@ final class ReadLeases {
   }
 
   private void lookInTime(long nowNanos) {
-    looking = true;
     loop.schedule(Ticker.alignedNanos(nowNanos, nanosToPing(nowNanos)), look);
+    looking = true;
   }
 
   private long nanosToPing(long nowNanos) {

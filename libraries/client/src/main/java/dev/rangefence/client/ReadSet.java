@@ -4,7 +4,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Payload;
-import dev.rangefence.core.internal.Raw;
 import dev.rangefence.protocol.LentBytes;
 import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Reply;
@@ -302,7 +301,7 @@ final class ReadSet {
     } else if (value instanceof Bytes own) {
       reader.foundToKeep(slot, new Version(version), own);
     } else {
-      reader.found(slot, new Version(version), view(value));
+      Copy.lend(reader, slot, version, view(value));
     }
   }
 
@@ -310,9 +309,7 @@ final class ReadSet {
     if (value instanceof ReusableValue reusable) {
       return reusable.view();
     }
-    return value instanceof LentBytes lent
-        ? lent.view()
-        : ByteBuffer.wrap(Raw.array((Bytes) value));
+    return value instanceof LentBytes lent ? lent.view() : ((Bytes) value).asBuffer();
   }
 
   /** From now on, another answer for this slot {@linkplain #isContradicted contradicts} the set. */

@@ -8,9 +8,7 @@ import dev.rangefence.protocol.PageRequest;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -69,10 +67,11 @@ final class Reads {
   private final Map<Connection, KeysCall> toHelpers = new HashMap<>();
   private final LargeValues<Connection, Want> largeValues = new LargeValues<>();
   private final Runnable flush = this::flush;
+  private final Runnable flushAfterOthers = this::flushAfterOthers;
   private final KeysCall.Scratch scratch = new KeysCall.Scratch();
 
   private final Queue<Runnable> untold = new ArrayDeque<>();
-  private List<KeysCall> unsent = new ArrayList<>();
+  private final Queue<KeysCall> unsent = new ArrayDeque<>();
   private boolean flushDue;
 
   private int keysAtBackups;
@@ -128,8 +127,8 @@ final class Reads {
 
   /** Drops the copies, and dooms the open snapshots, which may hold the old cluster's values. */
   void forgetCluster() {
-    copies.clear();
     clusterNumber.incrementAndGet();
+    copies.clear();
   }
 
   /** A positive number that this client has not used before. */
@@ -293,19 +292,24 @@ final class Reads {
     // Keys join across a change of the map, or many moves would fill the window with tiny requests.
     if (call == null || call.full()) {
       call = new KeysCall(this, connection, backup, router.epoch());
-      connection.gather(backup, call);
-      sendSoon(call);
+      connection.gather(backup, sendSoon(call));
+    } else if (!unsent.isEmpty()) {
+      flushSoon(); // In case there was no memory for that before.
     }
     return call;
   }
 
   private KeysCall sendSoon(KeysCall call) {
-    if (!flushDue) {
-      flushDue = true;
-      loop.execute(flush);
-    }
+    flushSoon();
     unsent.add(call);
     return call;
+  }
+
+  private void flushSoon() {
+    if (!flushDue) {
+      loop.execute(flush);
+      flushDue = true;
+    }
   }
 
   /**
@@ -315,8 +319,8 @@ final class Reads {
    */
   void flushLast() {
     if (!flushDue) {
+      loop.execute(flushAfterOthers);
       flushDue = true;
-      loop.execute(() -> loop.execute(flush));
     }
   }
 
@@ -326,16 +330,25 @@ final class Reads {
     flushLast();
   }
 
+  private void flushAfterOthers() {
+    flushDue = false;
+    flushSoon();
+  }
+
   private void flush() {
     flushDue = false;
-    while (!untold.isEmpty()) {
-      untold.remove().run();
-    }
-    List<KeysCall> due = unsent;
-    unsent = new ArrayList<>();
-    toHelpers.clear();
-    for (KeysCall call : due) {
-      call.start();
+    try {
+      while (!untold.isEmpty()) {
+        untold.remove().run();
+      }
+      toHelpers.clear();
+      for (int due = unsent.size(); due > 0; due--) {
+        unsent.remove().start();
+      }
+    } finally {
+      if (!unsent.isEmpty()) {
+        flushSoon();
+      }
     }
   }
 }

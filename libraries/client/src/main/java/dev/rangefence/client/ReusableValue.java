@@ -27,7 +27,7 @@ final class ReusableValue implements Payload {
   }
 
   ByteBuffer view() {
-    return ByteBuffer.wrap(array).slice(0, length);
+    return ByteBuffer.wrap(array).slice(0, length).asReadOnlyBuffer();
   }
 
   Bytes copy() {

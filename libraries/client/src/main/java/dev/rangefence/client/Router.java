@@ -414,8 +414,8 @@ final class Router implements ConnectionListener {
 
   @Override
   public void onBusy(Connection connection) {
-    connections.onBusy(connection);
     ticker.wake();
+    connections.onBusy(connection);
   }
 
   void close() {

@@ -37,11 +37,11 @@ final class Ticker {
 
   void wake() {
     if (!armed) {
-      armed = true;
       long nowNanos = loop.clock().nanos();
       seldom = nowNanos - armedNanos > TICK_NANOS / 2;
       armedNanos = nowNanos;
       next = loop.schedule(alignedNanos(nowNanos, 0), tick);
+      armed = true;
     }
   }
 
@@ -79,8 +79,13 @@ final class Ticker {
     armed = false;
     boolean late = loop.clock().nanos() - armedNanos > 2 * TICK_NANOS;
     recoveringTicks = late ? TICKS_TO_RECOVER : Math.max(0, recoveringTicks - 1);
-    if (work.getAsBoolean()) {
-      wake();
+    boolean again = true; // A tick that throws has left its work undone.
+    try {
+      again = work.getAsBoolean();
+    } finally {
+      if (again) {
+        wake();
+      }
     }
   }
 }

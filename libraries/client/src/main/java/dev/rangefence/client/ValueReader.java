@@ -2,7 +2,6 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Raw;
 import java.nio.ByteBuffer;
 
 /**
@@ -15,8 +14,8 @@ public interface ValueReader {
   /**
    * The key at {@code index} has a value.
    *
-   * @param value the client's own memory, lent until this returns: don't keep it or write to it. It
-   *     is not marked read-only, because checksums and parsers copy such buffers before reading.
+   * @param value a read-only view of the client's own memory, lent until this returns, and then
+   *     emptied. Don't keep any slice of it.
    */
   void found(int index, Version version, ByteBuffer value);
 
@@ -25,7 +24,7 @@ public interface ValueReader {
    * Override it to keep such a value without copying it.
    */
   default void foundToKeep(int index, Version version, Bytes value) {
-    found(index, version, ByteBuffer.wrap(Raw.array(value)));
+    found(index, version, value.asBuffer());
   }
 
   /** The key at {@code index} has no value. */

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class BulkWriterTest {
@@ -24,6 +26,10 @@ class BulkWriterTest {
   private final Queue<WriteOutcome> script = new ArrayDeque<>();
 
   private final List<String> sent = new ArrayList<>();
+
+  /** If set, what every write returns. */
+  private CompletableFuture<WriteOutcome> held;
+
   private Duration timeout = Duration.ofDays(1);
 
   private final RangefenceClient client =
@@ -36,8 +42,10 @@ class BulkWriterTest {
                   return timeout;
                 }
                 sent.add(((Bytes) arguments[1]).toUtf8());
-                return CompletableFuture.completedFuture(
-                    Objects.requireNonNullElse(script.poll(), COMMITTED));
+                return held != null
+                    ? held
+                    : CompletableFuture.completedFuture(
+                        Objects.requireNonNullElse(script.poll(), COMMITTED));
               });
 
   private static void load(BulkWriter writer, String... keysAndValues) {
@@ -67,6 +75,36 @@ class BulkWriterTest {
     script.add(UNKNOWN);
     load(BulkWriter.ofDistinctKeys(client), "b", "b1");
     assertThat(sent).containsExactly("a1", "b1", "b1");
+  }
+
+  @Test
+  void aWriteStaysUnknownThoughItsRepeatIsRefusedOrMeetsAConflict() {
+    script.addAll(List.of(UNKNOWN, new WriteOutcome.Refused(Reason.DENIED, "no right")));
+    assertThatThrownBy(() -> load(BulkWriter.ofDistinctKeys(client), "a", "a1"))
+        .hasCauseInstanceOf(UnknownOutcomeException.class);
+
+    script.addAll(List.of(UNKNOWN, new WriteOutcome.Conflict(new Version(1))));
+    List<WriteOutcome> ended = new ArrayList<>();
+    try (BulkWriter writer = BulkWriter.ofDistinctKeys(client)) {
+      writer.put(Key.of("b"), Bytes.EMPTY, Condition.ifAbsent(), ended::add);
+    }
+    assertThat(ended).containsExactly(UNKNOWN);
+  }
+
+  @Test
+  void itStopsOnlyOnceItsOtherWritesHaveEnded() {
+    script.add(UNKNOWN);
+    BulkWriter writer = BulkWriter.of(client);
+    writer.put(Key.of("a"), Bytes.EMPTY);
+    CompletableFuture<WriteOutcome> unsent = new CompletableFuture<>();
+    held = unsent;
+    writer.put(Key.of("b"), Bytes.EMPTY);
+    CompletableFuture<Void> closed = CompletableFuture.runAsync(writer::close);
+
+    assertThatThrownBy(() -> closed.get(200, TimeUnit.MILLISECONDS))
+        .isInstanceOf(TimeoutException.class);
+    unsent.complete(COMMITTED);
+    assertThatThrownBy(closed::join).hasCauseInstanceOf(BulkWriter.Stopped.class);
   }
 
   @Test

@@ -198,7 +198,7 @@ class CopyTableTest {
         new ValueReader() {
           @Override
           public void found(int index, Version version, ByteBuffer value) {
-            shown.add(value);
+            shown.add(value.duplicate());
           }
 
           @Override

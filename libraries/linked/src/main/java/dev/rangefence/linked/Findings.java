@@ -34,11 +34,11 @@ final class Findings {
   static Findings take(int size) {
     Findings own = OF_THREAD.get();
     Findings findings = own.taken ? new Findings() : own; // A reader may itself read.
-    findings.taken = true;
-    findings.size = size;
     if (findings.numbers.length < size * STRIDE) {
       findings.numbers = new long[size * STRIDE];
     }
+    findings.taken = true;
+    findings.size = size;
     return findings;
   }
 

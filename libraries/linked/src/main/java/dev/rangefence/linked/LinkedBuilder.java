@@ -172,7 +172,7 @@ public final class LinkedBuilder {
         client.loop(own.next());
         afterClose.add(own::close);
       }
-      return new LinkedCache(host, node, client.build(), client.loop().orElseThrow(), cleanUp);
+      return new LinkedCache(host, node, client, cleanUp);
     } catch (RuntimeException e) {
       cleanUp.run();
       host.close();

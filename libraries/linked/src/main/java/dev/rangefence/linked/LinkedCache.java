@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.CacheNode;
+import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
+import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
@@ -22,19 +24,19 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
-import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
-import dev.rangefence.protocol.map.CacheServer;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -55,32 +57,47 @@ import org.jspecify.annotations.Nullable;
 public final class LinkedCache implements RangefenceClient {
   private static final Logger LOG = System.getLogger(LinkedCache.class.getName());
   private static final int DRAIN_SECONDS = 20;
+  private static final long RETRY_NANOS = 100_000_000;
 
   private final NodeHost host;
   private final CacheNode node;
   private final RangefenceClient remote;
   private final OwnReads ownReads;
+  private final OpenCalls calls = new OpenCalls();
+  private final long maxCopiedBytes;
   private final Runnable afterClose;
   private volatile LocalReads reads;
   private final AtomicBoolean serverStopped = new AtomicBoolean();
 
-  LinkedCache(
-      NodeHost host,
-      CacheNode node,
-      RangefenceClient remote,
-      Loop clientLoop,
-      Runnable afterClose) {
-    this.ownReads = new OwnReads(clientLoop);
+  LinkedCache(NodeHost host, CacheNode node, ClientBuilder client, Runnable afterClose) {
+    this.ownReads = new OwnReads(client.loop().orElseThrow());
+    this.maxCopiedBytes = client.readMemoryBytes();
     this.afterClose = afterClose;
     this.host = host;
     this.node = node;
-    this.remote = remote;
-    this.reads = new LocalReads(node.cache(), ownReads, remote, ThreadLocalRandom::current);
-    host.failure()
-        .thenAccept(cause -> {
-          LOG.log(Level.ERROR, "the cache server stops; this process goes on as a client", cause);
-          Thread.ofPlatform().daemon().start(this::stopServer);
-        });
+    this.remote = client.build();
+    this.reads =
+        new LocalReads(
+            node.cache(), ownReads, calls, remote, maxCopiedBytes, ThreadLocalRandom::current);
+    Thread.ofPlatform().daemon().name("rangefence-watch").start(this::stopOnFailure);
+  }
+
+  /** The failure may be a full heap, so this thread is there beforehand, and keeps trying. */
+  private void stopOnFailure() {
+    Throwable cause = null;
+    while (true) {
+      try {
+        cause = cause != null ? cause : host.awaitFailure();
+        if (cause != null) {
+          stopServer();
+          LOG.log(
+              Level.ERROR, "the cache server has stopped; this process goes on as a client", cause);
+        }
+        return;
+      } catch (OutOfMemoryError stillFull) {
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
   }
 
   /**
@@ -95,10 +112,17 @@ public final class LinkedCache implements RangefenceClient {
 
   /** The key's owner as far as this process knows, or nothing while the key has none. */
   public Optional<Owner> ownerOf(Key key) {
-    CacheServer owner = node.cache().shared().ownership().map().ownerAt(key.position());
-    return Optional.ofNullable(owner)
-        .map(server ->
-            new Owner(server.name(), server.address(), server.name().equals(host.name())));
+    Ownership ownership = node.cache().shared().ownership();
+    if (serverStopped.get() || ownership.lease().nanosLeft() <= 0) {
+      // Such a server may hear of no more maps.
+      return remote.locate(key).map(at -> owner(at.name(), at.address()));
+    }
+    return Optional.ofNullable(ownership.map().ownerAt(key.position()))
+        .map(server -> owner(server.name(), server.address()));
+  }
+
+  private Owner owner(String name, Address address) {
+    return new Owner(name, address, name.equals(host.name()));
   }
 
   @Override
@@ -133,7 +157,7 @@ public final class LinkedCache implements RangefenceClient {
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
     return keys.size() > Limits.MAX_KEYS_PER_READ
         ? remote.getAllAsync(keys, timeout)
-        : reads().lendAsync(keys, Values::copyAll, timeout);
+        : reads().copyAsync(keys, timeout);
   }
 
   /** Hits in this process are lent where they lie, as by {@link #read}, but it never blocks. */
@@ -148,7 +172,7 @@ public final class LinkedCache implements RangefenceClient {
   @Override
   public CompletableFuture<WriteOutcome> write(
       Key key, @Nullable Bytes value, Condition condition, Duration timeout) {
-    return remote.write(key, value, condition, timeout);
+    return calls.track(remote.write(key, value, condition, timeout));
   }
 
   /** It runs on hits in this process if it can, and otherwise again through the client. */
@@ -161,12 +185,17 @@ public final class LinkedCache implements RangefenceClient {
       if (local.end()) {
         return result;
       }
-    } catch (RuntimeException thrown) {
+    } catch (Exception thrown) {
       if (local.end()) {
         throw thrown;
       }
     }
-    return remote.snapshot(reader);
+    OpenCalls.Cohort cohort = calls.enter();
+    try {
+      return remote.snapshot(reader);
+    } finally {
+      cohort.leave();
+    }
   }
 
   @Override
@@ -174,24 +203,25 @@ public final class LinkedCache implements RangefenceClient {
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
     LocalSnapshot local = new LocalSnapshot(reads());
     CompletableFuture<T> firstRun = CompletableFuture.completedFuture(local).thenCompose(reader);
-    return firstRun
-        .handle((_, _) -> local.end())
-        .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout));
+    return calls.track(
+        firstRun
+            .handle((_, _) -> local.end())
+            .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout)));
   }
 
   @Override
   public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
-    return remote.write(batch, timeout);
+    return calls.track(remote.write(batch, timeout));
   }
 
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
-    return remote.listAsync(cursor, timeout);
+    return calls.track(remote.listAsync(cursor, timeout));
   }
 
   @Override
   public CompletableFuture<Page> scan(@Nullable Key after) {
-    return remote.scan(after);
+    return calls.track(remote.scan(after));
   }
 
   @Override
@@ -225,13 +255,17 @@ public final class LinkedCache implements RangefenceClient {
     remote.requireMayBlock();
   }
 
-  /** Hands this process's ranges to its peers, for 20 seconds at most, and stops. */
+  /**
+   * Hands this process's ranges to its peers, for 20 seconds at most, and stops. The calls that are
+   * in progress by then may end first, within the client's timeouts.
+   */
   @Override
   public void close() {
     if (!serverStopped.get()) {
       host.markDraining();
       node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
     }
+    calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
     remote.close();
     ownReads.close();
     afterClose.run();
@@ -243,7 +277,9 @@ public final class LinkedCache implements RangefenceClient {
     LocalReads current = reads;
     Cache cache = node.cache();
     if (!current.isOf(cache.shared())) {
-      current = new LocalReads(cache, ownReads, remote, ThreadLocalRandom::current);
+      current =
+          new LocalReads(
+              cache, ownReads, calls, remote, maxCopiedBytes, ThreadLocalRandom::current);
       reads = current;
     }
     return current;
@@ -254,8 +290,11 @@ public final class LinkedCache implements RangefenceClient {
    * process goes on as a client. It is for drills; {@link #close} is the orderly way to stop.
    */
   public void stopServer() {
-    if (serverStopped.compareAndSet(false, true)) {
-      node.close();
+    try {
+      if (serverStopped.compareAndSet(false, true)) {
+        node.close();
+      }
+    } finally {
       host.close();
     }
   }

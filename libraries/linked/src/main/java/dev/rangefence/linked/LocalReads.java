@@ -37,15 +37,25 @@ final class LocalReads {
   private final Shared cache;
   private final Shards shards;
   private final OwnReads own;
+  private final OpenCalls calls;
   private final RangefenceClient remote;
+  private final long maxCopiedBytes;
   private final Supplier<RandomGenerator> dice;
 
   /** Takes dice that the calling thread may use. */
-  LocalReads(Cache server, OwnReads own, RangefenceClient remote, Supplier<RandomGenerator> dice) {
+  LocalReads(
+      Cache server,
+      OwnReads own,
+      OpenCalls calls,
+      RangefenceClient remote,
+      long maxCopiedBytes,
+      Supplier<RandomGenerator> dice) {
+    this.maxCopiedBytes = maxCopiedBytes;
     this.dice = dice;
     this.cache = server.shared();
     this.shards = server.shards();
     this.own = own;
+    this.calls = calls;
     this.remote = remote;
   }
 
@@ -55,35 +65,47 @@ final class LocalReads {
 
   /** The pin is never held across a wait, since it stops the cache from taking in new entries. */
   <R extends @Nullable Object> R lend(List<Key> keys, Function<Values, R> reader) {
-    long startNanos = cache.clock().nanos();
+    long calledNanos = nanos();
+    long startNanos = calledNanos;
     Fetched fetched = null;
-    while (true) {
-      int[] wanted;
-      @Nullable Versioned[] answers = fetched == null ? Fetched.NONE : fetched.answers();
-      Findings local = Findings.take(keys.size());
-      try (Hits hits = cache.hits()) {
-        wanted = lookUp(keys, answers, startNanos, local, hits);
-        if (wanted.length == 0) {
-          return apply(reader, new Values(local, answers));
+    OpenCalls.Cohort cohort = null;
+    try {
+      while (true) {
+        int[] wanted;
+        @Nullable Versioned[] answers = fetched == null ? Fetched.NONE : fetched.answers();
+        Findings local = Findings.take(keys.size());
+        try (Hits hits = cache.hits()) {
+          wanted = lookUp(keys, answers, startNanos, local, hits);
+          if (wanted.length == 0) {
+            return apply(reader, new Values(local, answers));
+          }
+        } finally {
+          local.giveBack();
         }
-      } finally {
-        local.giveBack();
+        if (fetched == null) {
+          fetched = new Fetched(keys, startNanos);
+          cohort = calls.enter();
+        }
+        Duration left = remote.readTimeout().minusNanos(nanos() - calledNanos);
+        Fetched.Ask ask = next(fetched, wanted, left);
+        if (ask.own()) {
+          remote.requireMayBlock();
+          fetched.takeOwn(ask, own.await(shards, ask.keys()), nanos());
+        } else {
+          fetched.take(ask, remote.getAll(ask.keys(), left));
+        }
+        startNanos = fetched.startNanos();
       }
-      fetched = fetched == null ? new Fetched(keys, startNanos) : fetched;
-      Fetched.Ask ask = fetched.next(wanted, this::isOwn);
-      if (ask.own()) {
-        remote.requireMayBlock();
-        fetched.takeOwn(ask, own.read(shards, ask.keys()).join(), nanos());
-      } else {
-        fetched.take(ask, remote.getAll(ask.keys()));
+    } finally {
+      if (cohort != null) {
+        cohort.leave();
       }
-      startNanos = fetched.startNanos();
     }
   }
 
   /** As {@link #lend}, but if it must wait, {@code reader} runs on the client's loop. */
   <R> CompletableFuture<R> lendAsync(List<Key> keys, Function<Values, R> reader, Duration timeout) {
-    return lendAsync(keys, reader, null, nanos(), timeout);
+    return calls.track(lendAsync(keys, reader, null, nanos(), timeout));
   }
 
   private <R> CompletableFuture<R> lendAsync(
@@ -101,7 +123,7 @@ final class LocalReads {
       if (wanted.length == 0) {
         return CompletableFuture.completedFuture(apply(reader, new Values(local, answers)));
       }
-    } catch (RuntimeException thrown) {
+    } catch (Throwable thrown) {
       return CompletableFuture.failedFuture(thrown);
     } finally {
       local.giveBack();
@@ -109,13 +131,21 @@ final class LocalReads {
     // The caller may change its list once this returns.
     Fetched fetched = earlier == null ? new Fetched(List.copyOf(keys), calledNanos) : earlier;
     Duration left = timeout.minusNanos(nanos() - calledNanos);
-    boolean hasTime = left.compareTo(TIME_FOR_OWN_READ) > 0;
-    Fetched.Ask ask = fetched.next(wanted, key -> hasTime && isOwn(key));
+    Fetched.Ask ask = next(fetched, wanted, left);
     CompletableFuture<Void> taken =
         ask.own()
             ? own.read(shards, ask.keys()).thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
             : remote.getAllAsync(ask.keys(), left).thenAccept(all -> fetched.take(ask, all));
     return taken.thenCompose(_ -> lendAsync(fetched.keys(), reader, fetched, calledNanos, timeout));
+  }
+
+  private Fetched.Ask next(Fetched fetched, int[] wanted, Duration left) {
+    boolean hasTime = left.compareTo(TIME_FOR_OWN_READ) > 0;
+    return fetched.next(wanted, key -> hasTime && isOwn(key));
+  }
+
+  CompletableFuture<List<Versioned>> copyAsync(List<Key> keys, Duration timeout) {
+    return lendAsync(keys, values -> values.copyAll(maxCopiedBytes), timeout);
   }
 
   private boolean isOwn(Key key) {
@@ -127,12 +157,18 @@ final class LocalReads {
     return cache.clock().nanos();
   }
 
-  /** Null unless every key is a hit, and has been as it is since {@code startNanos}. */
-  @Nullable List<Versioned> copyIfHits(List<Key> keys, long startNanos) {
+  /**
+   * Null unless every key is a hit, has been as it is since {@code startNanos}, and fits the memory
+   * of a read that holds {@code heldBytes} already.
+   */
+  @Nullable List<Versioned> copyIfHits(List<Key> keys, long startNanos, long heldBytes) {
+    long roomBytes = maxCopiedBytes - heldBytes;
     Findings local = Findings.take(keys.size());
     try (Hits hits = cache.hits()) {
       return lookUp(keys, Fetched.NONE, startNanos, local, hits).length == 0
-          ? apply(Values::copyAll, new Values(local, Fetched.NONE))
+          ? apply(
+              values -> values.bytes() > roomBytes ? null : values.copyAll(roomBytes),
+              new Values(local, Fetched.NONE))
           : null;
     } finally {
       local.giveBack();

@@ -20,6 +20,7 @@ final class LocalSnapshot implements Snapshot {
   private final LocalReads reads;
   private final long startNanos;
   private int keysRead;
+  private long heldBytes;
   private boolean spoiled;
   private boolean ended;
 
@@ -34,9 +35,13 @@ final class LocalSnapshot implements Snapshot {
     keysRead += keys.size();
     // Past a limit the client decides, since it counts each key once and words the refusal.
     boolean fits = keys.size() <= Limits.MAX_KEYS_PER_READ && keysRead <= MAX_KEYS;
-    List<Versioned> answers = fits && !spoiled ? reads.copyIfHits(keys, startNanos) : null;
+    List<Versioned> answers =
+        fits && !spoiled ? reads.copyIfHits(keys, startNanos, heldBytes) : null;
     if (answers == null) {
       throw spoil();
+    }
+    for (Versioned answer : answers) {
+      heldBytes += answer.length();
     }
     return answers;
   }

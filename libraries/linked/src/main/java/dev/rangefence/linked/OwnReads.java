@@ -12,6 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,18 @@ final class OwnReads {
       sweepSoon();
     }
     return read.future;
+  }
+
+  /** As {@link #read}. It times its own wait, since a callback may hold up the client's loop. */
+  @Nullable Answers await(Shards shards, List<Key> keys) {
+    try {
+      return read(shards, keys).get(2 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // The client then fails the read, in its own words.
+      return null;
+    } catch (ExecutionException | TimeoutException e) {
+      return null;
+    }
   }
 
   private void sweepSoon() {

@@ -3,6 +3,8 @@ package dev.rangefence.linked;
 import static java.util.Objects.checkIndex;
 import static java.util.Objects.requireNonNull;
 
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Version;
@@ -64,7 +66,22 @@ public final class Values {
     return isLocal(index) ? local.copy(index) : requireNonNull(fetched[index]);
   }
 
-  List<Versioned> copyAll() {
+  /** The bytes of all the values. */
+  long bytes() {
+    long bytes = 0;
+    for (int index = 0; index < size; index++) {
+      bytes +=
+          isLocal(index) ? local.value(index).byteSize() : requireNonNull(fetched[index]).length();
+    }
+    return bytes;
+  }
+
+  /** Copies nothing if the values have more than {@code maxBytes}. */
+  List<Versioned> copyAll(long maxBytes) {
+    if (bytes() > maxBytes) {
+      throw new ReadException(
+          Reason.TOO_LARGE, "the values of one read have more than " + maxBytes + " bytes");
+    }
     Versioned[] all = new Versioned[size];
     Arrays.setAll(all, this::copy);
     return List.of(all);
@@ -79,7 +96,7 @@ public final class Values {
         reader.missing(index);
       } else if (isLocal(index)) {
         found++;
-        reader.found(index, version, local.value(index).asByteBuffer());
+        reader.found(index, version, value(index).asByteBuffer());
       } else {
         found++;
         reader.foundToKeep(index, version, requireNonNull(fetched[index]).value());

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import dev.rangefence.cache.OwningServer;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +27,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a linked process answers itself, and what it leaves to its client, which the test plays. */
 final class LocalReadsTest extends OwningServer {
+  private static final int MAX_COPIED_BYTES = 100;
   private static final Key GROUP = Key.of("group");
   private static final Key SECRET = Key.of("secret");
 
@@ -34,6 +39,7 @@ final class LocalReadsTest extends OwningServer {
   }
 
   private final List<Fetch> fetches = new ArrayList<>();
+  private final OpenCalls calls = new OpenCalls();
   private LocalReads reads;
 
   @BeforeEach
@@ -51,7 +57,9 @@ final class LocalReadsTest extends OwningServer {
         new LocalReads(
             server(),
             new OwnReads(newLoop()),
+            calls,
             (RangefenceClient) remote,
+            MAX_COPIED_BYTES,
             ThreadLocalRandom::current);
   }
 
@@ -72,6 +80,58 @@ final class LocalReadsTest extends OwningServer {
     assertThatIllegalStateException().isThrownBy(() -> kept.get(JAVA_BYTE, 0));
     assertThatIllegalStateException().isThrownBy(() -> escaped.found(0));
     assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void aBufferThatAReaderKeepsRefusesUse() {
+    write("group", "ada");
+    List<ByteBuffer> kept = new ArrayList<>();
+    ValueReader keeper =
+        new ValueReader() {
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {
+            kept.add(value);
+          }
+
+          @Override
+          public void missing(int index) {}
+        };
+
+    int found = reads.lend(List.of(GROUP), values -> values.showTo(keeper));
+
+    assertThat(found).isOne();
+    assertThat(kept.getFirst().isReadOnly()).isTrue();
+    assertThatIllegalStateException().isThrownBy(() -> kept.getFirst().get(0));
+  }
+
+  @Test
+  void hitsAreNotCopiedPastTheMemoryForReads() {
+    write("group", "x".repeat(MAX_COPIED_BYTES));
+    write("secret", "x");
+
+    assertThat(read(GROUP)).isCompleted();
+    assertThat(read(GROUP, SECRET).exceptionNow())
+        .isInstanceOfSatisfying(
+            ReadException.class, e -> assertThat(e.reason()).isEqualTo(Reason.TOO_LARGE));
+    LocalSnapshot view = new LocalSnapshot(reads);
+    view.get(GROUP);
+    assertThat(view.getAsync(SECRET)).isCompletedExceptionally();
+    assertThat(view.end()).isFalse();
+  }
+
+  @Test
+  void closingWaitsForAReadInProgressButNotForALaterOne() {
+    disown(SECRET);
+    CompletableFuture<?> earlier = read(SECRET);
+    CompletableFuture<Boolean> ended = calls.ended(Duration.ofDays(1));
+    CompletableFuture<?> later = read(SECRET);
+    assertThat(ended).isNotDone();
+
+    fetches.getFirst().answerWith("private");
+
+    assertThat(earlier).isCompleted();
+    assertThat(ended).isCompletedWithValue(true);
+    assertThat(later).isNotDone();
   }
 
   @Test
@@ -223,7 +283,7 @@ final class LocalReadsTest extends OwningServer {
 
   private CompletableFuture<List<String>> read(Key... keys) {
     return reads
-        .lendAsync(List.of(keys), Values::copyAll, Duration.ofSeconds(5))
+        .copyAsync(List.of(keys), Duration.ofSeconds(5))
         .thenApply(answers -> answers.stream().map(it -> it.value().toUtf8()).toList());
   }
 }

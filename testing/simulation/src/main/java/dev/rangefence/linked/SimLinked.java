@@ -15,11 +15,13 @@ public final class SimLinked {
 
   /** Takes a client of the server's own process, and that client's loop. */
   public SimLinked(Cache server, RangefenceClient remote, Loop loop) {
-    this.reads = new LocalReads(server, new OwnReads(loop), remote, loop::random);
+    this.reads =
+        new LocalReads(
+            server, new OwnReads(loop), new OpenCalls(), remote, Long.MAX_VALUE, loop::random);
     this.remote = remote;
   }
 
   public CompletableFuture<List<Versioned>> getAll(List<Key> keys) {
-    return reads.lendAsync(keys, Values::copyAll, remote.readTimeout());
+    return reads.copyAsync(keys, remote.readTimeout());
   }
 }

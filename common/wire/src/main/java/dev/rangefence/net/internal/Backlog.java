@@ -86,8 +86,12 @@ public final class Backlog extends ChannelOutboundHandlerAdapter {
     if (heldBytes > 0
         && message instanceof ByteBuf roomy
         && roomy.isWritable(roomy.writerIndex())) {
-      ByteBuf tight = context.alloc().directBuffer(roomy.readableBytes()).writeBytes(roomy);
-      roomy.release();
+      ByteBuf tight;
+      try {
+        tight = context.alloc().directBuffer(roomy.readableBytes()).writeBytes(roomy);
+      } finally {
+        roomy.release();
+      }
       context.write(tight, promise);
     } else {
       context.write(message, promise);

@@ -25,6 +25,9 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
   private static final int MAX_REASON_CHARS = 500;
   private static final int STALLED_MILLIS = 500;
 
+  /** Ready-made, for when nothing can be allocated. */
+  private static final Closure TORN = Closure.lost("internal error: a message was lost");
+
   /** More than TLS can have taken from the socket and not passed on: a few unfinished records. */
   private static final int HELD_BY_TLS_BYTES = 64 << 10;
 
@@ -33,6 +36,11 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
   private final FrameReader reader = new FrameReader(this);
   private final LowWater lowWater;
   private @Nullable Closure closure;
+
+  /** Part of the stream may be lost, so nothing that follows may be delivered. */
+  private boolean torn;
+
+  private boolean endTold;
   private boolean watching;
   private boolean arrived;
 
@@ -46,18 +54,39 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
         .setRecvByteBufAllocator(HotBuffer.forReading(this::nextReadsBuffer));
   }
 
-  /** Called once, when the link is first known to be over. */
+  /** Called when the link is first known to be over, and again only if it has thrown. */
   abstract void onEnd(Closure why);
 
   final boolean ended() {
-    return closure != null;
+    return torn || closure != null;
   }
 
   final void end(Closure why) {
     if (closure == null) {
       closure = why;
-      onEnd(why);
-      channel.close();
+    }
+    finishEnding();
+  }
+
+  /** Ends a link that has lost part of its stream. The first step allocates nothing. */
+  final void tear() {
+    torn = true;
+    end(TORN);
+  }
+
+  /** Ending takes memory, so it can fail too. Each later use of the link then tries again. */
+  final void finishEnding() {
+    Closure why = closure;
+    if (why != null && !endTold) {
+      endTold = true;
+      boolean told = false;
+      try {
+        onEnd(why);
+        told = true;
+      } finally {
+        endTold = told;
+        channel.close();
+      }
     }
   }
 
@@ -74,8 +103,7 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
       try {
         FrameWriter.sendControl(channel, new Control.Goodbye(said));
       } finally {
-        onEnd(said);
-        channel.close();
+        finishEnding();
       }
     }
   }
@@ -84,11 +112,16 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
   public final void channelRead(ChannelHandlerContext context, Object message) {
     ByteBuf bytes = (ByteBuf) message;
     try {
-      if (closure == null) {
+      if (ended()) {
+        tear();
+        channel.close();
+      } else {
         arrived = true;
         reader.read(bytes);
         watchUnfinished();
       }
+    } catch (Throwable thrown) {
+      exceptionCaught(context, thrown);
     } finally {
       bytes.release();
     }
@@ -139,8 +172,28 @@ abstract class FramedHandler extends ChannelInboundHandlerAdapter implements Fra
     reader.release();
   }
 
+  /**
+   * It never throws. Netty's read loop would take that for a failed read, and pass on or release a
+   * buffer that has been released already.
+   */
   @Override
   public final void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    torn = true;
+    try {
+      try {
+        endBecauseOf(thrown);
+      } finally {
+        tear();
+      }
+    } catch (Throwable again) {
+      NettyLoop.report(again);
+    }
+    if (NettyLoop.isFullHeap(thrown)) {
+      NettyLoop.report(thrown);
+    }
+  }
+
+  private void endBecauseOf(Throwable thrown) {
     Throwable cause =
         thrown instanceof DecoderException && thrown.getCause() != null
             ? thrown.getCause()

@@ -37,6 +37,9 @@ public final class Sockets {
   /** Netty 4.2 deprecates these groups, but frameworks that hold Netty at 4.1 have no others. */
   @SuppressWarnings("deprecation")
   public static EventLoopGroup newLoops(int count, ThreadFactory threads) {
+    if (EventLoopGroup.class.getResource("IoEventLoop.class") != null) {
+      return LastingLoops.of(count, threads, EPOLL);
+    }
     // A conditional expression would name their common superclass, which 4.1 lacks.
     if (EPOLL) {
       return new EpollEventLoopGroup(count, threads);

@@ -1,0 +1,132 @@
+package dev.rangefence.client;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
+import dev.rangefence.protocol.Request;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ReadOnlyBufferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One caller's slip harms no other. */
+class CarelessCallersTest {
+  private static final Key X = Key.of("x");
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final SimWorld world = cluster.world;
+  private final RangefenceClient client =
+      cluster.client(builder -> builder.readTimeout(ofMillis(50)).writeTimeout(ofMillis(50)));
+
+  private static ProvisionalReader reader(Consumer<ByteBuffer> use) {
+    return new ProvisionalReader() {
+      @Override
+      public void found(int index, Version version, ByteBuffer value) {
+        use.accept(value);
+      }
+
+      @Override
+      public void missing(int index) {}
+
+      @Override
+      public void withdrawn(int index) {}
+    };
+  }
+
+  /** The first read gets its value in a frame, the second a confirmed copy, the third a leased. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20_000})
+  void aReaderCannotChangeWhatItIsLent(int length) {
+    cluster.set(X, "s".repeat(length));
+    for (int i = 0; i < 3; i++) {
+      CompletableFuture<Integer> read =
+          client.readInPlace(List.of(X), reader(value -> value.put((byte) 0)));
+
+      assertThatThrownBy(() -> world.await(read))
+          .hasRootCauseInstanceOf(ReadOnlyBufferException.class);
+    }
+    assertThat(client.stats().copies()).isOne();
+    assertThat(world.await(client.getAsync(X))).isEqualTo(cluster.get(X));
+  }
+
+  @Test
+  void aBufferThatAReaderKeepsIsEmptyAfterwards() {
+    cluster.set(X, "secret");
+    List<ByteBuffer> kept = new ArrayList<>();
+
+    world.await(client.readInPlace(List.of(X), reader(kept::add)));
+
+    assertThatThrownBy(() -> kept.get(0).get(0)).isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void aCheckedExceptionFromAReaderFailsItsReadAlone() {
+    cluster.set(X, "garbled");
+    IOException unparsable = new IOException("cannot parse");
+
+    CompletableFuture<Integer> read =
+        client.readInPlace(List.of(X), reader(value -> throwUndeclared(unparsable)));
+
+    assertThatThrownBy(() -> world.await(read)).hasCause(unparsable);
+    assertThat(world.await(client.getAsync(X))).isEqualTo(cluster.get(X));
+  }
+
+  /** As Kotlin and Lombok do. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Throwable> void throwUndeclared(Throwable thrown) throws E {
+    throw (E) thrown;
+  }
+
+  @Test
+  void aCallbackThatWaitsForAnotherCallGetsAnError() {
+    RangefenceClient observed = client.observedBy((kind, outcome, reason, nanos) -> {});
+    List<Supplier<CompletableFuture<?>>> calls =
+        List.of(
+            () -> client.getAsync(Key.of("a")),
+            () -> client.putAsync(X, Bytes.EMPTY),
+            () -> client.listAsync(Prefix.of("{t}")),
+            () -> client.snapshotAsync(view -> view.getAllAsync(List.of(Key.of("b")))),
+            () -> observed.getAsync(Key.of("c")));
+
+    for (Supplier<CompletableFuture<?>> call : calls) {
+      assertThatThrownBy(() -> cluster.app.run(() -> call.get().join()))
+          .hasMessageContaining("event loop");
+    }
+  }
+
+  /** The simulated loop does not run while this thread waits. */
+  @Test
+  void blockingCallsEndByTheirTimeoutsThoughTheLoopStandsStill() {
+    List<ThrowingCallable> reads =
+        List.of(
+            () -> client.get(X),
+            () -> client.list(Prefix.of("{t}")),
+            () -> client.snapshot(view -> view.get(X)));
+    for (ThrowingCallable read : reads) {
+      assertThatThrownBy(read)
+          .isInstanceOfSatisfying(
+              ReadException.class, late -> assertThat(late.reason()).isEqualTo(Reason.TIMEOUT));
+    }
+    assertThatThrownBy(() -> client.put(X, Bytes.EMPTY))
+        .isInstanceOf(UnknownOutcomeException.class);
+    assertThatThrownBy(() -> client.commit(new Batch().delete(X)))
+        .isInstanceOf(UnknownOutcomeException.class);
+
+    world.runFor(ofMillis(10));
+    assertThat(cluster.heard(Request.Write.class)).as("a write that was given up").isEmpty();
+  }
+}
