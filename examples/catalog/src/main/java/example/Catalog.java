@@ -14,6 +14,7 @@ import dev.rangefence.client.WriteException;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -79,18 +80,24 @@ public final class Catalog {
                 .put(newKey, id.value()));
   }
 
-  /** Drops a table together with its grants, of which it may have 1,000. */
+  /**
+   * Drops a table, and then its grants, which may be too many for one batch. Nothing leads to them
+   * once the table has gone, and no new one can be made.
+   */
   public boolean dropTable(String schema, String table) throws WriteException {
     Key key = tableKey(schema, table);
     Versioned id = client.get(key);
-    if (!id.found()) {
+    if (!id.found() || !commit(new Batch().check(key, ifVersion(id.version())).delete(key))) {
       return false;
     }
-    Listing grants = client.list(grantsOn(id));
-    Batch batch =
-        new Batch().check(key, ifVersion(id.version())).checkUnchanged(grants).delete(key);
-    grants.keys().forEach(batch::delete);
-    return commit(batch);
+    for (List<Key> grants = client.list(grantsOn(id)).keys();
+        !grants.isEmpty();
+        grants = client.list(grantsOn(id)).keys()) {
+      Batch batch = new Batch();
+      grants.forEach(batch::delete);
+      client.commit(batch);
+    }
+    return true;
   }
 
   /** The names of a schema's tables, in order and as of one instant. */
@@ -98,12 +105,22 @@ public final class Catalog {
     return client.snapshot(view -> namesUnder(view, tablesOf(schema)));
   }
 
-  public boolean grant(String schema, String table, String group) throws WriteException {
+  /** Whoever decides on a grant reads this first. Each revocation changes it. */
+  public Version tableVersion(String schema, String table) {
+    return client.get(tableKey(schema, table)).version();
+  }
+
+  /**
+   * Takes the {@link #tableVersion} that the decision rests on, so that no delay or repeat of this
+   * call can undo a revocation. A version that was read here could be the revocation's own.
+   */
+  public boolean grant(String schema, String table, String group, Version seen)
+      throws WriteException {
     Key key = tableKey(schema, table);
     Versioned id = client.get(key);
     return id.found()
-        && commit(
-            new Batch().check(key, ifVersion(id.version())).put(grantKey(id, group), Bytes.EMPTY));
+        && id.version().equals(seen)
+        && commit(new Batch().check(key, ifVersion(seen)).put(grantKey(id, group), Bytes.EMPTY));
   }
 
   /** It writes the table again, so that a grant that is still on its way meets a conflict. */
@@ -118,11 +135,16 @@ public final class Catalog {
                 .delete(grantKey(id, group)));
   }
 
-  public boolean join(String user, String group) throws WriteException {
-    Key left = lastLeft(user);
+  /** Whoever decides on a join reads this first. Each leave changes it. */
+  public Version userVersion(String user) {
+    return client.get(lastLeft(user)).version();
+  }
+
+  /** Takes the {@link #userVersion} that the decision rests on, as a grant does. */
+  public boolean join(String user, String group, Version seen) throws WriteException {
     return commit(
         new Batch()
-            .check(left, ifVersion(client.get(left).version()))
+            .check(lastLeft(user), ifVersion(seen))
             .put(under(groupsOf(user), group), Bytes.EMPTY));
   }
 

@@ -3,6 +3,7 @@ package example;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.Loops;
 import java.util.UUID;
@@ -17,6 +18,9 @@ import java.util.function.BooleanSupplier;
 /** Races a catalog's operations from two clients, and counts what no order of them could give. */
 public final class Races {
   private static final int ROUNDS = 100;
+
+  /** More than one batch can delete. */
+  private static final int MANY_GRANTS = 1030;
 
   private final ExecutorService threads;
   private final RangefenceClient client;
@@ -45,6 +49,8 @@ public final class Races {
       races.createTableAgainstDropSchema();
       races.grantAgainstDropTable();
       races.renameAgainstList();
+      races.lateGrantAgainstRevoke();
+      races.dropTableWithManyGrants();
       races.leaveAndGrantAgainstMayRead(args[0]);
     } finally {
       threads.shutdownNow();
@@ -70,7 +76,8 @@ public final class Races {
     one.createSchema("drops");
     for (int round = 0; round < ROUNDS; round++) {
       one.createTable("drops", "t");
-      Future<Boolean> granted = threads.submit(() -> other.grant("drops", "t", "staff"));
+      Version seen = other.tableVersion("drops", "t");
+      Future<Boolean> granted = threads.submit(() -> other.grant("drops", "t", "staff", seen));
       boolean dropped = one.dropTable("drops", "t");
       granted.get();
       if (!dropped) {
@@ -79,6 +86,31 @@ public final class Races {
     }
     int orphans = client.list(Prefix.of("{" + name + "}/grant/")).keys().size();
     report("a grant outlived its table", orphans, ROUNDS);
+  }
+
+  private void lateGrantAgainstRevoke() throws Exception {
+    String eve = "eve-" + name;
+    one.createSchema("late");
+    one.createTable("late", "t");
+    Version table = one.tableVersion("late", "t");
+    Version user = one.userVersion(eve);
+    other.revoke("late", "t", "staff");
+    other.leave(eve, "staff");
+    int wrong = one.grant("late", "t", "staff", table) ? 1 : 0;
+    wrong += one.join(eve, "staff", user) ? 1 : 0;
+    report("a delayed grant or join undid a revocation", wrong, 2);
+  }
+
+  private void dropTableWithManyGrants() throws Exception {
+    one.createSchema("many");
+    one.createTable("many", "t");
+    Version seen = one.tableVersion("many", "t");
+    for (int group = 0; group < MANY_GRANTS; group++) {
+      one.grant("many", "t", "g" + group, seen);
+    }
+    boolean dropped = one.dropTable("many", "t");
+    boolean clean = client.list(Prefix.of("{" + name + "}/grant/")).keys().isEmpty();
+    report("a table with many grants was not dropped whole", dropped && clean ? 0 : 1, 1);
   }
 
   private void renameAgainstList() throws Exception {
@@ -96,8 +128,8 @@ public final class Races {
     String bob = "bob-" + name;
     one.createSchema("hr");
     one.createTable("hr", "pay");
-    one.grant("hr", "pay", "payroll");
-    one.join(bob, "payroll");
+    one.grant("hr", "pay", "payroll", one.tableVersion("hr", "pay"));
+    one.join(bob, "payroll", one.userVersion(bob));
     try (Loops loops = new Loops("reader", 1)) {
       Loop loop = loops.next();
       try (RangefenceClient slow =
@@ -106,9 +138,10 @@ public final class Races {
         watch(
             "Ada could read the table, or Bob could not",
             () -> {
-              one.join(ada, "staff");
+              one.join(ada, "staff", one.userVersion(ada));
               one.leave(ada, "staff");
-              return one.grant("hr", "pay", "staff") && one.revoke("hr", "pay", "staff");
+              return one.grant("hr", "pay", "staff", one.tableVersion("hr", "pay"))
+                  && one.revoke("hr", "pay", "staff");
             },
             () -> {
               stallSoon(loop);

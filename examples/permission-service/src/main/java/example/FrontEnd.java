@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 
 /**
@@ -89,11 +90,13 @@ public final class FrontEnd {
 
   /** Returns false if another service should be tried. */
   private boolean passOn(HttpExchange exchange, Address service, String path) throws IOException {
-    HttpRequest request =
+    HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create("http://" + service + path + "?routed"))
             .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.noBody())
-            .timeout(TIMEOUT)
-            .build();
+            .timeout(TIMEOUT);
+    Optional.ofNullable(exchange.getRequestHeaders().getFirst("If-Match"))
+        .ifPresent(seen -> builder.header("If-Match", seen));
+    HttpRequest request = builder.build();
     HttpResponse<String> answer;
     try {
       answer = http.send(request, HttpResponse.BodyHandlers.ofString());
@@ -108,6 +111,10 @@ public final class FrontEnd {
       Thread.currentThread().interrupt();
       throw new IOException(e);
     }
+    answer
+        .headers()
+        .firstValue("ETag")
+        .ifPresent(tag -> exchange.getResponseHeaders().set("ETag", tag));
     exchange.getResponseHeaders().set("Served-By", service.toString());
     reply(exchange, answer.statusCode(), answer.body());
     return true;

@@ -10,6 +10,7 @@ import dev.rangefence.client.ReadException;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Owner;
 import dev.rangefence.linked.Values;
@@ -29,6 +30,8 @@ import java.util.regex.Pattern;
 public final class PermissionService {
   private static final String NAME_PREFIX = "permissions-";
   private static final Pattern PATH = Pattern.compile("/(\\w{1,64})/(\\w{1,64})");
+
+  private static final Pattern ETAG = Pattern.compile("\"([0-7][0-9a-f]{15})\"");
 
   /** The document that stands for all of a user's, for administrators. */
   private static final String EVERYTHING = "all";
@@ -100,7 +103,11 @@ public final class PermissionService {
     try {
       boolean allowed =
           cache.read(
-              List.of(document, everything), values -> allows(values, 0) || allows(values, 1));
+              List.of(document, everything),
+              values -> {
+                exchange.getResponseHeaders().set("ETag", etag(values.version(0)));
+                return allows(values, 0) || allows(values, 1);
+              });
       reply(exchange, allowed ? 200 : 403, allowed ? "allowed" : "denied");
     } catch (ReadException e) {
       reply(exchange, 503, "no fresh answer: " + e.getMessage());
@@ -111,24 +118,32 @@ public final class PermissionService {
     return values.found(index) && values.value(index).get(JAVA_BYTE, 0) == ALLOW;
   }
 
-  /** Conditional, and a revocation leaves a record, so a grant that is delayed cannot undo one. */
+  /**
+   * A grant names the version that its sender saw, or none if the record is new. A revocation
+   * leaves a record, so a grant that is delayed cannot undo one. Reading the version here would not
+   * do: a delayed grant would read the revocation's own.
+   */
   private void grant(HttpExchange exchange, Key key) throws IOException {
-    try {
-      write(
-          exchange,
-          key,
-          Bytes.copyOf(new byte[] {ALLOW}),
-          Condition.ifVersion(cache.get(key).version()));
-    } catch (ReadException e) {
-      reply(exchange, 503, "not changed: " + e.getMessage());
+    String seen = exchange.getRequestHeaders().getFirst("If-Match");
+    Matcher tag = ETAG.matcher(seen == null ? etag(Version.ABSENT) : seen);
+    if (tag.matches()) {
+      Version version = new Version(Long.parseLong(tag.group(1), 16));
+      write(exchange, key, Bytes.copyOf(new byte[] {ALLOW}), Condition.ifVersion(version));
+    } else {
+      reply(exchange, 400, "If-Match must be the ETag of a GET");
     }
+  }
+
+  private static String etag(Version version) {
+    return "\"%016x\"".formatted(version.value());
   }
 
   private void write(HttpExchange exchange, Key key, Bytes value, Condition condition)
       throws IOException {
     switch (cache.write(key, value, condition).join()) {
       case WriteOutcome.Committed _ -> reply(exchange, 200, "done");
-      case WriteOutcome.Conflict _ -> reply(exchange, 409, "somebody else changed it first");
+      case WriteOutcome.Conflict _ ->
+          reply(exchange, 412, "it has changed: GET it, and send its ETag as If-Match");
       case WriteOutcome.Refused _ -> reply(exchange, 503, "not changed");
       case WriteOutcome.Unknown _ -> reply(exchange, 504, "it may or may not have changed");
     }

@@ -119,7 +119,7 @@ class JavaClientIT {
   @Test
   void theCatalogExampleRacesItselfAndFindsNoAnomaly() throws Exception {
     assertThat(runExample("catalog", "Races").lines().filter(line -> line.contains(" times in ")))
-        .hasSize(4)
+        .hasSize(6)
         .allMatch(line -> line.startsWith("0 times"));
   }
 

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -127,6 +128,21 @@ final class LinkedModeIT {
   }
 
   @Test
+  void aProcessWhoseServerHasStoppedFindsTheNewOwner() {
+    Key key = Key.of("orphan");
+    try (LinkedCache app =
+        LinkedCache.builder("stopping", "127.0.0.1:" + ports.port(3)).join(seed())) {
+      give(key, "stopping");
+      app.stopServer();
+
+      assertThat(
+              Waiting.until(
+                  PATIENCE, () -> app.ownerOf(key).filter(owner -> !owner.isSelf()).isPresent()))
+          .isTrue();
+    }
+  }
+
+  @Test
   void joiningNothingFailsWithTheAddress() {
     String nobody = "127.0.0.1:" + ports.port(1);
     assertThatThrownBy(() -> LinkedCache.builder("lost", "127.0.0.1:" + ports.port(2)).join(nobody))
@@ -161,7 +177,11 @@ final class LinkedModeIT {
       String both = "127.0.0.1:" + owner + ",127.0.0.1:" + other;
       services.add(startExample(EXAMPLE.replace("PermissionService", "FrontEnd"), front, both));
       assertThat(services.getLast().inputReader().readLine()).startsWith("Serving");
-      assertThat(call(http, "PUT", front).statusCode()).isEqualTo(200);
+      assertThat(call(http, "PUT", front).statusCode())
+          .as("a grant from before the revocation")
+          .isEqualTo(412);
+      String seen = call(http, "GET", front).headers().firstValue("ETag").orElseThrow();
+      assertThat(call(http, "PUT", front, Map.of("If-Match", seen)).statusCode()).isEqualTo(200);
       for (int i = 0; i < 10; i++) {
         assertThat(call(http, "GET", front).headers().firstValue("Served-By"))
             .contains("127.0.0.1:" + owner);
@@ -206,9 +226,15 @@ final class LinkedModeIT {
   }
 
   private static HttpResponse<String> call(HttpClient http, String method, int port) {
+    return call(http, method, port, Map.of());
+  }
+
+  private static HttpResponse<String> call(
+      HttpClient http, String method, int port, Map<String, String> headers) {
     URI uri = URI.create("http://127.0.0.1:" + port + "/alice/report");
-    HttpRequest request =
-        HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody()).build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(uri).method(method, HttpRequest.BodyPublishers.noBody());
+    headers.forEach(request::header);
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 }

@@ -9,12 +9,15 @@ public sealed interface Condition {
     return new Always();
   }
 
-  /** The key has exactly this version. {@link Version#ABSENT} means that it has no value. */
+  /**
+   * The key has exactly this version. A value's version never comes back, but {@link
+   * Version#ABSENT} is the same as {@link #ifAbsent}.
+   */
   static Condition ifVersion(Version version) {
     return new IfVersion(version);
   }
 
-  /** The key has no value. This holds again after a delete, which a version never does. */
+  /** The key has no value. This holds again after a delete, so revoke a grant by overwriting it. */
   static Condition ifAbsent() {
     return new IfVersion(Version.ABSENT);
   }
