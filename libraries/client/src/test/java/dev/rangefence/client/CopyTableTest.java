@@ -224,7 +224,9 @@ class CopyTableTest {
       assertThat(table.toRevalidate(keys[0], table.find(keys[0]), 1, copy)).isTrue();
       assertThat(view(copy)).isEqualTo(latest.value().asBuffer());
       if (version > 200) {
-        arrays.add(view(copy).array());
+        ReusableValue value = (ReusableValue) copy.offer();
+        arrays.add(value.array);
+        Copy.endOffer(value);
       }
     }
     assertThat(arrays).hasSize(1);
