@@ -46,7 +46,7 @@ public final class Recorder {
               builder.cluster("audit").zone("c").tls(Access.KEYRING.resolve("cache"));
             }
             if (args.length > 4) {
-              builder.store(PostgresStorage.connect(args[4], null, args[5]));
+              builder.store(PostgresStorage.at(args[4], null, args[5]));
             }
             yield new Library(builder.join(args[2]));
           }

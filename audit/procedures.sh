@@ -350,7 +350,7 @@ restore_postgres_cluster() {
   restore_dump --clean
   expect_exit 0 answers cache-1 503 accept-loss
   expect_exit 3 quietly get doomed
-  must accept-loss
+  must accept-loss --yes
   await_nodes cache-{1,2,3}
   expect_exit 1 quietly get doomed --timeout 30s
   expect_exit 0 test "$(rf put doomed again)" -gt "$lost"

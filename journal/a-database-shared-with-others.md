@@ -1,6 +1,6 @@
 # A database that others set up, pool and maintain
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Partly not shipped.** This entry describes the tree of 03daedd8, which was never released. All of it ships but "A long transaction" and the start while the database is away. The instance's formula has changed since.
 
 Evidence: tests on PostgreSQL 15.18 and PgBouncer 1.18, one recorded run under faults, and timings from a shared machine at a load of 80 to 200, which are noisy.
 

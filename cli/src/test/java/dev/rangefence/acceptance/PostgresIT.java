@@ -1,5 +1,6 @@
 package dev.rangefence.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +39,7 @@ import redis.clients.jedis.Jedis;
 final class PostgresIT {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final String REMEDY = "rangefence accept-loss";
+  private static final String AWAY = "the database does not answer";
   private static final Key DOOR = Key.of("{house}door");
   private static final Bytes GRANTED = Bytes.utf8("granted");
   private static final Bytes REVOKED = Bytes.utf8("revoked");
@@ -120,7 +122,13 @@ final class PostgresIT {
     await("every range is settled", () -> cluster.admin().status().join().unsettledRanges() == 0);
     Token before = token();
     database.close();
+    for (var node : cluster.nodes(Role.CONTROLLER, Role.CACHE)) {
+      await(node + " names the database", () -> node.problems().toString().contains(AWAY));
+    }
+    assertThat(Cli.on(cluster).run("status").out()).contains(AWAY);
     database = start("second", 1);
+    assertThat(write(GRANTED).token()).isEqualTo(before);
+    database.sql("vacuum full");
     assertThat(write(GRANTED).token()).isEqualTo(before);
   }
 
@@ -138,7 +146,14 @@ final class PostgresIT {
     }
     Cli.on(cluster).run("put", "key", "value").fails(3, "lacks acknowledged", REMEDY);
 
-    assertThat(Cli.on(cluster).ok("accept-loss").out()).startsWith("gave up");
+    for (String answer : List.of("", "no\n")) {
+      Cli.Result asked = Cli.on(cluster).reading(answer.getBytes(UTF_8)).run("accept-loss");
+      asked.fails(3, "nothing was changed");
+      assertThat(asked.out()).containsPattern("commits: at least [1-9]").contains("revoked");
+      assertThat(readFailure()).contains(REMEDY);
+    }
+    assertThat(Cli.on(cluster).reading("yes\n".getBytes(UTF_8)).ok("accept-loss").out())
+        .contains("gave up");
     await("reads go on", () -> readFailure().isEmpty());
     assertThat(client.get(DOOR).value()).isEqualTo(GRANTED);
     assertThat(write(GRANTED)).isGreaterThan(lost);

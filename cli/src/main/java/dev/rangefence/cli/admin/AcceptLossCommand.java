@@ -1,19 +1,49 @@
 package dev.rangefence.cli.admin;
 
+import dev.rangefence.cli.common.Confirmation;
 import dev.rangefence.cli.common.TargetedCommand;
+import dev.rangefence.control.admin.AdminClient;
+import dev.rangefence.control.admin.AdminMessage;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
-/** It accepts only the loss that the controllers have found by now, never a later one. */
+/** It accepts only the loss that it has shown, never a later one. */
 @Command(
     name = "accept-loss",
-    description = "Go on with a PostgreSQL database that lacks acknowledged writes.")
+    description = "Go on with a PostgreSQL database that lacks acknowledged writes, or may.")
 public final class AcceptLossCommand extends TargetedCommand {
+  @Mixin private Confirmation confirmation;
+
   @Override
   protected void run() {
-    long commits = target.admin().acceptLoss().join();
+    AdminClient admin = target.admin();
+    AdminMessage.Loss loss = admin.loss().join().orElse(null);
+    if (loss == null) {
+      System.out.println("the database lacks nothing that was acknowledged");
+      return;
+    }
+    String lacking =
+        loss.commits() == 0
+            ? "The database may lack commits that were acknowledged by cache servers which are"
+                + " dead or cut off. 'rangefence status' names them."
+            : "The database lacks acknowledged commits: at least "
+                + loss.commits()
+                + ", each of which may hold many writes.";
+    confirmation.require(
+        """
+        %s If you go on:
+          - those writes are gone for good, and a database that has them is refused from then on;
+          - their keys go back to older values, so a grant that was revoked, or a key that was deleted, may return.
+        Rangefence cannot name those keys. Repeat your latest changes afterwards, the revocations first.
+        If the former primary still runs, stop it now: a cache server that is cut off may be using it.
+        To lose nothing, answer no, and bring back the database that has the commits.\
+        """
+            .formatted(lacking));
+    admin.acceptLoss(loss).join();
     System.out.println(
-        commits == 0
-            ? "the database lacks nothing that was acknowledged"
-            : "gave up acknowledged commits (at least " + commits + "); the database is in use");
+        (loss.commits() == 0
+                ? "gave up whatever only those cache servers knew of"
+                : "gave up acknowledged commits (at least " + loss.commits() + ")")
+            + "; the database is in use");
   }
 }

@@ -29,7 +29,8 @@ final class Changes {
     DONE,
     OUTRANKED,
     LOST,
-    NOT_INSTALLED
+    NOT_INSTALLED,
+    LOCKED
   }
 
   private record Outcome(Kind kind, Interval interval, Token token) {}
@@ -123,6 +124,10 @@ final class Changes {
       case OUTRANKED -> new WriteResult.Fenced(outcome.token());
       case LOST -> new WriteResult.GuardsLost(outcome.interval(), outcome.token());
       case NOT_INSTALLED -> new WriteResult.Refused(WriteResult.Reason.NOT_INSTALLED);
+      case LOCKED ->
+          new WriteResult.Refused(
+              WriteResult.Reason.REJECTED,
+              "PostgreSQL: another session holds a lock on a key's row");
     };
   }
 
@@ -131,7 +136,7 @@ final class Changes {
       case DONE -> new InstallResult.Covered(outcome.interval(), outcome.token());
       case OUTRANKED -> new InstallResult.Outranked(outcome.interval(), outcome.token());
       case LOST -> new InstallResult.GuardsLost(outcome.interval(), outcome.token());
-      case NOT_INSTALLED -> new InstallResult.Retry();
+      case NOT_INSTALLED, LOCKED -> new InstallResult.Retry();
     };
   }
 }

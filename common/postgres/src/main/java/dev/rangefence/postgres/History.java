@@ -13,15 +13,24 @@ import java.util.Set;
 
 /** Calls the routines of {@code history.sql}. */
 final class History {
-  /** One statement, so that tables which are being restored cannot pass for whole ones. */
+  /**
+   * One statement, so that tables which are being restored cannot pass for whole ones. The last
+   * column makes it fail on those of an earlier release.
+   */
   private static final String LOOK =
-      "select ("
-          + Schema.DEFECT
-          + "), format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
-          + " rangefence.counts() from rangefence.meta";
+      "select "
+          + Defects.ANY
+          + ", format, cluster_id, rangefence.instance(), rangefence.lineage(), life,"
+          + " rangefence.counts(), awaited_origin from rangefence.meta";
 
   /** A schema, table, column or function is missing. */
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
+
+  /**
+   * @param named whether there is a synchronous standby
+   * @param standbys how many have confirmed a commit, or 0 if the primary has had others
+   */
+  record Reached(CommitMark mark, boolean named, int standbys) {}
 
   private History() {}
 
@@ -39,8 +48,8 @@ final class History {
   }
 
   private static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
-    try (PreparedStatement query = connection.prepareStatement(LOOK);
-        ResultSet row = query.executeQuery()) {
+    try (PreparedStatement query = SessionSettings.query(connection, LOOK);
+        ResultSet row = SessionSettings.rows(query)) {
       if (!row.next()) {
         return new Sighting.Unfit(Schema.UNFIT + Schema.INCOMPLETE);
       } else if (row.getString(1) != null) {
@@ -50,8 +59,9 @@ final class History {
       } else if (!row.getString(3).equals(id.toString())) {
         return new Sighting.Unfit(
             Schema.UNFIT
-                + "its tables were made anew or are another cluster's. Restore this cluster's"
-                + " tables, or wipe the controllers' folders to go on with these");
+                + "its tables were made anew or are another cluster's. Check the store's address."
+                + " Then restore this cluster's tables, or wipe the controllers' folders to go on"
+                + " with these");
       }
       CommitMark mark = new CommitMark(row.getLong(6), SqlSession.numbers(row.getArray(7)));
       return new Instance(row.getLong(4), row.getLong(5), mark);
@@ -65,17 +75,53 @@ final class History {
       call.setLong(1, instance);
       call.setLong(2, life);
       call.setLong(3, floor.value());
+      return admitted(call, life);
+    }
+  }
+
+  static Instance admit(Connection connection, long instance, long life) throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("call rangefence.admit(?)")) {
+      call.setLong(1, instance);
+      return admitted(call, life);
+    }
+  }
+
+  private static Instance admitted(PreparedStatement call, long life) throws SQLException {
+    ResultSet row = Procedures.commit(call);
+    CommitMark mark = new CommitMark(life, SqlSession.numbers(row.getArray(3)));
+    return new Instance(row.getLong(1), row.getLong(2), mark);
+  }
+
+  static boolean wasAwaited(Connection connection, long instance) throws SQLException {
+    try (PreparedStatement query =
+        SessionSettings.query(connection, "select rangefence.was_awaited(?)")) {
+      query.setLong(1, instance);
+      ResultSet row = SessionSettings.rows(query);
+      return row.next() && row.getBoolean(1);
+    }
+  }
+
+  static boolean reviewStandbys(Connection connection, long instance) throws SQLException {
+    try (PreparedStatement call =
+        connection.prepareStatement("call rangefence.review_standbys(?)")) {
+      call.setLong(1, instance);
+      return call.execute();
+    }
+  }
+
+  static Reached reachStandbys(SqlSession session) throws SQLException {
+    try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?)")) {
       ResultSet row = Procedures.commit(call);
-      CommitMark mark = new CommitMark(life, SqlSession.numbers(row.getArray(3)));
-      return new Instance(row.getLong(1), row.getLong(2), mark);
+      int standbys = row.getInt(2);
+      boolean named = !row.wasNull();
+      return new Reached(session.markOf(row.getArray(1)), named, standbys);
     }
   }
 
   /** Returns a mark that the standby has, and that covers all that was visible before the call. */
   static CommitMark confirm(SqlSession session) throws SQLException {
     try (PreparedStatement call = session.prepare("call rangefence.confirm(?,?)")) {
-      ResultSet row = Procedures.commit(call);
-      return new CommitMark(session.ruling().mark().life(), SqlSession.numbers(row.getArray(1)));
+      return session.markOf(Procedures.commit(call).getArray(1));
     }
   }
 
@@ -89,9 +135,9 @@ final class History {
 
   private static String fromPrimary(Connection connection, String column) throws SQLException {
     try (PreparedStatement query =
-            connection.prepareStatement(
-                "select " + column + ", rangefence.instance() from rangefence.meta");
-        ResultSet row = query.executeQuery()) {
+            SessionSettings.query(
+                connection, "select " + column + ", rangefence.instance() from rangefence.meta");
+        ResultSet row = SessionSettings.rows(query)) {
       if (!row.next()) {
         throw new UnfitDatabaseException(Schema.UNFIT + Schema.INCOMPLETE);
       }

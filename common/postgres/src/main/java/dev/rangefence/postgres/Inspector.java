@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.rangefence.store.WriteResult.Reason;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -68,7 +67,7 @@ final class Inspector implements AutoCloseable {
       if (!result.isDone()) {
         result.complete(inspection.run(connect()));
       }
-    } catch (SQLException | RuntimeException e) {
+    } catch (SQLException | RuntimeException | Error e) {
       disconnect(); // It may lead to a standby, or be left in a transaction.
       result.completeExceptionally(e);
     }
@@ -78,9 +77,6 @@ final class Inspector implements AutoCloseable {
     if (connection == null) {
       try {
         connection = database.getConnection();
-        try (Statement statement = connection.createStatement()) {
-          statement.execute(Connections.SESSION_SETTINGS);
-        }
         connectFailure = null;
       } catch (SQLException e) {
         connectFailure = NotApplied.by(e);

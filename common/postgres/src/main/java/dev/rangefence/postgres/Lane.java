@@ -23,7 +23,10 @@ final class Lane<Q, A> implements AutoCloseable {
   private static final int MAX_BATCH = 128;
   private static final int BATCH_BYTES = 2 << 20;
 
-  /** Answers a batch, in the order given. */
+  /** No query starts while answers of so many bytes wait for their callers. */
+  private static final long MAX_UNCONSUMED_BYTES = 32 << 20;
+
+  /** Answers a batch in the order given, or only its first requests. The rest are asked again. */
   @FunctionalInterface
   interface Query<Q, A> {
     List<A> run(SqlSession session, List<Q> batch) throws SQLException, NotApplied;
@@ -33,6 +36,10 @@ final class Lane<Q, A> implements AutoCloseable {
   static final class Job<Q, A> {
     final Q request;
     final CompletableFuture<A> answer = new CompletableFuture<>();
+
+    /** The caller completes it once it has taken the answer, or has given up. */
+    final CompletableFuture<Void> consumed = new CompletableFuture<>();
+
     private final long number;
 
     private Job(Q request, long number) {
@@ -45,7 +52,9 @@ final class Lane<Q, A> implements AutoCloseable {
   private final Query<Q, A> query;
   private final ToIntFunction<Q> bytesOf;
   private final SequencedSet<Job<Q, A>> queue = new LinkedHashSet<>();
+  private volatile ToIntFunction<A> bytesOfAnswer = _ -> 0;
   private long queuedBytes;
+  private long unconsumedBytes;
   private volatile long lastNumber;
   private boolean closed;
   private volatile String lastWarning = "";
@@ -58,6 +67,11 @@ final class Lane<Q, A> implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       Thread.ofPlatform().daemon().name("postgres-" + name + "-" + i).start(this::work);
     }
+  }
+
+  /** Has answers count against this lane's memory until they are {@link Job#consumed}. */
+  void weighAnswers(ToIntFunction<A> bytes) {
+    bytesOfAnswer = bytes;
   }
 
   /** Queues {@code request}, or returns null if the lane is full. */
@@ -93,11 +107,15 @@ final class Lane<Q, A> implements AutoCloseable {
     while (awaitWork()) {
       // Jobs stay in the queue until there is a connection, so an outage leaves none in doubt.
       // Those that come meanwhile wait for the next session: this one's ruling may predate them.
-      long last = lastNumber;
-      List<Job<Q, A>> unsent = attempt(() -> takeBatch(last), true);
-      if (!unsent.isEmpty()) {
-        sessions.dropIdleConnections();
-        attempt(() -> unsent, false);
+      try {
+        long last = lastNumber;
+        List<Job<Q, A>> unsent = attempt(() -> takeBatch(last), true);
+        if (!unsent.isEmpty()) {
+          sessions.dropIdleConnections();
+          attempt(() -> unsent, false);
+        }
+      } catch (RuntimeException | Error whileFailing) {
+        // Even the report of a failure needs memory. Its jobs end in doubt, by their deadlines.
       }
     }
   }
@@ -106,13 +124,17 @@ final class Lane<Q, A> implements AutoCloseable {
   private List<Job<Q, A>> attempt(Supplier<List<Job<Q, A>>> jobs, boolean mayRepeat) {
     List<Job<Q, A>> batch = List.of();
     try (SqlSession session = sessions.open()) {
+      if (session == null) {
+        putBack(mayRepeat ? List.of() : jobs.get()); // They wait on, until their deadlines.
+        return List.of();
+      }
       batch = jobs.get();
       if (!batch.isEmpty() && !answer(session, batch, mayRepeat)) {
         return batch;
       }
     } catch (NotApplied noSession) {
       fail(jobs.get(), noSession);
-    } catch (SQLException | RuntimeException e) {
+    } catch (SQLException | RuntimeException | Error e) {
       if (e instanceof SQLException error && NotApplied.by(error).mayBeOneConnection()) {
         sessions.dropIdleConnections();
       }
@@ -130,7 +152,10 @@ final class Lane<Q, A> implements AutoCloseable {
     try {
       List<A> answers = query.run(session, batch.stream().map(job -> job.request).toList());
       for (int i = 0; i < answers.size(); i++) {
-        batch.get(i).answer.complete(answers.get(i));
+        deliver(batch.get(i), answers.get(i));
+      }
+      if (answers.size() < batch.size()) {
+        putBack(batch.subList(answers.size(), batch.size()));
       }
       lastWarning = "";
     } catch (NotApplied refusal) {
@@ -142,11 +167,41 @@ final class Lane<Q, A> implements AutoCloseable {
       } else {
         fail(batch, refusal);
       }
+    } catch (RuntimeException | Error e) {
+      // Part of a reply may be unread, which the next call would take for its own.
+      sessions.discard(session);
+      throw e;
     }
     return true;
   }
 
-  private void fail(List<Job<Q, A>> batch, Exception e) {
+  private void deliver(Job<Q, A> job, A answer) {
+    int bytes = bytesOfAnswer.applyAsInt(answer);
+    if (bytes > 0) {
+      addUnconsumed(bytes);
+      job.consumed.thenRun(() -> addUnconsumed(-bytes));
+    }
+    job.answer.complete(answer);
+  }
+
+  private synchronized void addUnconsumed(int bytes) {
+    if (unconsumedBytes >= MAX_UNCONSUMED_BYTES) {
+      notifyAll();
+    }
+    unconsumedBytes += bytes;
+  }
+
+  private synchronized void putBack(List<Job<Q, A>> jobs) {
+    for (Job<Q, A> job : jobs.reversed()) {
+      if (!job.consumed.isDone()) {
+        queue.addFirst(job);
+        queuedBytes += bytesOf.applyAsInt(job.request);
+      }
+    }
+    notifyAll();
+  }
+
+  private void fail(List<Job<Q, A>> batch, Throwable e) {
     String warning = "a call to PostgreSQL failed: " + e.getMessage();
     if (!warning.equals(lastWarning)) {
       lastWarning = warning;
@@ -157,7 +212,7 @@ final class Lane<Q, A> implements AutoCloseable {
 
   private synchronized boolean awaitWork() {
     try {
-      while (queue.isEmpty() && !closed) {
+      while ((queue.isEmpty() || unconsumedBytes >= MAX_UNCONSUMED_BYTES) && !closed) {
         wait();
       }
       return !closed;

@@ -1,5 +1,6 @@
 package dev.rangefence.postgres;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.postgres.Changes.Committed;
 import dev.rangefence.postgres.Changes.Install;
@@ -13,11 +14,13 @@ import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A lane for each kind of call, behind one gate and on one pool. */
 final class Lanes implements AutoCloseable {
@@ -40,25 +43,42 @@ final class Lanes implements AutoCloseable {
   final Lane<Install, InstallResult> installs;
   final Lane<Install, Install> sweeps;
 
-  /** Says whether the standby has all that the instance showed before the request (H5). */
+  /**
+   * Says whether the standby has all that the instance showed before the request (H5), and whether
+   * the instance was still the cluster's then (H7).
+   */
   final Lane<Long, Boolean> confirmations;
 
   private final SqlSessions sessions;
+  private final Standbys standbys;
   private final List<Lane<?, ?>> all = new ArrayList<>();
 
-  Lanes(Gate gate, SqlSessions sessions) {
+  Lanes(Gate gate, SqlSessions sessions, Standbys standbys) {
+    this.standbys = standbys;
     this.gate = gate;
     this.sessions = sessions;
     reads = lane("read", READERS, Lookups::read, Key::length);
     stamps = oneByOne("stamps", Lookups::stamps, keys -> KEY_BYTES * keys.size());
     listings = oneByOne("list", Lookups::list, listing -> KEY_BYTES * listing.limit());
+    reads.weighAnswers(found -> lengthOf(found.answer().value()));
     scans = oneByOne("scan", (db, at) -> Lookups.scan(db, at, true), _ -> Page.TARGET_BYTES);
+    scans.weighAnswers(
+        page -> page.answer().entries().stream().mapToInt(entry -> lengthOf(entry.value())).sum());
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
     guards = oneByOne("guards", Lookups::guards, _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);
+  }
+
+  /** Whether answers from {@code instance} now need the proof of H7. */
+  boolean mayHaveRival(long instance) {
+    return !gate.isRulingCurrent() && !standbys.hasNoneToAsk(instance);
+  }
+
+  private static int lengthOf(@Nullable Bytes value) {
+    return value == null ? 0 : value.length();
   }
 
   /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
@@ -70,7 +90,11 @@ final class Lanes implements AutoCloseable {
   }
 
   private List<Boolean> confirm(SqlSession session, List<Long> instances) throws SQLException {
-    boolean open = gate.confirm(session.instance(), History.confirm(session));
+    CommitMark durable =
+        mayHaveRival(session.instance())
+            ? standbys.confirmStillPrimary(session)
+            : History.confirm(session);
+    boolean open = gate.confirm(session.instance(), durable);
     return instances.stream().map(instance -> open && instance == session.instance()).toList();
   }
 

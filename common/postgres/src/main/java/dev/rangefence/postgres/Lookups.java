@@ -69,14 +69,13 @@ final class Lookups {
       ADMITTED
           + """
           select key, version, value from (
-            select *, sum(bytes) over (order by pos, key) - bytes as ahead from (
-              select pos, key, version, case when ? then value else '' end as value,
-                length(key) + case when ? then length(value) else 0 end as bytes
-              from rangefence.objects
-              where (pos, substr(key, 1, 256)) >= (?, substr(?, 1, 256)) and pos <= ?
-                and (? or (pos, key) > (?, ?)) and value is not null and (select ok from admitted)
-              order by pos, substr(key, 1, 256), key limit ?) page) sized
-          where ahead < ? order by pos, key
+            select *, sum(bytes) over (order by n) - bytes as ahead from (
+              select key, found.version, n, coalesce(o.value, '') as value,
+                length(key) + coalesce(length(o.value), 0) as bytes
+              from rangefence.scan(?, ?, ?, ?) with ordinality as found(p, key, version, n)
+                left join lateral (select value from rangefence.row_of(p, key) where ? offset 0) o on true
+              where (select ok from admitted)) page) sized
+          where ahead < ? order by n
           """;
 
   /** The first row, whose key is null, has the tombstones' highest version and their number. */
@@ -109,21 +108,32 @@ final class Lookups {
 
   private Lookups() {}
 
-  /** Takes several queries rather than get more than about two of the largest values at once. */
+  /** Answers only the first keys, rather than get more than two of the largest values at once. */
   static List<Unconfirmed<Stored>> read(SqlSession session, List<Key> keys) throws SQLException {
     List<Unconfirmed<Stored>> found = new ArrayList<>();
-    while (found.size() < keys.size()) {
-      readSome(session, keys.subList(found.size(), keys.size()), found);
+    try (PreparedStatement query = session.query(BY_KEY)) {
+      query.setInt(3, Limits.MAX_VALUE_BYTES);
+      setKeys(query, 4, keys);
+      try (ResultSet rows = SessionSettings.rows(query)) {
+        while (rows.next() && rows.getBoolean(2)) {
+          byte[] value = rows.getBytes(3);
+          Stored stored =
+              value == null
+                  ? Stored.ABSENT
+                  : new Stored(new Version(rows.getLong(1)), Bytes.wrap(value));
+          found.add(new Unconfirmed<>(stored, session.instance(), session.markOf(rows.getLong(4))));
+        }
+      }
     }
     return found;
   }
 
   static Unconfirmed<List<Stamp>> stamps(SqlSession session, List<Key> keys) throws SQLException {
-    try (PreparedStatement query = session.prepare(STAMPS)) {
+    try (PreparedStatement query = session.query(STAMPS)) {
       setKeys(query, 3, keys);
       List<Stamp> stamps = new ArrayList<>();
       CommitMark restsOn = CommitMark.NONE;
-      try (ResultSet rows = query.executeQuery()) {
+      try (ResultSet rows = SessionSettings.rows(query)) {
         while (rows.next()) {
           Version version = new Version(rows.getLong(2));
           stamps.add(
@@ -139,11 +149,11 @@ final class Lookups {
 
   /** A standby that lags has only older guards, so "yes" rests on no commit that it could lack. */
   static Unconfirmed<Boolean> guards(SqlSession session, Holding holding) throws SQLException {
-    try (PreparedStatement query = session.prepare(GUARDS)) {
+    try (PreparedStatement query = session.query(GUARDS)) {
       query.setObject(3, holding.intervals().stream().mapToLong(Interval::first).toArray());
       query.setObject(4, holding.intervals().stream().mapToLong(Interval::last).toArray());
       query.setLong(5, holding.holder().value());
-      try (ResultSet rows = query.executeQuery()) {
+      try (ResultSet rows = SessionSettings.rows(query)) {
         return new Unconfirmed<>(
             rows.next() && rows.getBoolean(1), session.instance(), CommitMark.NONE);
       }
@@ -154,7 +164,7 @@ final class Lookups {
     long position = listing.prefix().position();
     byte[] prefix = Raw.array(listing.prefix());
     byte[] from = listing.after() == null ? prefix : successor(listing.after());
-    try (PreparedStatement query = session.prepare(LIST)) {
+    try (PreparedStatement query = session.query(LIST)) {
       query.setLong(3, position);
       query.setLong(4, position);
       query.setInt(5, listing.stamped() ? StampedPage.MAX_TOMBSTONES + 1 : 0);
@@ -162,7 +172,7 @@ final class Lookups {
       query.setBytes(7, Arrays.compareUnsigned(from, prefix) < 0 ? prefix : from);
       query.setBytes(8, aboveAllThatBeginWith(prefix));
       query.setInt(9, listing.limit() + 1);
-      try (ResultSet rows = query.executeQuery()) {
+      try (ResultSet rows = SessionSettings.rows(query)) {
         rows.next();
         Stamp absences =
             listing.stamped() && rows.getLong(3) <= StampedPage.MAX_TOMBSTONES
@@ -181,20 +191,15 @@ final class Lookups {
   static Unconfirmed<Page> scan(SqlSession session, Cursor cursor, boolean values)
       throws SQLException {
     Key after = cursor.after();
-    byte[] afterBytes = after == null ? new byte[0] : Raw.array(after);
-    try (PreparedStatement query = session.prepare(SCAN)) {
-      query.setBoolean(3, values);
-      query.setBoolean(4, values);
-      query.setLong(5, cursor.interval().first());
-      query.setBytes(6, afterBytes);
-      query.setLong(7, cursor.interval().last());
-      query.setBoolean(8, after == null);
-      query.setLong(9, cursor.interval().first());
-      query.setBytes(10, afterBytes);
-      query.setInt(11, Page.MAX_ENTRIES);
-      query.setInt(12, Page.TARGET_BYTES);
+    try (PreparedStatement query = session.query(SCAN)) {
+      query.setLong(3, cursor.interval().first());
+      query.setBytes(4, after == null ? new byte[0] : successor(after));
+      query.setLong(5, cursor.interval().last());
+      query.setInt(6, Page.MAX_ENTRIES);
+      query.setBoolean(7, values);
+      query.setInt(8, Page.TARGET_BYTES);
       List<Page.Entry> entries = new ArrayList<>();
-      try (ResultSet rows = query.executeQuery()) {
+      try (ResultSet rows = SessionSettings.rows(query)) {
         while (rows.next()) {
           entries.add(
               new Page.Entry(
@@ -210,25 +215,6 @@ final class Lookups {
 
   static byte[][] arrays(List<Key> keys) {
     return keys.stream().map(key -> Raw.array(key)).toArray(byte[][]::new);
-  }
-
-  /** Adds the first keys' answers to {@code found}, as far as their values fit one query. */
-  private static void readSome(SqlSession session, List<Key> keys, List<Unconfirmed<Stored>> found)
-      throws SQLException {
-    try (PreparedStatement query = session.prepare(BY_KEY)) {
-      query.setInt(3, Limits.MAX_VALUE_BYTES);
-      setKeys(query, 4, keys);
-      try (ResultSet rows = query.executeQuery()) {
-        while (rows.next() && rows.getBoolean(2)) {
-          byte[] value = rows.getBytes(3);
-          Stored stored =
-              value == null
-                  ? Stored.ABSENT
-                  : new Stored(new Version(rows.getLong(1)), Bytes.wrap(value));
-          found.add(new Unconfirmed<>(stored, session.instance(), session.markOf(rows.getLong(4))));
-        }
-      }
-    }
   }
 
   private static void setKeys(PreparedStatement query, int first, List<Key> keys)

@@ -9,62 +9,123 @@ import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.ds.PGSimpleDataSource;
 
 /**
  * One process's way to a PostgreSQL database. Its gate starts open to the instance that it met, for
  * tools. Cache servers and controllers set the gate by the leading controller's rulings.
  */
 public final class PostgresStorage implements ExternalStorage {
+  private static final Logger LOG = System.getLogger(PostgresStorage.class.getName());
   private static final String NO_SUCH_DATABASE = "3D000";
+  private static final String TLS_ADVICE =
+      " A node with TLS verifies its database. Add sslrootcert=FILE to the address, with the"
+          + " authority of the server's certificate, or sslmode=disable to send values in the"
+          + " clear";
 
   /** What this process keeps for one cluster's tables, and forgets for another's. */
   private record Tie(ClusterId id, Lanes lanes) {}
 
   final Inspector inspector;
+  final Standbys standbys;
 
   private final String cluster;
-  private final PGSimpleDataSource pooled;
+  private final Hosts pooled;
+  private final Hosts inspected;
   private volatile Tie tie;
 
-  private PostgresStorage(
-      String cluster, ClusterId id, Ruling first, PGSimpleDataSource pooled, Inspector inspector) {
+  /** The instance whose settings were last checked, and whose routines were brought up to date. */
+  private volatile long prepared;
+
+  private PostgresStorage(String url, @Nullable String password, String cluster) {
     this.cluster = cluster;
-    this.pooled = pooled;
-    this.inspector = inspector;
-    this.tie = tie(id, first);
+    pooled = Connections.to(url, password);
+    inspected = Connections.forInspector(url, password);
+    pooled.learnWith(inspected);
+    inspector = new Inspector(inspected);
+    standbys = new Standbys(inspected);
+    tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
   }
 
   /**
-   * Checks the database, and creates or migrates schema {@code rangefence} in it if need be.
+   * Names the database of a linked server, which makes the first connection when it joins.
    *
-   * @throws UnfitDatabaseException if it is out of reach, a standby, another cluster's, or set up
-   *     so that it could lose an acknowledged write
+   * @param password if null, the one in {@code url}, or else {@code PGPASSWORD}
+   * @throws UnfitDatabaseException if {@code url} is malformed
+   */
+  public static PostgresStorage at(String url, @Nullable String password, String cluster) {
+    return new PostgresStorage(url, password, cluster);
+  }
+
+  /**
+   * Like {@link #at}, but calls {@link #startOrCreate} at once. This first login checks the
+   * server's certificate only if {@code url} asks for that.
    */
   public static PostgresStorage connect(String url, @Nullable String password, String cluster) {
-    try (Connection connection = Connections.to(url, password).getConnection()) {
-      Schema.prepare(
-          connection, cluster, ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
-      ClusterId id = History.clusterId(connection);
-      Sighting seen = History.look(connection, cluster, id);
-      if (!(seen instanceof Sighting.Instance instance)) {
-        throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitMark.NONE)));
+    PostgresStorage storage = at(url, password, cluster);
+    storage.startOrCreate(false);
+    return storage;
+  }
+
+  /**
+   * Checks the database, and migrates schema {@code rangefence} if need be. If there is none, its
+   * stores wait for the controllers to create it, so a mistyped address leaves no tables behind.
+   *
+   * @throws UnfitDatabaseException if it is out of reach, cannot be verified, is a standby or
+   *     another cluster's, or could lose an acknowledged write. This storage is then closed.
+   */
+  @Override
+  public void start(boolean tls) {
+    contact(tls, false);
+  }
+
+  /** Like {@link #start}, but creates the schema if there is none. It is for controllers. */
+  public void startOrCreate(boolean tls) {
+    contact(tls, true);
+  }
+
+  private synchronized void contact(boolean tls, boolean mayCreate) {
+    if (tls) {
+      Connections.verifyServerByDefault(pooled);
+      Connections.verifyServerByDefault(inspected);
+      if (!Connections.VERIFIED.equals(pooled.getSslMode())) {
+        LOG.log(
+            Level.WARNING,
+            "the store's address has sslmode=%s, so another server could pose as PostgreSQL"
+                .formatted(pooled.getSslMode()));
       }
-      boolean throughPooler = Connections.isThroughPooler(connection);
-      return new PostgresStorage(
-          cluster,
-          id,
-          new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)),
-          Connections.forPool(url, password, throughPooler),
-          new Inspector(Connections.forInspector(url, password, throughPooler)));
-    } catch (SQLException e) {
-      throw new UnfitDatabaseException(Schema.UNFIT + e.getMessage());
     }
+    try (Connection connection = pooled.getConnection()) {
+      if (Schema.prepare(connection, cluster, tie.id(), mayCreate)) {
+        meet(connection);
+      }
+    } catch (SQLException e) {
+      close();
+      throw new UnfitDatabaseException(
+          Schema.UNFIT + e.getMessage() + (tls && Connections.mayBeTls(e) ? TLS_ADVICE : ""));
+    } catch (UnfitDatabaseException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void meet(Connection connection) throws SQLException {
+    ClusterId id = History.clusterId(connection);
+    Sighting seen = History.look(connection, cluster, id);
+    if (!(seen instanceof Sighting.Instance instance)) {
+      throw new UnfitDatabaseException(String.valueOf(seen.objection(CommitMark.NONE)));
+    }
+    prepared = instance.id();
+    tie = new Tie(id, tie.lanes());
+    lanes()
+        .gate
+        .follow(new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)));
   }
 
   @Override
@@ -81,7 +142,7 @@ public final class PostgresStorage implements ExternalStorage {
   public synchronized void belongTo(ClusterId id) {
     Tie former = tie;
     if (!former.id().equals(id)) {
-      tie = tie(id, new Ruling.Closed(false, "the controllers have yet to examine the database"));
+      tie = tie(id);
       Thread.ofVirtual().name("postgres-old-lanes").start(former.lanes()::close);
     }
   }
@@ -90,6 +151,7 @@ public final class PostgresStorage implements ExternalStorage {
   public synchronized void close() {
     tie.lanes().close();
     inspector.close();
+    standbys.close();
   }
 
   Lanes lanes() {
@@ -104,9 +166,10 @@ public final class PostgresStorage implements ExternalStorage {
     Tie current = tie;
     Lanes lanes = current.lanes();
     return inspector
-        .submit(connection -> History.look(connection, cluster, current.id()))
+        .submit(connection -> examine(connection, current.id()))
         .exceptionally(PostgresStorage::unseen)
         .thenApply(sighting -> {
+          lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
               && !lanes.gate.mayShow(found.id(), found.mark())) {
             lanes.confirmations.offerIfIdle(found.id());
@@ -115,20 +178,35 @@ public final class PostgresStorage implements ExternalStorage {
         });
   }
 
+  /**
+   * Checks each instance as a start does: it may be another release with other settings, and a
+   * restored dump brings the routines of the release that made it.
+   */
+  private Sighting examine(Connection connection, ClusterId id) throws SQLException {
+    Sighting seen = History.look(connection, cluster, id);
+    if (seen instanceof Sighting.Instance found && found.id() != prepared) {
+      Schema.prepare(connection, cluster, id, false);
+      prepared = found.id();
+      return examine(connection, id);
+    }
+    return seen;
+  }
+
   static Sighting unseen(Throwable failure) {
     return switch (Causes.unwrap(failure)) {
       case UnfitDatabaseException unfit -> new Sighting.Unfit(String.valueOf(unfit.getMessage()));
       case SQLException gone when NO_SUCH_DATABASE.equals(gone.getSQLState()) ->
           new Sighting.Unfit(NotApplied.describe(gone) + ". Restore it");
-      case Throwable other -> new Sighting.Unreachable(other.toString());
+      case Throwable other -> new Sighting.Unreachable(PostgresStore.why(other));
     };
   }
 
-  private Tie tie(ClusterId id, Ruling first) {
-    Gate gate = new Gate(first);
+  private Tie tie(ClusterId id) {
+    Gate gate =
+        new Gate(new Ruling.Closed(false, "the controllers have yet to examine the database"));
     SqlSessions sessions =
         new SqlSessions(
             gate, () -> Connections.pool(pooled, Lanes.CONNECTIONS), inspector::connectFailure);
-    return new Tie(id, new Lanes(gate, sessions));
+    return new Tie(id, new Lanes(gate, sessions, standbys));
   }
 }

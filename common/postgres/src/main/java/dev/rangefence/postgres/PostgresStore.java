@@ -10,6 +10,7 @@ import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.postgres.Changes.Install;
+import dev.rangefence.postgres.Inspector.Inspection;
 import dev.rangefence.postgres.Lookups.Listing;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Cursor;
@@ -133,13 +134,37 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Sighting> admit(long instance, long life) {
+    return afterProofOfWait(instance, connection -> History.admit(connection, instance, life));
+  }
+
+  @Override
   public CompletableFuture<Sighting> beginLife(long instance, long life, Token floor) {
+    return afterProofOfWait(
+        instance, connection -> History.beginLife(connection, instance, life, floor));
+  }
+
+  private CompletableFuture<Sighting> afterProofOfWait(long instance, Inspection<Sighting> commit) {
     return storage
         .inspector
-        .<Sighting>submit(connection -> History.beginLife(connection, instance, life, floor))
+        .submit(connection -> {
+          storage.standbys.proveWait(connection, instance);
+          return commit.run(connection);
+        })
         .handleAsync(
-            (begun, failure) -> failure == null ? begun : new Sighting.Unreachable(why(failure)),
+            (done, failure) -> failure == null ? done : new Sighting.Unreachable(why(failure)),
             loop);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> wasAwaited(long instance) {
+    return orUnavailable(
+        storage.inspector.submit(connection -> History.wasAwaited(connection, instance)), loop);
+  }
+
+  @Override
+  public void reviewStandbys(long instance) {
+    storage.inspector.submit(connection -> History.reviewStandbys(connection, instance));
   }
 
   @Override
@@ -147,18 +172,21 @@ final class PostgresStore implements RestorableStore {
     loop.execute(() -> List.copyOf(giveUps).forEach(Runnable::run));
   }
 
-  /** Holds an answer back until the synchronous standby has what it rests on (H5). */
+  /** Holds an answer back until the synchronous standby has what it rests on (H5, H7). */
   private <Q, A> CompletableFuture<A> lookUp(
       Function<Lanes, Lane<Q, Unconfirmed<A>>> lane, Q request) {
     Lanes lanes = storage.lanes();
-    CompletableFuture<A> confirmed =
-        call(lane.apply(lanes), request).thenCompose(seen -> confirm(lanes, seen));
-    return orUnavailable(confirmed, Runnable::run);
+    Lane<Q, Unconfirmed<A>> chosen = lane.apply(lanes);
+    Lane.Job<Q, Unconfirmed<A>> job = chosen.offer(request);
+    CompletableFuture<A> confirmed = await(chosen, job).thenCompose(seen -> confirm(lanes, seen));
+    return orUnavailable(consume(job, confirmed), Runnable::run);
   }
 
   private <A> CompletableFuture<A> confirm(Lanes lanes, Unconfirmed<A> seen) {
     CommitMark restsOn = seen.restsOn();
-    if (restsOn != null && lanes.gate.mayShow(seen.instance(), restsOn)) {
+    if (restsOn != null
+        && !lanes.mayHaveRival(seen.instance())
+        && lanes.gate.mayShow(seen.instance(), restsOn)) {
       return completedFuture(seen.answer());
     }
     return call(lanes.confirmations, seen.instance())
@@ -170,8 +198,20 @@ final class PostgresStore implements RestorableStore {
 
   /** The future fails with {@link NotApplied} if that is certain, and otherwise if in doubt. */
   private <Q, A> CompletableFuture<A> call(Lane<Q, A> lane, Q request) {
-    CompletableFuture<A> result = new CompletableFuture<>();
     Lane.Job<Q, A> job = lane.offer(request);
+    return consume(job, await(lane, job));
+  }
+
+  private static <A> CompletableFuture<A> consume(
+      Lane.@Nullable Job<?, ?> job, CompletableFuture<A> result) {
+    if (job != null) {
+      result.whenComplete((_, _) -> job.consumed.complete(null));
+    }
+    return result;
+  }
+
+  private <Q, A> CompletableFuture<A> await(Lane<Q, A> lane, Lane.@Nullable Job<Q, A> job) {
+    CompletableFuture<A> result = new CompletableFuture<>();
     if (job == null) {
       loop.execute(() -> result.completeExceptionally(new NotApplied(Reason.OVERLOADED, "")));
       return result;
@@ -224,7 +264,7 @@ final class PostgresStore implements RestorableStore {
     };
   }
 
-  private static String why(Throwable failure) {
+  static String why(Throwable failure) {
     return switch (Causes.unwrap(failure)) {
       case SQLException error -> NotApplied.describe(error);
       case TimeoutException _ -> SILENT;

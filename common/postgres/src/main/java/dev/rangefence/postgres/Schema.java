@@ -20,29 +20,21 @@ final class Schema {
   static final int FORMAT = 2;
   static final String UNFIT = "cannot use this PostgreSQL database: ";
   static final String INCOMPLETE =
-      "schema rangefence is missing or incomplete. Restore it, or let its restore finish";
-
-  /** Says what is wrong with the tables of any format, or is null. A restore adds triggers last. */
-  static final String DEFECT =
-      """
-      select case
-        when bool_or(relpersistence <> 'p')
-          then 'a table in schema rangefence is unlogged, so a crash would empty it'
-        when bool_or(relname <> 'meta' and not exists (select from pg_trigger
-            where tgrelid = c.oid and tgname = 'refuse_bypass' and tgenabled in ('A', 'O')))
-          then 'a refuse_bypass trigger is off or missing, so a write could bypass the cache.'
-            || ' Enable it, or let the restore finish'
-        end
-      from pg_class c where c.oid = any (array[
-        to_regclass('rangefence.meta'), to_regclass('rangefence.objects'),
-        to_regclass('rangefence.guards'), to_regclass('rangefence.slots')]::oid[])
-      """;
+      "schema rangefence is missing or incomplete. Check that the store's address names the"
+          + " cluster's database. If it does, restore the schema, or let its restore finish";
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 4;
+  private static final int ROUTINES = 7;
 
   private static final List<String> ROUTINE_SCRIPTS =
-      List.of("guards.sql", "history.sql", "listing.sql");
+      List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql", "standbys.sql");
+
+  /** The error with which {@code witnesses.sql} refuses tables. */
+  private static final String NOT_WHOLE = "RF002";
+
+  private static final String WITNESSED =
+      "select 1 from pg_attribute"
+          + " where attrelid = 'rangefence.meta'::regclass and attname = 'awaited_origin'";
 
   private static final int OLDEST_SERVER = 14;
 
@@ -57,18 +49,25 @@ final class Schema {
 
   /**
    * @param id for tables that are made or migrated now
+   * @param mayCreate false once the node runs, when missing tables may be about to be restored
+   * @return false if there are no tables, and it may not create them
    */
-  static void prepare(Connection connection, String cluster, ClusterId id) throws SQLException {
+  static boolean prepare(Connection connection, String cluster, ClusterId id, boolean mayCreate)
+      throws SQLException {
     checkServer(connection);
     // Most starts take no lock, so a node that stalls while it starts holds up no other.
-    if (routinesIn(connection) < ROUTINES) {
-      bringUpToDate(connection, cluster, id, true);
+    int routines = routinesIn(connection);
+    if (routines == 0 && !mayCreate) {
+      return false;
+    } else if (routines < ROUTINES) {
+      bringUpToDate(connection, cluster, id, mayCreate);
     }
     int format = checkTables(connection, cluster);
     require(format == FORMAT, unknownFormat(format));
+    return true;
   }
 
-  /** Like {@link #prepare}, but makes no tables: a restore may be about to. */
+  /** Like {@link #prepare} in a running node, but does not trust the schema's comment. */
   static void upgrade(Connection connection, String cluster, ClusterId id) throws SQLException {
     checkServer(connection);
     bringUpToDate(connection, cluster, id, false);
@@ -98,6 +97,8 @@ final class Schema {
     int routines = routinesIn(connection);
     if (routines == 0) {
       require(mayCreate, INCOMPLETE);
+      execute(connection, "create schema rangefence");
+      execute(connection, script("bypass.sql"));
       execute(connection, script("tables.sql"));
       update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
     }
@@ -110,7 +111,11 @@ final class Schema {
           cluster,
           id);
     }
-    if (format == 1 || routines < ROUTINES) {
+    boolean unwitnessed = first(connection, WITNESSED).isEmpty();
+    if (unwitnessed) {
+      addWitnesses(connection);
+    }
+    if (unwitnessed || routines < ROUTINES) {
       for (String name : ROUTINE_SCRIPTS) {
         execute(connection, script(name));
       }
@@ -119,6 +124,15 @@ final class Schema {
     connection.commit();
     connection.setAutoCommit(true);
     connection.setNetworkTimeout(Runnable::run, patience);
+  }
+
+  private static void addWitnesses(Connection connection) throws SQLException {
+    try {
+      execute(connection, script("witnesses.sql"));
+    } catch (SQLException e) {
+      require(!NOT_WHOLE.equals(e.getSQLState()), NotApplied.describe(e));
+      throw e;
+    }
   }
 
   /** Returns 0 if there are no tables yet. */
@@ -137,14 +151,15 @@ final class Schema {
   private static void checkServer(Connection connection) throws SQLException {
     int major = connection.getMetaData().getDatabaseMajorVersion();
     require(major >= OLDEST_SERVER, "it is older than version " + OLDEST_SERVER);
-    require(
-        alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion())
-            || first(connection, "show synchronous_standby_names").isEmpty(),
-        "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
-            .formatted(major, OLDEST_WITH_STANDBY.get(major)));
-    require(
-        first(connection, "select pg_is_in_recovery()").equals("f"),
-        "it is a standby, whose reads may be stale; name the primary");
+    if (!first(connection, "show synchronous_standby_names").isEmpty()) {
+      require(
+          alwaysAwaitsStandby(major, connection.getMetaData().getDatabaseMinorVersion()),
+          "after a restart it can confirm commits that its standby lacks; update it to %d.%d or later"
+              .formatted(major, OLDEST_WITH_STANDBY.get(major)));
+      require(
+          !first(connection, "show max_wal_senders").equals("0"),
+          "max_wal_senders is 0, so no commit would wait for the synchronous standby");
+    }
     for (String setting : List.of("fsync", "full_page_writes", "synchronous_commit")) {
       require(
           !first(connection, "show " + setting).equals("off"),
@@ -166,7 +181,7 @@ final class Schema {
     require(
         owner.equals(cluster),
         "its tables belong to cluster '" + owner + "', not to '" + cluster + "'");
-    String defect = first(connection, DEFECT);
+    String defect = first(connection, "select " + Defects.OF_ANY_FORMAT);
     require(defect.isEmpty(), defect);
     return format;
   }

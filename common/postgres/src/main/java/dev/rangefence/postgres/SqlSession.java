@@ -10,9 +10,17 @@ import java.util.List;
 
 /** A connection, and the ruling under which it was taken from the pool. */
 record SqlSession(Connection connection, Ruling.Open ruling) implements AutoCloseable {
-  /** The first two parameters of {@code sql} are those of {@code rangefence.require}. */
-  PreparedStatement prepare(String sql) throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(sql);
+  /** Prepares a procedure's call. Its first two parameters are those of {@code require}. */
+  PreparedStatement prepare(String call) throws SQLException {
+    return withRuling(connection.prepareStatement(call));
+  }
+
+  /** Like {@link #prepare}, for a query that {@link SessionSettings#rows} runs. */
+  PreparedStatement query(String sql) throws SQLException {
+    return withRuling(SessionSettings.query(connection, sql));
+  }
+
+  private PreparedStatement withRuling(PreparedStatement statement) throws SQLException {
     statement.setLong(1, ruling.instance());
     statement.setObject(2, ruling.mark().counts().stream().mapToLong(Long::longValue).toArray());
     return statement;
@@ -26,6 +34,10 @@ record SqlSession(Connection connection, Ruling.Open ruling) implements AutoClos
   CommitMark markOf(long commitId) {
     return CommitMark.of(
         ruling.mark().life(), (int) (commitId % CommitMark.SLOTS), commitId / CommitMark.SLOTS);
+  }
+
+  CommitMark markOf(Array counts) throws SQLException {
+    return new CommitMark(ruling.mark().life(), numbers(counts));
   }
 
   static List<Long> numbers(Array array) throws SQLException {

@@ -5,6 +5,7 @@ import dev.rangefence.store.WriteResult.Reason;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,8 @@ final class SqlSessions implements AutoCloseable {
     this.connectFailure = connectFailure;
   }
 
-  SqlSession open() throws NotApplied {
+  /** Returns null after a second in which no login has either succeeded or failed. */
+  @Nullable SqlSession open() throws NotApplied {
     Ruling.Open ruling =
         switch (gate.ruling()) {
           case Ruling.Open open -> open;
@@ -47,6 +49,9 @@ final class SqlSessions implements AutoCloseable {
     try {
       return new SqlSession(source.getConnection(), ruling);
     } catch (SQLException e) {
+      if (e instanceof SQLTransientConnectionException && e.getCause() == null) {
+        return null;
+      }
       throw NotApplied.by(e.getCause() instanceof SQLException cause ? cause : e);
     }
   }
@@ -56,6 +61,12 @@ final class SqlSessions implements AutoCloseable {
     if (pool != null && !closed) {
       pool.getHikariPoolMXBean().softEvictConnections();
     }
+  }
+
+  /** Keeps the session's connection from being used again. */
+  void discard(SqlSession session) {
+    Connections.abort(session.connection());
+    dropIdleConnections();
   }
 
   private synchronized HikariDataSource poolFor(long instance) throws NotApplied {

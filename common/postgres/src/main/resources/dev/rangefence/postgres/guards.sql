@@ -3,14 +3,21 @@
 -- One advisory lock orders writes against installs: writes share it, an install has it alone.
 -- PostgreSQL grants it in order of arrival, so a stream of writes cannot starve an install.
 -- Each procedure commits by itself, so that a client that stalls mid-call never holds the lock.
+--
+-- A pooler may run each call in a session that other programs share, so no routine relies on a
+-- setting of the session, or leaves one behind. That is why each procedure starts with a commit:
+-- only a new transaction can choose its isolation level.
 
--- Opens the tables to this transaction. Settings can be reloaded, and a pooler may run each call in
--- another session, so they are checked and set each time.
+-- Opens the tables to this transaction. Settings can be reloaded, so they are checked each time.
 create or replace function rangefence.unlock() returns void language plpgsql as $$
 begin
   if current_setting('fsync') = 'off' or current_setting('full_page_writes') = 'off'
       or current_setting('synchronous_commit') = 'off' then
     raise exception 'fsync, full_page_writes and synchronous_commit must be on';
+  end if;
+  if rangefence.awaited_standbys() > 0 and current_setting('max_wal_senders') = '0' then
+    raise exception 'max_wal_senders is 0, so no commit would wait for the synchronous standby'
+      using errcode = 'object_not_in_prerequisite_state';
   end if;
   if current_setting('transaction_isolation') <> 'read committed' then
     raise exception 'a snapshot older than the lock would hide an install';
@@ -21,6 +28,9 @@ begin
   end if;
   -- Only a warning tells of a commit whose wait for the standby was cancelled.
   perform set_config('client_min_messages', 'warning', true);
+  -- Plans are kept, so none may scan a table that was small when it was made.
+  perform set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
+    set_config('plan_cache_mode', 'force_generic_plan', true);
   -- A session that waits for a lock outlives a caller that has given up, and they would pile up.
   -- A lock on a table is another program's, so the caller is told of it sooner, and by name.
   perform set_config('lock_timeout', '1s', true);
@@ -108,7 +118,8 @@ begin
 end $$;
 
 -- An outcome is four numbers: its kind, an interval's ends, and a token.
--- Kinds: 0 done, 1 a higher token is in the way, 2 guards are lost, 3 the token is not installed.
+-- Kinds: 0 done, 1 a higher token is in the way, 2 guards are lost, 3 the token is not installed,
+-- 4 another session holds a lock on a key's row.
 
 -- Raises the guard from the start of an interval, as far as no higher token is in the way (G2, G3),
 -- nor the same token for another holder (G10). When done, it names the guard that it replaced, if
@@ -172,6 +183,37 @@ begin
   return array[case when g.lost then 2 else 1 end, g.low, g.high, g.token];
 end $$;
 
+-- Whether this transaction could lock the keys' rows without waiting.
+create or replace function rangefence.try_rows(p bigint, keys bytea[]) returns boolean
+language plpgsql as $$
+begin
+  perform from unnest(keys) k join rangefence.objects
+    on pos = p and substr(key, 1, 256) = substr(k, 1, 256) and sha256(key) = sha256(k)
+    for update of objects nowait;
+  return true;
+exception when lock_not_available then
+  return false;
+end $$;
+
+-- Write i has the next sizes[i] keys and values. If wary, it leaves out those that would wait.
+create or replace function rangefence.write_all(
+  positions bigint[], versions bigint[], sizes int[], keys bytea[], vals bytea[], id bigint, wary boolean)
+returns bigint[] language plpgsql as $$
+declare
+  outcomes bigint[] := '{}';
+  done int := 0;
+  own bytea[];
+begin
+  for i in 1 .. cardinality(positions) loop
+    own := keys[done + 1 : done + sizes[i]];
+    outcomes := outcomes || case
+      when wary and not rangefence.try_rows(positions[i], own) then array[4, 0, 0, 0]
+      else rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + sizes[i]], id) end;
+    done := done + sizes[i];
+  end loop;
+  return outcomes;
+end $$;
+
 -- These two count their commit even if it changes nothing. It then waits for the standby like any
 -- other, so that no outcome rests on what the standby lacks (H5).
 
@@ -180,10 +222,11 @@ create or replace procedure rangefence.install(
   inout id bigint default null, inout outcomes bigint[] default '{}')
 language plpgsql as $$
 begin
+  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, known);
-  id := rangefence.take_slot(0, 28, 1);
+  id := rangefence.take_slot(1, 27, 1);
   for i in 1 .. cardinality(lows) loop
     outcomes := outcomes || rangefence.install_one(lows[i], highs[i], tokens[i], holders[i]);
   end loop;
@@ -191,25 +234,25 @@ begin
   commit;
 end $$;
 
--- Write i has the next sizes[i] keys and values. The caller sorts the writes and their keys, so
--- that two calls lock rows in the same order.
+-- The caller sorts the writes and their keys, so that two calls lock rows in the same order. A row
+-- that another program has locked costs the other writes one short wait.
 create or replace procedure rangefence.write(
   instance bigint, known bigint[],
   positions bigint[], versions bigint[], sizes int[], keys bytea[], vals bytea[],
   inout id bigint default null, inout outcomes bigint[] default '{}')
 language plpgsql as $$
-declare
-  done int := 0;
 begin
+  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock_shared(rangefence.lock_id());
   perform rangefence.require(instance, known);
-  id := rangefence.take_slot(0, 28, 1);
-  for i in 1 .. cardinality(positions) loop
-    outcomes := outcomes || rangefence.write_one(positions[i], versions[i],
-      keys[done + 1 : done + sizes[i]], vals[done + 1 : done + sizes[i]], id);
-    done := done + sizes[i];
-  end loop;
+  id := rangefence.take_slot(1, 27, 1);
+  begin
+    set local lock_timeout = '200ms';
+    outcomes := rangefence.write_all(positions, versions, sizes, keys, vals, id, false);
+  exception when lock_not_available then
+    outcomes := rangefence.write_all(positions, versions, sizes, keys, vals, id, true);
+  end;
   perform rangefence.announce_commit();
   commit;
 end $$;
@@ -222,14 +265,15 @@ language plpgsql as $$
 begin
   for i in 1 .. cardinality(lows) loop
     loop
+      commit; set transaction isolation level read committed;
       perform rangefence.unlock();
       perform rangefence.require(instance, known);
       delete from rangefence.objects where ctid = any (array(
         select ctid from rangefence.objects
-        where value is null and pos between lows[i] and highs[i] and version >> 24 < tokens[i]
+        where value is null and pos between lows[i] and highs[i]
+          and version >> 24 between 1 and tokens[i] - 1
         limit 1000 for update skip locked));
       exit when not found;
-      commit;
     end loop;
   end loop;
   commit;
@@ -238,6 +282,7 @@ end $$;
 -- For tests of guard loss.
 create or replace procedure rangefence.drop_guards() language plpgsql as $$
 begin
+  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   delete from rangefence.guards;

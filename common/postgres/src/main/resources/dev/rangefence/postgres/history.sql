@@ -5,7 +5,7 @@
 create or replace function rangefence.fingerprint(text) returns bigint language sql stable
   return ('x' || left(encode(sha256(convert_to($1, 'UTF8')), 'hex'), 16))::bit(64)::bigint;
 
--- Changes when the objects are loaded anew, or the database is swapped for a copy.
+-- Changes when the objects move to a new file, or the database is swapped for a copy.
 create or replace function rangefence.tables_id() returns text language plpgsql stable as $$
 begin
   return (select oid from pg_database where datname = current_database())
@@ -13,7 +13,8 @@ begin
 end $$;
 
 -- Every call checks this, so it asks nothing that is slow. No timeline changes without it: a
--- promoted standby has a start time of its own.
+-- promoted standby has a start time of its own. Naming a synchronous standby, or none, changes it
+-- too, since the controllers rely on what they found at the admission (H6).
 create or replace function rangefence.instance() returns bigint language plpgsql stable as $$
 begin
   if pg_is_in_recovery() then
@@ -21,15 +22,29 @@ begin
   end if;
   return (
     select rangefence.fingerprint(concat_ws(' ',
-      extract(epoch from pg_postmaster_start_time()), rangefence.tables_id(), cluster_id, life))
-    from rangefence.meta);
+      extract(epoch from pg_postmaster_start_time()), rangefence.tables_id(), cluster_id, life,
+      current_setting('synchronous_standby_names') <> ''))
+    from rangefence.meta limit 1);
+end $$;
+
+-- Changes whenever the objects may have other rows than their commits wrote. VACUUM FULL and CLUSTER
+-- give the same rows a new file, so the file does not count. Every other way to a new file does: a
+-- new table, or one that ALTER TABLE has rewritten, has a new TOAST table, and TRUNCATE needs the
+-- trigger switched off, which rewrites the trigger's row.
+create or replace function rangefence.origin() returns bigint language plpgsql as $$
+begin
+  return rangefence.fingerprint(concat_ws(' ', (pg_control_system()).system_identifier,
+    (select oid from pg_database where datname = current_database()),
+    (select concat_ws(' ', c.oid, reltoastrelid, t.xmin)
+      from pg_class c left join pg_trigger t on tgrelid = c.oid and tgname = 'refuse_bypass'
+      where c.oid = to_regclass('rangefence.objects'))));
 end $$;
 
 -- The name of a WAL file starts with the timeline. The control file has it only after a checkpoint.
 create or replace function rangefence.lineage() returns bigint language plpgsql as $$
 begin
-  return rangefence.fingerprint(concat_ws(' ', (pg_control_system()).system_identifier,
-    left(pg_walfile_name(pg_current_wal_lsn()), 8), rangefence.tables_id()));
+  return rangefence.fingerprint(
+    concat_ws(' ', rangefence.origin(), left(pg_walfile_name(pg_current_wal_lsn()), 8)));
 end $$;
 
 -- The counts of the first n slots.
@@ -67,7 +82,8 @@ end $$;
 
 -- Holds one of n slots until this transaction's commit has reached the standby, raises its count by
 -- step, and returns the commit's id. A commit that waits for an absent standby outlives its caller,
--- so the slots also bound how many sessions can be stuck.
+-- so the slots also bound how many sessions can be stuck. Slot 0 is for admissions, 1 to 27 are for
+-- writes and installs, and the rest for commits that only wait for the standby.
 create or replace function rangefence.take_slot(lowest int, n int, step int) returns bigint
 language plpgsql set enable_seqscan = off set enable_sort = off as $$
 declare
@@ -97,6 +113,8 @@ create or replace procedure rangefence.confirm(
   instance bigint, known bigint[], inout counts bigint[] default null)
 language plpgsql as $$
 begin
+  commit; set transaction isolation level read committed;
+  set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
   if current_setting('synchronous_standby_names') <> '' and not rangefence.covers(known, counts) then
     perform rangefence.unlock();
@@ -105,15 +123,50 @@ begin
   end if;
 end $$;
 
+-- Like confirm, but it always commits, so the standby had not been promoted at the call (H7).
+-- Awaited is how many standbys that speaks for, 0 if there are others, and null if none is named.
+create or replace procedure rangefence.reach_standbys(
+  instance bigint, known bigint[], inout counts bigint[] default null, inout awaited int default null)
+language plpgsql as $$
+begin
+  commit; set transaction isolation level read committed, read write;
+  set local lock_timeout = '1s';
+  select rangefence.counts() into strict counts where rangefence.require(instance, known);
+  if rangefence.awaited_standbys() > 0 then
+    select case when awaited_origin <> 0 then rangefence.awaited_standbys() else 0 end
+      into strict awaited from rangefence.meta;
+    perform rangefence.unlock();
+    perform rangefence.take_slot(28, 4, 0);
+    commit;
+  end if;
+end $$;
+
+-- Counts a commit that no other copy of the database has, so none passes for this one (H2). Reads
+-- need it too, so it commits even where transactions are read-only by default.
+create or replace procedure rangefence.admit(
+  inout instance bigint, inout lineage bigint default null, inout counts bigint[] default null)
+language plpgsql as $$
+begin
+  commit; set transaction isolation level read committed, read write;
+  perform rangefence.unlock();
+  perform rangefence.require(instance, '{}');
+  perform rangefence.record_standbys();
+  lineage := rangefence.lineage();
+  counts := rangefence.counts();
+  commit;
+end $$;
+
 -- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
 create or replace procedure rangefence.begin_life(
   inout instance bigint, new_life bigint, floor bigint,
   inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
 begin
+  commit; set transaction isolation level read committed;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, '{}');
+  perform rangefence.record_standbys();
   update rangefence.meta set life = new_life, highest_token = greatest(highest_token, floor);
   delete from rangefence.guards;
   perform rangefence.settled_guard_at(0);

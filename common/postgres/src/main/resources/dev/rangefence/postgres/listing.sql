@@ -44,3 +44,36 @@ begin
     exit;
   end loop;
 end $$;
+
+-- The first n live keys from key lo at position p up to position last, by position and key. It walks
+-- the index of heads as list does, and leaves the rest of a position to list at its first long key.
+create or replace function rangefence.scan(p bigint, lo bytea, last bigint, n int)
+returns table (found_pos bigint, found_key bytea, found_version bigint) language plpgsql stable
+set enable_seqscan = off set enable_bitmapscan = off set enable_sort = off set jit = off
+set enable_incremental_sort = off set plan_cache_mode = force_generic_plan as $$
+declare
+  taken int;
+begin
+  <<positions>> while n > 0 loop
+    for found_pos, found_key, found_version in
+      select pos, key, version from rangefence.objects
+      where (pos, substr(key, 1, 2048)) >= (p, substr(lo, 1, 2048)) and pos <= last and value is not null
+      order by pos, substr(key, 1, 2048) limit n
+    loop
+      if length(found_key) >= 2048 then
+        return query select found_pos, * from rangefence.list(found_pos,
+          greatest(substr(found_key, 1, 2048), case when found_pos = p then lo end),
+          decode(repeat('ff', 4097), 'hex'), n);
+        get diagnostics taken = row_count;
+        exit positions when found_pos = last;
+        n := n - taken;
+        p := found_pos + 1;
+        lo := '';
+        continue positions;
+      end if;
+      return next;
+      n := n - 1;
+    end loop;
+    exit;
+  end loop;
+end $$;

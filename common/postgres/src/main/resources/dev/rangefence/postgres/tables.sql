@@ -1,6 +1,5 @@
--- Format 2 of Rangefence's tables in PostgreSQL, and the trigger that keeps other writers out.
-
-create schema rangefence;
+-- Format 2 of Rangefence's tables in PostgreSQL, and the triggers that keep other writers out.
+-- witnesses.sql adds to them, here as in older databases.
 
 create table rangefence.meta (
   format int not null,
@@ -49,15 +48,6 @@ create index keys_by_tail on rangefence.objects (pos, sha256(substr(key, 1, 2048
 -- The latest fenced writes, for operators.
 create table rangefence.refused (slot int primary key, pos bigint not null, version bigint not null);
 create sequence rangefence.refused_slot maxvalue 4096 cycle;
-
-create function rangefence.refuse_bypass() returns trigger language plpgsql as $$
-begin
-  if current_setting('rangefence.guarded', true) is distinct from 'yes' then
-    raise exception 'rangefence.% may be changed only through the cache', tg_table_name
-      using errcode = 'insufficient_privilege';
-  end if;
-  return null;
-end $$;
 
 create trigger refuse_bypass before insert or update or delete or truncate on rangefence.objects
   for each statement execute function rangefence.refuse_bypass();

@@ -35,7 +35,8 @@ class MigrationTest {
   private static final String ALL_OF_FORMAT_1 =
       """
       select concat(
-        (select array_agg((pos, key, version, value) order by pos, key) from rangefence.objects),
+        (select array_agg((pos, key, version, value) order by pos, key) from rangefence.objects
+          where version > 1),
         (select array_agg((low, high, token, lost) order by low) from rangefence.guards),
         (select (cluster, highest_token) from rangefence.meta))
       """;
@@ -137,6 +138,14 @@ class MigrationTest {
       assertThat(node.look().objection(node.store.gate().mark())).contains("accept-loss");
       assertThat(server.sql(ALL_OF_FORMAT_1)).isEqualTo(contents);
     }
+  }
+
+  @Test
+  void anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated() {
+    server.runClient("pg_dump", "-Fc", "--exclude-table-data=*.objects", "-f", "dump", "postgres");
+    server.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
+
+    assertThatThrownBy(() -> new Node(server.url(), cluster)).hasMessageContaining("without rows");
   }
 
   /** Newer versions of pg_dump put a random key in lines that start with a backslash. */

@@ -34,7 +34,11 @@ final class Node implements AutoCloseable {
   }
 
   Node(String url, String cluster) {
-    storage = PostgresStorage.connect(url, null, cluster);
+    this(PostgresStorage.connect(url, null, cluster));
+  }
+
+  Node(PostgresStorage started) {
+    storage = started;
     store = (RestorableStore) storage.open(loop);
   }
 

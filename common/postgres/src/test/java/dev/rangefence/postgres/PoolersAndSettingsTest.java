@@ -12,10 +12,15 @@ import dev.rangefence.net.Loops;
 import dev.rangefence.postgres.Changes.Install;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
+import dev.rangefence.store.KeyPage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.RestorableStore;
+import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.history.Sighting;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -23,7 +28,11 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -102,6 +111,82 @@ class PoolersAndSettingsTest {
   }
 
   @Test
+  void aStandbyThatCannotConnectForWantOfSendersIsNotSkipped() {
+    restart("max_wal_senders=0");
+    try (Node running = new Node(server.url())) {
+      assertThat(running.write("door", 1, "granted")).isEqualTo(Node.APPLIED);
+      restart(ABSENT_STANDBY, "max_wal_senders=0");
+      assertThat(running.look().objection(CommitMark.NONE)).contains("max_wal_senders is 0");
+      long instance = Long.parseLong(server.sql("select rangefence.instance()"));
+      running.store.gate().follow(new Ruling.Open(instance, CommitMark.NONE));
+
+      assertThat(running.write("door", 2, "revoked"))
+          .isInstanceOfSatisfying(
+              WriteResult.Refused.class,
+              refused -> assertThat(refused.cause()).contains("max_wal_senders is 0"));
+      assertThat(running.install(TOKEN.next())).isEqualTo(new InstallResult.Retry());
+    }
+    assertThatThrownBy(() -> open(server.url())).hasMessageContaining("max_wal_senders is 0");
+  }
+
+  @Test
+  void eachNewInstanceIsCheckedAsAtAStart() {
+    try (Node running = new Node(server.url())) {
+      restart("synchronous_commit=off");
+      assertThat(running.look().objection(CommitMark.NONE)).contains("synchronous_commit is off");
+    }
+  }
+
+  @Test
+  void aReadOnlyPrimaryIsFoundBehindAStandby() throws IOException {
+    server.backUpTo(folder.resolve("second"), true);
+    restart("default_transaction_read_only=on");
+
+    try (LocalPostgres standby = Servers.start(folder.resolve("second"));
+        Node node = new Node(server.url().replace("//", "//127.0.0.1:" + standby.port() + ","))) {
+      long instance = node.instance().id();
+      assertThat(node.<Sighting>await(s -> s.admit(instance, 0)))
+          .isInstanceOf(Sighting.Instance.class);
+      assertThat(node.read("door")).isNull();
+    }
+  }
+
+  @Test
+  void aRequestOutwaitsALoginThatIsUnderWay() {
+    try (Node node = new Node(server.url())) {
+      server.sql("alter system set pre_auth_delay = 2");
+      server.sql("select pg_reload_conf()");
+      assertThat(node.storage.lanes().writes.offer(GRANT).answer.join()).isEqualTo(Node.APPLIED);
+    }
+  }
+
+  @Test
+  void aDatabaseThatIsDownIsAProblem() {
+    try (Node node = new Node(server.url())) {
+      server.close();
+      for (int look = 0; look < 3; look++) {
+        node.await(RestorableStore::look);
+      }
+      assertThat(node.store.gate().problem()).get().asString().contains("does not answer");
+
+      server = LocalPostgres.start(folder.resolve("first"), server.port(), List.of());
+      node.admit();
+      assertThat(node.store.gate().problem()).isEmpty();
+    }
+  }
+
+  @Test
+  void aCacheServerWithTheWrongDatabaseCreatesNothingThereAndSaysWhatToCheck() {
+    PostgresStorage astray =
+        PostgresStorage.at(server.url().replace("/postgres?", "/template1?"), null, "alpha");
+    astray.start(false);
+
+    try (Node node = new Node(astray)) {
+      assertThat(node.look().objection(CommitMark.NONE)).contains("is missing", "store's address");
+    }
+  }
+
+  @Test
   void olderRoutinesAreReplacedAndItsDataKept() {
     try (var _ = open(server.url())) {
       write(GRANT);
@@ -135,11 +220,13 @@ class PoolersAndSettingsTest {
     }
   }
 
-  @Test
-  void aPoolerThatSharesTwoSessionsAmongAllCallsChangesNoAnswer() throws Exception {
-    Installed.require(Files.isExecutable(POOLER), "PgBouncer");
+  /** The second pooler resets a session after each transaction, so every call meets a new one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"default_pool_size = 2", "server_reset_query_always = 1"})
+  void aPoolerThatSharesSessionsAmongAllCallsChangesNoAnswer(String setting) throws Exception {
+    restart("default_transaction_isolation=serializable");
     int port = Servers.freePort();
-    Process pooler = startPooler(port);
+    Process pooler = startPooler(port, setting);
     try (var _ = open(server.url().replace(":" + server.port(), ":" + port))) {
       List<Key> keys = IntStream.range(0, 50).mapToObj(i -> Key.of("key-" + i)).toList();
       for (Token token = TOKEN; token.value() < 15; token = token.next()) {
@@ -165,6 +252,46 @@ class PoolersAndSettingsTest {
   }
 
   @Test
+  void behindAPoolerOurSettingsApplyToOurCallsAndReachNoOtherClient() throws Exception {
+    restart("default_transaction_isolation=serializable");
+    int port = Servers.freePort();
+    Process pooler = startPooler(port, "default_pool_size = 1");
+    String url = server.url().replace(":" + server.port(), ":" + port);
+    try (Connection neighbour = DriverManager.getConnection(url + "&prepareThreshold=0");
+        Connection administrator = DriverManager.getConnection(server.url());
+        Statement locking = administrator.createStatement()) {
+      String before = settingsOf(neighbour);
+      try (Node node = new Node(url)) {
+        node.install(TOKEN);
+        assertThat(node.write("door", 1, "granted")).isEqualTo(Node.APPLIED);
+        assertThat(node.<KeyPage>await(s -> s.list(Key.of("door"), null, 1)).entries()).hasSize(1);
+        long instance = node.instance().id();
+        assertThat(settingsOf(neighbour)).isEqualTo(before);
+
+        locking.execute("begin; lock table rangefence.objects");
+        assertThatThrownBy(() -> node.read("door")).hasMessageContaining("lock timeout");
+        locking.execute("rollback");
+
+        assertThat(node.<Sighting>await(s -> s.beginLife(instance, 9, new Token(9))))
+            .isInstanceOf(Sighting.Instance.class);
+      }
+      assertThat(settingsOf(neighbour)).isEqualTo(before);
+    } finally {
+      pooler.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String settingsOf(Connection session) throws SQLException {
+    try (Statement statement = session.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "select string_agg(name || setting, ' ') from pg_settings where name !~ '^plpg'")) {
+      assertThat(row.next()).isTrue();
+      return row.getString(1);
+    }
+  }
+
+  @Test
   void aMalformedAddressIsNotLoggedWithItsPassword() {
     List<String> logged = new ArrayList<>();
     Logger driver = Logger.getLogger("org.postgresql.Driver");
@@ -181,7 +308,8 @@ class PoolersAndSettingsTest {
     assertThat(logged).isNotEmpty().noneMatch(line -> line.contains("hunter2"));
   }
 
-  private Process startPooler(int port) throws IOException, InterruptedException {
+  private Process startPooler(int port, String setting) throws IOException, InterruptedException {
+    Installed.require(Files.isExecutable(POOLER), "PgBouncer");
     Path users = Files.writeString(folder.resolve("users"), "\"rangefence\" \"\"\n");
     Path settings =
         Files.writeString(
@@ -199,11 +327,13 @@ class PoolersAndSettingsTest {
             default_pool_size = 2
             ignore_startup_parameters = extra_float_digits
             %s
+            %s
             """
                 .formatted(
                     server.port(),
                     port,
                     users,
+                    setting,
                     "root".equals(System.getProperty("user.name")) ? "user = nobody" : ""));
     Process pooler =
         new ProcessBuilder(POOLER.toString(), settings.toString())

@@ -12,9 +12,11 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.net.Loops;
+import dev.rangefence.store.Cursor;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.KeyPage;
+import dev.rangefence.store.Page;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.StoreContract;
 import dev.rangefence.store.StoreUnavailable;
@@ -27,7 +29,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -101,6 +105,7 @@ class PostgresStoreTest extends StoreContract {
             "delete from rangefence.objects",
             "truncate rangefence.objects",
             "set session_replication_role = replica; delete from rangefence.objects",
+            "insert into rangefence.meta table rangefence.meta",
             "update rangefence.slots set commits = commits + 1",
             "update rangefence.guards set token = 1")) {
       assertThatThrownBy(() -> sql(bypass)).hasMessageContaining("only through the cache");
@@ -159,9 +164,9 @@ class PostgresStoreTest extends StoreContract {
   void tombstonesGoOnceAHigherTokenIsInstalled() throws Exception {
     grant();
     await(s -> s.write(KEY, Version.of(new Token(5), 2), null));
-    assertThat(sql("select count(*) from rangefence.objects")).isEqualTo("1");
+    assertThat(sql("select count(*) from rangefence.objects where version > 1")).isEqualTo("1");
     await(s -> s.install(Interval.ALL, new Token(6), HolderId.NOBODY));
-    while (!sql("select count(*) from rangefence.objects").equals("0")) {
+    while (!sql("select count(*) from rangefence.objects where version > 1").equals("0")) {
       Thread.sleep(10);
     }
     assertThat(write(KEY, Version.of(new Token(5), 1), YES)).isInstanceOf(WriteResult.Fenced.class);
@@ -218,6 +223,58 @@ class PostgresStoreTest extends StoreContract {
     assertThat(Integer.parseInt(rowsRead)).isBetween(10, 40);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 3000})
+  void norDoesAPageOfAScanInALargeTag(int sharedBytes) throws SQLException {
+    String shared = "{t}" + "x".repeat(sharedBytes);
+    long position = Key.of(shared).position();
+    sql(
+        """
+        set rangefence.guarded = yes;
+        insert into rangefence.objects
+          select %d, ('%s' || 100000 + i)::bytea, 1, 'v' from generate_series(1, 20000) i;
+        insert into rangefence.objects
+          select hashint8extended(i, 0), i::text::bytea, 1, 'v' from generate_series(1, 2000) i;
+        analyze rangefence.objects
+        """
+            .formatted(position, shared));
+    Cursor cursor = Cursor.over(Interval.ALL).past(Key.of(shared + 105000));
+
+    try (SqlSession session = Servers.session(server);
+        Statement statement = session.connection().createStatement()) {
+      statement.execute("begin");
+      List<Page.Entry> page = Lookups.scan(session, cursor, true).answer().entries();
+      ResultSet rowsRead =
+          statement.executeQuery(
+              "select seq_tup_read + idx_tup_fetch from pg_stat_xact_user_tables"
+                  + " where relname = 'objects'");
+
+      assertThat(page.getFirst().key()).isEqualTo(Key.of(shared + 105001));
+      assertThat(rowsRead.next()).isTrue();
+      assertThat(rowsRead.getInt(1)).isBetween(page.size(), 3 * Page.MAX_ENTRIES);
+    }
+  }
+
+  @Test
+  void aScanPassesFromLongKeysToShortOnesAndToTheNextTag() {
+    grant();
+    List<Key> keys = new ArrayList<>(List.of(KEY));
+    for (String tag : List.of("{a}", "{b}", "{c}")) {
+      for (int length : List.of(0, 2044, 2045, 2046, 4000)) {
+        keys.add(Key.of(tag + "m".repeat(length) + "z"));
+      }
+    }
+    keys.stream().skip(1).forEach(key -> write(key, Version.of(new Token(5), 2), YES));
+    keys.sort(null);
+
+    for (int last = 0; last < keys.size(); last++) {
+      Cursor cursor = Cursor.over(Interval.ALL).past(keys.get(last));
+      assertThat(this.<Page>await(s -> s.scan(cursor)).entries())
+          .extracting(Page.Entry::key)
+          .isEqualTo(keys.subList(last + 1, keys.size()));
+    }
+  }
+
   @Test
   void batchesThatRaceOverNewKeysAreNeverMixed() {
     grant();
@@ -244,12 +301,13 @@ class PostgresStoreTest extends StoreContract {
     assertThat(write(big, Version.of(new Token(5), 2), large)).isEqualTo(APPLIED);
     List<Key> keys = List.of(big, Key.of("none"), big, KEY);
     try (SqlSession session = Servers.session(server)) {
-      assertThat(Lookups.read(session, keys))
-          .extracting(seen -> seen.answer().value())
-          .containsExactly(large, null, large, YES);
+      assertThat(Lookups.read(session, keys)).hasSize(1);
     } catch (SQLException e) {
       throw new AssertionError(e);
     }
+    assertThat(keys.stream().map(key -> start(s -> s.read(key))).toList())
+        .extracting(read -> read.join().value())
+        .containsExactly(large, null, large, YES);
   }
 
   @Test
@@ -259,7 +317,7 @@ class PostgresStoreTest extends StoreContract {
     restart(() -> Files.createFile(signal));
     try {
       assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("standby");
-      try (Connection standby = Connections.to(server.url(), null).getConnection()) {
+      try (Connection standby = Connections.to(server.url(), null).connectTo(0)) {
         SqlSession session = new SqlSession(standby, new Ruling.Open(0, CommitMark.NONE));
         assertThatThrownBy(() -> Lookups.read(session, List.of(KEY)))
             .hasMessageContaining("standby");
@@ -300,7 +358,7 @@ class PostgresStoreTest extends StoreContract {
   @Test
   void anotherClustersOrAnUnknownFormatsTablesAreRefused() {
     assertThatThrownBy(() -> connect("beta")).hasMessageContaining("belong to cluster 'alpha'");
-    sql("update rangefence.meta set format = 3");
+    sql("set rangefence.guarded = yes; update rangefence.meta set format = 3");
     assertThatThrownBy(() -> connect("alpha")).hasMessageContaining("format 3");
   }
 

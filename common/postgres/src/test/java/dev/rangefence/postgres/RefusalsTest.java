@@ -5,10 +5,14 @@ import static dev.rangefence.postgres.Node.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.WriteResult.Reason;
 import dev.rangefence.store.history.Sighting;
@@ -22,6 +26,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -77,7 +82,8 @@ class RefusalsTest {
     assertThat(node.install(TOKEN.next()))
         .isEqualTo(new InstallResult.Covered(Interval.ALL, TOKEN));
     assertThat(node.write("key", 4, "late")).isInstanceOf(WriteResult.Fenced.class);
-    Servers.await(() -> server.sql("select count(*) from rangefence.objects").equals("0"));
+    Servers.await(
+        () -> server.sql("select count(*) from rangefence.objects where version > 1").equals("0"));
     long instance = node.instance().id();
     assertThat(node.<Sighting>await(s -> s.beginLife(instance, 9, new Token(9))))
         .isInstanceOf(Instance.class);
@@ -133,6 +139,24 @@ class RefusalsTest {
   }
 
   @Test
+  void aLockedRowIsNamedAndHoldsUpNoOtherKey() throws SQLException, NotApplied {
+    try (Connection other = DriverManager.getConnection(server.url());
+        Statement statement = other.createStatement();
+        SqlSession session = Servers.session(server)) {
+      other.setAutoCommit(false);
+      statement.execute("select from rangefence.objects for update");
+
+      List<Write> writes =
+          Stream.of("key", "other")
+              .map(key -> Write.of(Key.of(key), Version.of(TOKEN, 2), Bytes.utf8("secret")))
+              .toList();
+      List<WriteResult> results = Changes.write(session, writes).results();
+      assertRefused(results.getFirst(), Reason.REJECTED, "holds a lock on a key's row");
+      assertThat(results.getLast()).isEqualTo(APPLIED);
+    }
+  }
+
+  @Test
   void aWriteThatIsRejectedTakesNoOtherWithIt() {
     server.sql("alter table rangefence.objects add check (value <> 'bad')");
 
@@ -149,7 +173,7 @@ class RefusalsTest {
   @Test
   void anErrorAfterTheCommitIsNoRefusal() {
     String source = server.sql("select pg_get_functiondef('rangefence.write'::regproc)");
-    server.sql(source.replace("  commit;", "  commit; raise exception 'late';"));
+    server.sql(source.replace("  commit;\nend", "  commit; raise exception 'late';\nend"));
 
     assertThat(node.write("key", 2, "new")).isEqualTo(new WriteResult.Doubtful());
     assertThat(node.read("key")).isEqualTo("new");

@@ -2,6 +2,7 @@ package dev.rangefence.postgres;
 
 import static dev.rangefence.postgres.Node.APPLIED;
 import static dev.rangefence.postgres.Node.TOKEN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,12 +19,16 @@ import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -57,6 +62,74 @@ class RestoresTest {
     assertNoCallPasses();
     node.admit();
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "vacuum full",
+        "cluster rangefence.objects using objects_by_key",
+        "reindex schema rangefence"
+      })
+  void maintenanceThatMovesTheSameRowsKeepsTheLineage(String command) {
+    server.sql(command);
+
+    assertThat(node.look().objection(node.store.gate().mark())).isNull();
+    assertThat(node.instance().lineage()).isEqualTo(before.lineage());
+    node.admit();
+    assertThat(node.read("door")).isEqualTo("granted");
+  }
+
+  /** It leaves the counts alone, so only a new life can rid the cache of the former values. */
+  @Test
+  void aRewriteThatMayChangeRowsStartsANewLineage() {
+    server.sql("alter table rangefence.objects alter value type bytea using value || 'x'");
+
+    assertThat(node.instance().lineage()).isNotEqualTo(before.lineage());
+    assertNoCallPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects", "slots", "meta"})
+  void aRestoreThatLeftATableEmptyIsUnfit(String table) {
+    server.runClient("pg_dump", "-Fc", "--exclude-table-data=*." + table, "-f", "dump", "postgres");
+    server.runClient("pg_restore", "--clean", "-d", "postgres", "dump");
+
+    assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+    assertThatThrownBy(() -> new Node(server.url())).isInstanceOf(UnfitDatabaseException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"objects", "slots", "meta"})
+  void soIsOneThatAViewKeptFromDroppingATable(String table) {
+    server.sql("create view public.report as table rangefence." + table);
+    server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
+    revoke();
+    assertThatThrownBy(() -> server.runClient("pg_restore", "--clean", "-d", "postgres", "dump"))
+        .hasMessageContaining("view public.report depends");
+
+    assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+  }
+
+  @Test
+  @ExpectedToFail("a dump made with --inserts passes for whole though some of its rows failed")
+  void aDumpOfInsertsThatLoadedInPartIsUnfit() throws IOException {
+    server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
+    Path dump = folder.resolve("first/dump");
+    String door = HexFormat.of().formatHex("door".getBytes(UTF_8));
+    Files.writeString(dump, Files.readString(dump).replace(door, "damaged"));
+    server.runClient("psql", "-q", "-f", "dump", "postgres");
+
+    assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+  }
+
+  @Test
+  void aCopyFromBeforeAnAdmissionLacksIt() {
+    server.backUpTo(folder.resolve("backup"), false);
+    Instance admitted = (Instance) node.await(s -> s.admit(before.id(), 0));
+    replaceWith("backup");
+
+    assertThat(node.look().objection(admitted.mark())).contains("lacks");
   }
 
   @Test

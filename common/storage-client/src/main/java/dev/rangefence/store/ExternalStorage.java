@@ -10,6 +10,14 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ExternalStorage extends Store.Opener {
   /**
+   * Makes the first contact, and throws if storage is out of reach or unfit. A node calls it before
+   * it opens a store. It blocks for a few seconds at most, unless it has tables to migrate.
+   *
+   * @param tls whether the node uses TLS, and so wants storage verified and its links encrypted
+   */
+  void start(boolean tls);
+
+  /**
    * Reads the id that storage has now, whatever {@link #belongTo} was told. The future completes on
    * any thread within a few seconds, and fails only with {@link StoreUnavailable}.
    */

@@ -18,6 +18,7 @@ import dev.rangefence.node.NodeHost;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.TlsReloader;
+import dev.rangefence.store.ExternalStorage;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.replicated.ReplicatedStore;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -136,6 +137,9 @@ public final class LinkedBuilder {
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes());
     About.Answer cluster = askAny(Address.parseList(nodes));
+    if (store instanceof ExternalStorage database) {
+      database.start(security.enabled());
+    }
     Identity identity = new Identity(cluster.cluster(), newcomer.name(), Role.CACHE);
     List<Address> seeds = new ArrayList<>(cluster.cacheServers());
     seeds.addFirst(advertise);

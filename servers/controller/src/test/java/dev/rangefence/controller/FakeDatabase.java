@@ -22,8 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A database's history, with one slot and no data. It fails the test if any call gets through while
- * it lacks an acknowledged commit whose loss nobody has accepted.
+ * A database's history, with a slot for writes, one for admissions, and no data. It fails the test
+ * if any call gets through while it lacks an acknowledged commit whose loss nobody has accepted.
  */
 final class FakeDatabase {
   private final Map<String, Client> clients = new HashMap<>();
@@ -31,9 +31,11 @@ final class FakeDatabase {
   private long lineage = 1;
   private long life;
   private long commits;
+  private long admissions;
   private long acknowledged;
+  private boolean awaited;
 
-  /** A new life confirms every commit before it, answered or not, so reads may show these. */
+  /** An admission confirms every commit before it, answered or not, so reads may show these. */
   private long confirmedByLife;
 
   RestorableStore connect(String name, Wire wire, Loop loop) {
@@ -44,6 +46,11 @@ final class FakeDatabase {
 
   Gate gateOf(String name) {
     return clients.get(name).gate;
+  }
+
+  /** As when a server learns its cluster's id only after it has started. */
+  void replaceGateOf(String name) {
+    clients.get(name).gate = new Gate(new Ruling.Closed(false, "it is new"));
   }
 
   /** Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. */
@@ -58,6 +65,23 @@ final class FakeDatabase {
   void failOver() {
     instance++;
     lineage++;
+    awaited = false;
+  }
+
+  void failOverToASynchronousStandby() {
+    failOver();
+    awaited = true;
+  }
+
+  /** Returns what puts a copy of the present database in place, on the same timeline. */
+  Runnable copy() {
+    long commitsThen = commits;
+    long admissionsThen = admissions;
+    return () -> {
+      instance++;
+      commits = commitsThen;
+      admissions = admissionsThen;
+    };
   }
 
   /** On the same timeline, so that nothing but the count tells it from a restart. */
@@ -79,11 +103,11 @@ final class FakeDatabase {
   }
 
   private Instance now() {
-    return new Instance(instance, lineage, new CommitMark(life, List.of(commits)));
+    return new Instance(instance, lineage, new CommitMark(life, List.of(commits, admissions)));
   }
 
   private final class Client extends ForwardingStore implements RestorableStore {
-    private final Gate gate = new Gate(new Ruling.Open(instance, CommitMark.NONE));
+    private Gate gate = new Gate(new Ruling.Open(instance, CommitMark.NONE));
     private final Wire wire;
     private final Loop loop;
 
@@ -136,10 +160,36 @@ final class FakeDatabase {
         }
         assertThat(lacksAcknowledged()).as("a life begins on a loss").isFalse();
         life = newLife;
-        confirmedByLife = commits;
         instance++;
-        return now();
+        return admitted();
       });
+    }
+
+    @Override
+    public CompletableFuture<Sighting> admit(long on, long inLife) {
+      return later(() -> {
+        if (wire.cut || on != instance) {
+          return new Sighting.Unreachable("another instance");
+        }
+        assertThat(lacksAcknowledged()).as("a loss is admitted").isFalse();
+        return admitted();
+      });
+    }
+
+    private Instance admitted() {
+      admissions++;
+      confirmedByLife = commits;
+      return now();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> wasAwaited(long on) {
+      return later(() -> on == instance && awaited);
+    }
+
+    @Override
+    public void reviewStandbys(long on) {
+      // No standby comes or goes.
     }
 
     private boolean passes() {

@@ -5,18 +5,22 @@ import static dev.rangefence.controller.Story.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.owner.Tenure;
+import dev.rangefence.control.admin.AdminMessage.Loss;
 import dev.rangefence.testkit.SimProcess;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H4). */
+/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H7). */
 class HistoryTest {
   @TempDir Path folder;
 
@@ -97,6 +101,116 @@ class HistoryTest {
     List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
     cluster.runFor(seconds(20));
     assertRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyIsRefusedIfAServerDiedWithItsMark(boolean controllersRestart) {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    owner.process.crash();
+    database.rollBack(1);
+    database.failOver();
+    cluster.runFor(seconds(15));
+    cluster.startOwner(owner.name());
+    if (controllersRestart) {
+      List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+      List.of("controller-1", "controller-2", "controller-3").forEach(cluster::startController);
+    }
+    cluster.runFor(seconds(15));
+
+    assertRefused();
+    assertThat(database.gateOf(owner.name()).problem()).get().asString().contains(owner.name());
+    assertThat(acceptLoss()).isPositive();
+    cluster.settle(seconds(5));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a disk that is rolled back as the only server that knew dies passes for a crash")
+  void soIsARollbackThatLooksLikeARestart() {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    owner.process.crash();
+    database.rollBack(1);
+    cluster.runFor(seconds(15));
+    cluster.startOwner(owner.name());
+    cluster.runFor(seconds(5));
+    assertRefused();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"restart", "synchronous standby", "long after"})
+  void aDeadServerHoldsUpNothingThatCannotHaveLostItsCommits(String how) {
+    start(1);
+    assertThat(commit(owner)).isTrue();
+    owner.process.crash();
+    switch (how) {
+      case "restart" -> database.restart();
+      case "synchronous standby" -> database.failOverToASynchronousStandby();
+      default -> {
+        cluster.runFor(seconds(10));
+        database.failOver();
+      }
+    }
+    cluster.runFor(seconds(15));
+
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  void aServerThatComesBackVouchesForTheLeaseThatItLost() {
+    start(1);
+    cluster.world.wires().hold(owner.name(), "controller-*");
+    database.failOver();
+    cluster.runFor(seconds(15));
+    Owner other = cluster.otherThan(owner);
+    assertThat(database.gateOf(other.name()).problem()).get().asString().contains(owner.name());
+
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(10));
+    assertThat(commit(other)).isTrue();
+  }
+
+  @Test
+  void aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof() {
+    start(1);
+    database.replaceGateOf(owner.name());
+    database.restart();
+    cluster.runFor(seconds(1));
+    assertThat(database.gateOf(owner.name()).isRulingCurrent()).isTrue();
+    cluster.world.wires().hold(owner.name(), "controller-*");
+    cluster.runUntil(() -> cluster.status().expiredLeases() > 0, seconds(15));
+    assertThat(database.gateOf(owner.name()).isRulingCurrent()).isFalse();
+
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(5));
+    assertThat(database.gateOf(owner.name()).isRulingCurrent()).isTrue();
+  }
+
+  @Test
+  void aCopyWithOtherCommitsOfTheSameNumberIsRefused() {
+    start(1);
+    Runnable backup = database.copy();
+    database.commitFrom(owner.name(), seconds(2)); // Its reply comes too late.
+    Runnable original = database.copy();
+    backup.run();
+    cluster.runFor(seconds(3));
+    assertThat(commit(owner)).isTrue();
+
+    original.run();
+    cluster.runFor(seconds(1));
+    assertRefused();
+  }
+
+  @Test
+  void aLeaderThatCannotSeeARestartGivesWay() {
+    start(1);
+    cluster.wires.get(cluster.leader()).cut = true;
+    cluster.runFor(seconds(10));
+    database.restart();
+    cluster.runFor(seconds(10));
+    assertThat(commit(owner)).isTrue();
   }
 
   static LongStream seeds() {
@@ -189,7 +303,9 @@ class HistoryTest {
 
   private long acceptLoss() {
     database.forgiveLoss();
-    return cluster.await(cluster.admin.acceptLoss());
+    Optional<Loss> loss = cluster.await(cluster.admin.loss());
+    loss.ifPresent(found -> cluster.await(cluster.admin.acceptLoss(found)));
+    return loss.map(found -> Math.max(1, found.commits())).orElse(0L);
   }
 
   private void assertRefused() {

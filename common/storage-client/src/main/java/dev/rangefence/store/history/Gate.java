@@ -1,6 +1,7 @@
 package dev.rangefence.store.history;
 
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Stands between one process and the database, and keeps the mark of all that the process has
@@ -8,6 +9,12 @@ import java.util.Optional;
  * it is final (H2). Any thread.
  */
 public final class Gate {
+  /** One failed look may be a connection that is about to be replaced. */
+  private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
+
+  private volatile BooleanSupplier awaited = () -> true;
+  private int failedLooks;
+  private String lastFailure = "";
   private Ruling ruling;
   private CommitMark mark = CommitMark.NONE;
 
@@ -49,8 +56,35 @@ public final class Gate {
     return isOpenTo(instance) && mark.covers(restsOn);
   }
 
-  /** Why the gate is closed, if it is. */
+  /**
+   * @param awaited whether the controllers would now admit no other instance without closing this
+   *     gate first. It is called on any thread.
+   */
+  public void trustRulingWhile(BooleanSupplier awaited) {
+    this.awaited = awaited;
+  }
+
+  /** If it is not, the instance may be a former primary, and has to show that it is none (H7). */
+  public boolean isRulingCurrent() {
+    return awaited.getAsBoolean();
+  }
+
+  /** Keeps count of the looks that have failed, for {@link #problem}. */
+  public synchronized void note(Sighting sighting) {
+    if (sighting instanceof Sighting.Unreachable(String why)) {
+      failedLooks = Math.min(failedLooks + 1, FAILED_LOOKS_IN_AN_OUTAGE);
+      lastFailure = why;
+    } else {
+      failedLooks = 0;
+    }
+  }
+
+  /** Why nothing gets through, if the gate is closed or the latest looks have failed. */
   public synchronized Optional<String> problem() {
+    if (failedLooks == FAILED_LOOKS_IN_AN_OUTAGE
+        && !(ruling instanceof Ruling.Closed shut && shut.refused())) {
+      return Optional.of("the database does not answer: " + lastFailure);
+    }
     return ruling instanceof Ruling.Closed closed ? Optional.of(closed.reason()) : Optional.empty();
   }
 

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A store on a database that can go back in time. Its reads, writes and installs pass through the
- * {@link #gate}; the calls here do not, and never fail.
+ * {@link #gate}; the calls here do not, and those that yield a {@link Sighting} never fail.
  */
 public interface RestorableStore extends Store {
   /** How often each cache server and the leading controller look at the database. */
@@ -20,8 +20,23 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> look();
 
   /**
+   * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
+   * Yields the instance only if that is durable, and if commits wait for a standby that is named.
+   */
+  CompletableFuture<Sighting> admit(long instance, long life);
+
+  /**
+   * Whether {@code instance} was a standby that every commit waited for (H6). It fails with {@link
+   * dev.rangefence.store.StoreUnavailable} if the instance does not answer.
+   */
+  CompletableFuture<Boolean> wasAwaited(long instance);
+
+  /** Has the admitted instance record it if a standby follows that commits do not wait for (H6). */
+  void reviewStandbys(long instance);
+
+  /**
    * Starts life number {@code life} on the tables of {@code instance}, and voids every guard, with
-   * a floor of at least {@code floor} (H4, G6). Yields the new instance only if that is durable.
+   * a floor of at least {@code floor} (H4, G6). It is an {@link #admit} as well.
    */
   CompletableFuture<Sighting> beginLife(long instance, long life, Token floor);
 }

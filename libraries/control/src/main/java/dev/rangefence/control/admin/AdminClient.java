@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -145,16 +146,16 @@ public final class AdminClient implements AutoCloseable {
     return ask(new TakeFloor(), Floor.class).thenApply(Floor::token);
   }
 
-  /**
-   * Goes on with a database that lacks acknowledged commits (H3), and returns how many of them were
-   * given up, which is 0 if none was lacking.
-   */
-  public CompletableFuture<Long> acceptLoss() {
+  /** Finds out whether the database lacks acknowledged commits (H3, H6), and changes nothing. */
+  public CompletableFuture<Optional<AdminMessage.Loss>> loss() {
     return ask(new AdminMessage.AcceptLoss(0), AdminMessage.class)
-        .thenCompose(reply ->
-            reply instanceof AdminMessage.Loss loss
-                ? order(new AdminMessage.AcceptLoss(loss.instance())).thenApply(_ -> loss.commits())
-                : CompletableFuture.completedFuture(0L));
+        .thenApply(reply ->
+            reply instanceof AdminMessage.Loss loss ? Optional.of(loss) : Optional.empty());
+  }
+
+  /** Gives up what {@link #loss} found. It is refused if the database has been replaced since. */
+  public CompletableFuture<Void> acceptLoss(AdminMessage.Loss loss) {
+    return order(new AdminMessage.AcceptLoss(loss.instance()));
   }
 
   /** Makes the running controller at {@code address} a voter, once it has caught up. */
@@ -237,6 +238,8 @@ public final class AdminClient implements AutoCloseable {
           retry(reason);
         }
         case Refused(String reason) -> fail(Kind.REFUSED, reason);
+        case AdminMessage.Loss _ when !replyType.isInstance(reply) ->
+            fail(Kind.REFUSED, "the database has changed since its loss was shown; look again");
         default -> {
           if (replyType.isInstance(reply)) {
             result.complete(replyType.cast(reply));

@@ -3,6 +3,7 @@ package dev.rangefence.control.lease;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
+import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Tag;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
@@ -110,6 +111,19 @@ public sealed interface LeaseMessage {
    */
   @Tag(20)
   record Acknowledged(long round, CommitMark mark) implements LeaseMessage {}
+
+  /**
+   * Follows an {@link Acknowledged} that is final. Its mark covers all that was acknowledged under
+   * these leases, which the same process held (H6).
+   */
+  @Tag(21)
+  record Outlived(@AtMost(Outlived.MAX_LEASES) List<CacheServer> leases) implements LeaseMessage {
+    public static final int MAX_LEASES = 64;
+  }
+
+  /** For seconds the server has seen an instance of the database that is not admitted. */
+  @Tag(22)
+  record AwaitsAdmission() implements LeaseMessage {}
 
   /** Which instance of the database to use, if any. It follows the welcome, and each change. */
   @Tag(50)

@@ -36,7 +36,7 @@ final class HeldLease implements Lease {
 
   private final Clock clock;
   private volatile @Nullable Moment deadline;
-  private @Nullable Moment termEnd;
+  private volatile @Nullable Moment termEnd;
   private volatile RevocableLease view = new RevocableLease(this);
 
   HeldLease(Clock clock) {
@@ -63,7 +63,7 @@ final class HeldLease implements Lease {
     old.revoke();
   }
 
-  /** What is left of the term that the controllers last granted. On the agent's loop. */
+  /** What is left of the term that the controllers last granted. For any thread. */
   long termNanosLeft() {
     return nanosUntil(termEnd);
   }

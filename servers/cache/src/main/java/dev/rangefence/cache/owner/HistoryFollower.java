@@ -2,20 +2,24 @@ package dev.rangefence.cache.owner;
 
 import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
+import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
-import java.util.function.Consumer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache server's part in the database's history (H2 to H4). It sets the gate by the controller's
+ * A cache server's part in the database's history (H2 to H7). It sets the gate by the controller's
  * rulings, and reports what this server has acknowledged. It also looks at the database itself, so
  * that hits stop after a restore even if the controllers cannot see it. One loop only.
  */
@@ -23,8 +27,12 @@ final class HistoryFollower {
   private static final Logger LOG = System.getLogger(HistoryFollower.class.getName());
   private static final long NO_LIFE = -1;
 
+  /** A leader that reaches the database has ruled on a new instance long before so many looks. */
+  private static final int LOOKS_BEFORE_A_COMPLAINT = 30;
+
   private final RestorableStore store;
-  private final Consumer<LeaseMessage> toController;
+  private final LeaseKeeper keeper;
+  private final SequencedSet<CacheServer> leasesHeld = new LinkedHashSet<>();
   private final Runnable endTenures;
   private Timer ticker = Timer.NONE;
   private Ruled ruled =
@@ -35,15 +43,24 @@ final class HistoryFollower {
   /** The life of the database that this server's entries may come from. */
   private long lifeServed = NO_LIFE;
 
+  /** The lease under which the latest ruling came. A later lease may have missed one. */
+  private volatile @Nullable HeldLease ruledUnder;
+
+  private int looksWithoutAdmission;
   private boolean looking;
   private boolean closed;
 
   /** Closes the gate, so make it before the server takes any request. */
-  HistoryFollower(RestorableStore store, Consumer<LeaseMessage> toController, Runnable endTenures) {
+  HistoryFollower(RestorableStore store, LeaseKeeper keeper, Runnable endTenures) {
     this.store = store;
-    this.toController = toController;
+    this.keeper = keeper;
     this.endTenures = endTenures;
     store.gate().follow(ruled.ruling());
+  }
+
+  private boolean isAwaited() {
+    HeldLease lease = ruledUnder;
+    return lease != null && lease.termNanosLeft() > 0;
   }
 
   void start(Loop loop) {
@@ -58,7 +75,18 @@ final class HistoryFollower {
   void onRuled(Ruled next) {
     ruled = next;
     setGate();
+    ruledUnder = keeper.lease();
     report();
+    CacheServer self = keeper.self();
+    if (self != null) {
+      leasesHeld.add(self);
+    }
+    if (leasesHeld.size() > Outlived.MAX_LEASES) {
+      leasesHeld.removeFirst();
+    }
+    if (next.ruling() instanceof Ruling.Closed && leasesHeld.size() > 1) {
+      keeper.send(new Outlived(List.copyOf(leasesHeld)));
+    }
   }
 
   private void tick() {
@@ -75,6 +103,7 @@ final class HistoryFollower {
   /** {@code mark} is from before the look, or later commits would seem to be missing. */
   private void onSighting(Sighting sighting, CommitMark mark) {
     looking = false;
+    complainIfUnadmitted(sighting);
     String found = sighting.objection(mark);
     if (!closed && !(sighting instanceof Sighting.Unreachable)) {
       boolean changed = found != null || objection != null;
@@ -85,12 +114,24 @@ final class HistoryFollower {
     }
   }
 
+  private void complainIfUnadmitted(Sighting sighting) {
+    boolean unadmitted =
+        sighting instanceof Sighting.Instance found
+            && !(ruled.ruling() instanceof Ruling.Open open && open.instance() == found.id());
+    looksWithoutAdmission = unadmitted ? looksWithoutAdmission + 1 : 0;
+    if (looksWithoutAdmission == LOOKS_BEFORE_A_COMPLAINT) {
+      looksWithoutAdmission = 0;
+      keeper.send(new LeaseMessage.AwaitsAdmission());
+    }
+  }
+
   /** Tenures end while the gate is closed or before it opens, so none outlasts its life. */
   private void setGate() {
     Ruling ruling = objection == null ? ruled.ruling() : new Ruling.Closed(true, objection);
     switch (ruling) {
       case Ruling.Open open -> {
         serveOnly(open.mark().life(), "the database was restored or has failed over");
+        store.gate().trustRulingWhile(this::isAwaited);
         store.gate().follow(open);
       }
       case Ruling.Closed shut -> {
@@ -112,6 +153,6 @@ final class HistoryFollower {
 
   private void report() {
     reported = store.gate().mark();
-    toController.accept(new Acknowledged(ruled.round(), reported));
+    keeper.send(new Acknowledged(ruled.round(), reported));
   }
 }

@@ -109,7 +109,7 @@ public final class OwnerAgent implements Ownership {
         new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
     this.history =
         store instanceof RestorableStore database
-            ? new HistoryFollower(database, keeper::send, holdings::releaseAll)
+            ? new HistoryFollower(database, keeper, holdings::releaseAll)
             : null;
   }
 

@@ -2,10 +2,12 @@ package dev.rangefence.controller.leader;
 
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
+import dev.rangefence.control.lease.LeaseMessage.Outlived;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
 import dev.rangefence.core.Token;
+import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
@@ -13,17 +15,19 @@ import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules which instance of the database the cluster may use (H2 to H4).
+ * Rules which instance of the database the cluster may use (H2 to H6).
  *
  * <pre>
  * open --another instance--> examining --nothing lacking, same lineage--> open
  *                            examining --nothing lacking, new lineage--> new life --> open
+ *                            examining --new lineage, and nobody can vouch for it--> refused
  * any  --commits lacking---> refused --they are back, or the operator gives them up--> examining
  * </pre>
  *
@@ -31,7 +35,8 @@ import org.jspecify.annotations.Nullable;
  * acknowledged, and the newest of that is known only to cache servers. So an examination ends only
  * when the holder of every lease has closed its gate and reported its mark, or its lease has ended.
  * Until then nobody writes to the new instance, whose counts therefore cannot catch up with the
- * marks and hide a loss.
+ * marks and hide a loss. A lease that ended in silence leaves a doubt. That does not hold up a
+ * restart, or a plain crash would need an operator, but it holds up any other copy of the database.
  */
 final class HistoryJudge {
   private static final Logger LOG = System.getLogger(HistoryJudge.class.getName());
@@ -40,6 +45,18 @@ final class HistoryJudge {
           false,
           "the database has restarted or changed, and is used again once every cache server has"
               + " reported what it acknowledged, or has lost its lease");
+  private static final Duration REVIEW_PAUSE = Duration.ofMillis(500);
+  private static final int MAX_NAMED = 8;
+
+  /** So long without a look, a leader gives way if a cache server sees the database. */
+  private static final Duration BLINDNESS = Duration.ofSeconds(3);
+
+  /**
+   * What is known before a look. Commits that come after it would seem to be missing.
+   *
+   * @param complete whether every lease's holder has closed its gate and reported
+   */
+  private record Evidence(CommitMark wanted, boolean complete, List<String> absent) {}
 
   private final LeaderTerm term;
   private final ControllerState state;
@@ -49,12 +66,17 @@ final class HistoryJudge {
   /** The leases whose holders have answered the current ruling. */
   private final Set<Long> answered = new HashSet<>();
 
+  private final Absentees absentees;
   private CommitMark acknowledged;
   private @Nullable Ruled ruled;
 
-  /** The instance that lacks commits, while it is refused for that. */
+  /** The instance that lacks commits, or may, while it is refused for that. */
   private @Nullable Instance lacking;
 
+  /** The instance that the current ruling closed the gates for. */
+  private long examined;
+
+  private long lastSightNanos;
   private long lossAcceptedOn;
   private boolean judging;
   private boolean recording;
@@ -66,7 +88,10 @@ final class HistoryJudge {
     this.leases = leases;
     this.store = store;
     this.acknowledged = state.database().mark();
+    this.absentees = new Absentees(state);
+    this.lastSightNanos = term.nanos();
     term.every(RestorableStore.LOOK_PAUSE, this::tick);
+    term.every(REVIEW_PAUSE, this::reviewStandbys);
   }
 
   /** Starts a session with the current ruling. */
@@ -80,6 +105,24 @@ final class HistoryJudge {
     acknowledged = acknowledged.max(report.mark());
     if (ruled != null && ruled.round() == report.round()) {
       answered.add(from.id());
+      CacheServer server = state.server(from.id());
+      if (isInDoubt() && server != null) {
+        absentees.onFinalMark(List.of(server));
+      }
+    }
+  }
+
+  void onOutlived(ServerRecord from, Outlived report) {
+    if (isInDoubt() && answered.contains(from.id())) {
+      absentees.onFinalMark(report.leases());
+    }
+  }
+
+  /** While the database is down for all, nobody says this, and the lead stays where it is. */
+  void onAwaitsAdmission() {
+    if (term.passed(BLINDNESS, lastSightNanos)) {
+      lastSightNanos = term.nanos();
+      term.abdicate("this controller cannot reach the database, which cache servers can");
     }
   }
 
@@ -91,8 +134,9 @@ final class HistoryJudge {
   /** Says what the database lacks, or gives that up if the request names its instance. */
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null && lacking.id() != request.instance()) {
-      return new AdminMessage.Loss(
-          lacking.id(), Math.max(1, lacking.mark().commitsBehind(acknowledged)));
+      boolean lacks = inLifeOf(acknowledged, lacking).objection(acknowledged) != null;
+      long commits = lacks ? Math.max(1, lacking.mark().commitsBehind(acknowledged)) : 0;
+      return new AdminMessage.Loss(lacking.id(), commits);
     } else if (lacking != null) {
       lossAcceptedOn = lacking.id();
       return new AdminMessage.NotYet("waiting for the cache servers " + unanswered(), true);
@@ -108,6 +152,7 @@ final class HistoryJudge {
   void close() {
     closed = true;
     store.gate().follow(admitted());
+    store.gate().note(state.database());
   }
 
   private void tick() {
@@ -118,14 +163,20 @@ final class HistoryJudge {
     }
     if (!judging) {
       judging = true;
-      // These two are read before the look, or commits that came after it would seem to be missing.
-      CommitMark wanted = acknowledged;
       boolean complete = isClosedToAll();
-      store.look().thenAccept(sighting -> judge(sighting, wanted, complete));
+      Evidence known =
+          new Evidence(acknowledged, complete, complete ? absentees.names() : List.of());
+      store.look().thenAccept(sighting -> judge(sighting, known));
     }
   }
 
-  private void judge(Sighting sighting, CommitMark wanted, boolean complete) {
+  private void reviewStandbys() {
+    if (ruled != null && !isInDoubt() && !term.passed(REVIEW_PAUSE, lastSightNanos)) {
+      store.reviewStandbys(state.database().id());
+    }
+  }
+
+  private void judge(Sighting sighting, Evidence known) {
     judging = false;
     if (closed) {
       return;
@@ -136,15 +187,17 @@ final class HistoryJudge {
       }
       return;
     }
-    String objection = inLifeOf(wanted, sighting).objection(wanted);
-    lacking = objection != null && sighting instanceof Instance found ? found : null;
+    lastSightNanos = term.nanos();
+    String objection = inLifeOf(known.wanted(), sighting).objection(known.wanted());
     if (objection != null) {
+      lacking = sighting instanceof Instance found ? found : null;
+      examined = Instance.NONE.id();
       rule(new Ruling.Closed(true, objection));
-      if (lacking != null && lacking.id() == lossAcceptedOn && complete) {
+      if (lacking != null && lacking.id() == lossAcceptedOn && known.complete()) {
         beginLife(lacking);
       }
     } else if (sighting instanceof Instance found) {
-      examine(found, wanted, complete);
+      examine(found, known);
     }
   }
 
@@ -159,20 +212,57 @@ final class HistoryJudge {
         : sighting;
   }
 
-  private void examine(Instance found, CommitMark wanted, boolean complete) {
+  private void examine(Instance found, Evidence known) {
     Instance admitted = state.database();
     if (found.id() == admitted.id()) {
+      lacking = null;
+      lossAcceptedOn = Instance.NONE.id();
+      absentees.onAdmittedInUse();
       if (ruled == null || ruled.ruling() instanceof Ruling.Closed) {
         rule(admitted());
       }
-    } else if (!complete) {
-      rule(EXAMINING);
-    } else if (found.lineage() == admitted.lineage() && found.mark().life() == wanted.life()) {
-      // The commits that it has beyond these may not have reached its standby.
-      admit(new Instance(found.id(), found.lineage(), wanted));
-    } else {
+    } else if (!known.complete()) {
+      if (found.id() != examined || !isInDoubt()) {
+        examined = found.id();
+        lacking = null;
+        rule(EXAMINING);
+      }
+    } else if (found.lineage() == admitted.lineage()
+        && found.mark().life() == known.wanted().life()) {
+      lacking = null;
+      judging = true;
+      store.admit(found.id(), found.mark().life()).thenAccept(done -> onCommitted(found, done));
+    } else if (known.absent().isEmpty() || found.id() == lossAcceptedOn) {
       beginLife(found);
+    } else {
+      judging = true;
+      store
+          .wasAwaited(found.id())
+          .whenComplete((awaited, failure) -> {
+            judging = false;
+            if (failure == null && !closed) {
+              judgeWithout(known.absent(), found, awaited);
+            }
+          });
     }
+  }
+
+  private void judgeWithout(List<String> absent, Instance found, boolean awaited) {
+    if (awaited) {
+      beginLife(found);
+      return;
+    }
+    lacking = found;
+    examined = found.id();
+    String names = String.join(", ", absent.subList(0, Math.min(MAX_NAMED, absent.size())));
+    rule(
+        new Ruling.Closed(
+            true,
+            "the database was replaced by a copy that may lack acknowledged commits, and these"
+                + " cache servers have not said what they acknowledged: "
+                + (absent.size() > MAX_NAMED ? names + " and others" : names)
+                + ". Reconnect them without a restart, or bring back the former database. Or stop"
+                + " that database, and go on with 'rangefence accept-loss'"));
   }
 
   /** The life is numbered by a token, so that no two histories ever share one. */
@@ -182,12 +272,23 @@ final class HistoryJudge {
     term.commit(new Command.TakeFloor())
         .thenCompose(
             floor -> store.beginLife(found.id(), Math.max(floor, lastLife + 1), new Token(floor)))
-        .thenAccept(sighting -> {
-          judging = false;
-          if (sighting instanceof Instance begun) {
-            admit(begun);
-          }
-        });
+        .thenAccept(done -> onCommitted(found, done));
+  }
+
+  private void onCommitted(Instance on, Sighting done) {
+    judging = false;
+    lastSightNanos = term.nanos();
+    if (done instanceof Instance begun) {
+      admit(begun);
+    } else if (done instanceof Sighting.Unreachable(String why) && !closed && lacking == null) {
+      examined = on.id();
+      rule(
+          new Ruling.Closed(
+              false,
+              "the database has restarted or changed, and is used again once it and its"
+                  + " synchronous standby, if it has one, take a commit: "
+                  + why));
+    }
   }
 
   private void admit(Instance instance) {
@@ -198,6 +299,7 @@ final class HistoryJudge {
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
           acknowledged = acknowledged.max(instance.mark());
+          absentees.onAdmittedInUse();
           rule(admitted());
         });
   }

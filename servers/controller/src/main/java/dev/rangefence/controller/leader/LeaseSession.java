@@ -72,6 +72,16 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           leader.history.onAcknowledged(from, report);
         }
       }
+      case LeaseMessage.Outlived report -> {
+        if (leader.history != null) {
+          leader.history.onOutlived(from, report);
+        }
+      }
+      case LeaseMessage.AwaitsAdmission _ -> {
+        if (leader.history != null) {
+          leader.history.onAwaitsAdmission();
+        }
+      }
       default -> link.close();
     }
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.launcher.roles;
 
+import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.StoreAddress;
 import dev.rangefence.node.Host;
 import dev.rangefence.node.StartupException;
@@ -33,7 +34,13 @@ final class StoreOption {
       return ReplicatedStore.opener(host.network(), host.controllers());
     }
     try {
-      return PostgresStorage.connect(url, null, host.clusterName());
+      PostgresStorage storage = PostgresStorage.at(url, null, host.clusterName());
+      if (host.identity().role() == Role.CONTROLLER) {
+        storage.startOrCreate(host.security().enabled());
+      } else {
+        storage.start(host.security().enabled());
+      }
+      return storage;
     } catch (UnfitDatabaseException e) {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }

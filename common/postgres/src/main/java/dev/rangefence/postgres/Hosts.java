@@ -1,0 +1,69 @@
+package dev.rangefence.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/**
+ * The hosts that the store's address names. Its connections lead to a primary, and have their
+ * {@link SessionSettings}. The driver could choose the host, but takes a primary that is set to
+ * read-only for a standby.
+ */
+final class Hosts extends PGSimpleDataSource {
+  /** The host to try first: the last that answered, so that a silent one is seldom waited for. */
+  private AtomicInteger first = new AtomicInteger();
+
+  /** Starts each search where {@code other} has last had an answer, and the other way round. */
+  void learnWith(Hosts other) {
+    first = other.first;
+  }
+
+  int count() {
+    return getServerNames().length;
+  }
+
+  String nameOf(int host) {
+    return getServerNames()[host] + ":" + requireNonNull(getPortNumbers())[host];
+  }
+
+  /** Reaches one host, be it a standby. */
+  Connection connectTo(int host) throws SQLException {
+    PGSimpleDataSource one = new PGSimpleDataSource();
+    one.setUrl(getUrl());
+    one.setServerNames(new String[] {getServerNames()[host]});
+    one.setPortNumbers(new int[] {requireNonNull(getPortNumbers())[host]});
+    return one.getConnection(getUser(), getPassword());
+  }
+
+  @Override
+  public Connection getConnection(@Nullable String user, @Nullable String password)
+      throws SQLException {
+    SQLException failure = null;
+    int start = first.get();
+    for (int i = 0; i < count(); i++) {
+      int host = (start + i) % count();
+      Connection connection = null;
+      try {
+        connection = connectTo(host);
+        first.set(host);
+        SessionSettings.apply(connection);
+        return connection;
+      } catch (SQLException e) {
+        Connections.abort(connection);
+        // That some host is a standby says least about why no primary was found.
+        failure = failure == null || connection == null ? e : failure;
+      }
+    }
+    throw requireNonNull(failure);
+  }
+
+  /** The pool would limit a login to the second for which a caller waits for a connection. */
+  @Override
+  public void setLoginTimeout(int seconds) {
+    // Each step of a login has the timeout of the socket.
+  }
+}

@@ -1,0 +1,143 @@
+package dev.rangefence.postgres;
+
+import static dev.rangefence.postgres.Node.APPLIED;
+import static dev.rangefence.postgres.Node.TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.core.Interval;
+import dev.rangefence.store.HolderId;
+import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.Sighting;
+import dev.rangefence.store.history.Sighting.Instance;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
+@Timeout(120)
+class PromotionsTest {
+  @TempDir Path folder;
+
+  private LocalPostgres primary;
+  private LocalPostgres standby;
+  private @Nullable LocalPostgres another;
+  private Node node;
+
+  @BeforeEach
+  void startBoth() throws IOException {
+    primary = Servers.start(folder.resolve("primary"));
+    standby = follow("standby");
+    node = new Node(both());
+    node.install(TOKEN);
+    assertThat(node.write("door", 1, "granted")).isEqualTo(APPLIED);
+  }
+
+  @AfterEach
+  void stop() {
+    Servers.close(node, primary, standby, another);
+  }
+
+  /** Only a commit can tell in the first case, and only the other host in the second. */
+  @ParameterizedTest
+  @CsvSource({"*, false", "'', true"})
+  void aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor(String names, boolean namesBoth) {
+    name(names);
+    assertThat(admit()).isInstanceOf(Instance.class);
+    try (Node cutOff = new Node(namesBoth ? both() : primary.url())) {
+      cutOff.store.gate().trustRulingWhile(() -> false);
+      assertThat(cutOff.read("door")).isEqualTo("granted");
+      assertThat(guardsStand(cutOff)).isTrue();
+
+      standby.sql("select pg_promote()");
+
+      assertThatThrownBy(() -> guardsStand(cutOff)).hasCauseInstanceOf(StoreUnavailable.class);
+      assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"*, 1, true", "'', 1, false", "*, 2, false", "'ANY 2 (*)', 2, true"})
+  void aPromotedStandbyVouchesOnlyIfEveryStandbyWasAwaited(
+      String names, int standbys, boolean vouches) throws IOException {
+    if (names.startsWith("ANY")) {
+      another = follow("another");
+    }
+    name(names);
+    long instance = ((Instance) admit()).id();
+    if (standbys == 2 && another == null) {
+      another = follow("another");
+    }
+    node.store.reviewStandbys(instance);
+    node.look();
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+
+    primary.close();
+    primary = standby;
+    standby = null;
+    primary.sql("select pg_promote()");
+
+    long promoted = node.instance().id();
+    assertThat(node.<Boolean>await(s -> s.wasAwaited(promoted))).isEqualTo(vouches);
+  }
+
+  @Test
+  void aStandbyThatIsNamedWhileTheCheckpointerIsBusyIsNotSkipped() throws Exception {
+    String checkpointer =
+        primary.sql("select pid from pg_stat_activity where backend_type = 'checkpointer'");
+    signal("-STOP", checkpointer);
+    try {
+      name("*");
+      assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
+      assertThat(admit().toString()).contains("do not wait");
+    } finally {
+      signal("-CONT", checkpointer);
+    }
+    Servers.await(() -> admit() instanceof Instance);
+    node.admit();
+    assertThat(node.write("door", 3, "revoked")).isEqualTo(APPLIED);
+  }
+
+  private LocalPostgres follow(String name) throws IOException {
+    String count =
+        "select count(*) from pg_stat_replication where application_name = 'walreceiver'";
+    String before = primary.sql(count);
+    primary.backUpTo(folder.resolve(name), true);
+    LocalPostgres started = Servers.start(folder.resolve(name), primary.asPrimary());
+    Servers.await(() -> !primary.sql(count).equals(before));
+    return started;
+  }
+
+  private String both() {
+    return primary.url().replace("/postgres?", ",127.0.0.1:" + standby.port() + "/postgres?");
+  }
+
+  private void name(String standbys) {
+    primary.sql("alter system set synchronous_standby_names = '" + standbys + "'");
+    primary.sql("select pg_reload_conf()");
+    Servers.await(() -> primary.sql("show synchronous_standby_names").equals(standbys));
+  }
+
+  private Sighting admit() {
+    long instance = node.instance().id();
+    return node.await(s -> s.admit(instance, 0));
+  }
+
+  private static boolean guardsStand(Node asker) {
+    return asker.await(s -> s.isGuardedFor(HolderId.NOBODY, List.of(Interval.ALL)));
+  }
+
+  private static void signal(String which, String pid) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("kill", which, pid).start().waitFor()).isZero();
+  }
+}

@@ -1,0 +1,79 @@
+package dev.rangefence.postgres;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+
+/** Passes connections on to a server, and can hold back all that the open ones send to it. */
+final class Relay implements AutoCloseable {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final ServerSocket listener = new ServerSocket(0, 50, LOOPBACK);
+
+  /** Connections share the hold that was current when they opened. */
+  private volatile Hold current = new Hold();
+
+  /** Once it is in force, what its connections send waits for the release. */
+  static final class Hold {
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private volatile boolean inForce;
+
+    void release() {
+      released.complete(null);
+    }
+  }
+
+  Relay(int serverPort) throws IOException {
+    Thread.startVirtualThread(() -> accept(serverPort));
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  /** New connections work as before. */
+  Hold silenceOpenConnections() {
+    Hold hold = current;
+    current = new Hold();
+    hold.inForce = true;
+    return hold;
+  }
+
+  private void accept(int serverPort) {
+    try {
+      while (!listener.isClosed()) {
+        Socket client = listener.accept();
+        Socket server = new Socket(LOOPBACK, serverPort);
+        Hold hold = current;
+        Thread.startVirtualThread(() -> copy(client, server, hold));
+        Thread.startVirtualThread(() -> copy(server, client, new Hold()));
+      }
+    } catch (IOException closed) {
+      // The test is over.
+    }
+  }
+
+  private static void copy(Socket from, Socket to, Hold hold) {
+    byte[] buffer = new byte[1 << 16];
+    try {
+      int length = from.getInputStream().read(buffer);
+      while (length >= 0) {
+        if (hold.inForce) {
+          hold.released.join();
+        }
+        to.getOutputStream().write(buffer, 0, length);
+        length = from.getInputStream().read(buffer);
+      }
+      to.shutdownOutput();
+    } catch (IOException cut) {
+      // One of the ends has gone.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

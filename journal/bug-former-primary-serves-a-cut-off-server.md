@@ -1,0 +1,27 @@
+# A cache server that was cut off with the former primary served it without end
+
+Found by a model that tested PostgreSQL as the store. The manual had excused it.
+
+**How it showed.** A partition left a cache server, a gateway and the primary on one side. On the other, the synchronous standby was promoted and a grant revoked. The cut-off gateway gave the grant for all 35 s watched.
+With an asynchronous standby it also acknowledged writes.
+
+**Cause.** A server that hears no controller renews its lease by asking storage whether its guards stand. On a former primary they stand for ever. The question was a plain read, so not even a synchronous standby bounded it.
+
+**Wrong guess.** That the renewal was all. A server whose lease has lapsed still answers reads from storage, and those were as stale. So the fix is in the gate, through which both pass.
+
+**Fix (H7).** Within the controllers' term, they admit no successor without closing this server's gate. Outside it, each answer waits for proof that no standby had been promoted.
+If every standby is synchronous, the proof is a commit. Otherwise the server also asks each host of the address whether it is still a standby. Answers share proofs, as they share the confirmations of H5.
+
+An address with one name that is moved to an asynchronous standby leaves nobody to ask, and the server cannot tell this from an outage of the controllers.
+There the other side stops instead ([H6](bug-write-lost-with-its-cache-server.md)), and `accept-loss` tells the operator to stop the former primary first.
+
+**What failed.** The first version passed its tests, and changed nothing on real processes. A server that starts before the schema exists gets a new gate once it learns the cluster's id,
+and only the first gate had been told of the term. Now each gate is told as it opens.
+It also made a second round trip where there was no standby to ask. On a machine at a load of 130, leases then lapsed and `controller-outage` failed 6 of 168,693 operations. That trip is now left out.
+
+**Options.** Never renewing from a database with asynchronous standbys is simpler, but an outage of the controllers would then stop every cluster that has a read replica.
+`pg_stat_replication` keeps a cut-off standby's row for 60 s, and hides its position from ordinary users.
+
+**Tests.** `PromotionsTest.aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor`, `HistoryTest.aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof`, and `model/promotion.pml` with three planted bugs.
+
+**Cost.** While no controller answers, each read from a database with a synchronous standby or several hosts waits for a commit, or for their answers. If a standby or a named host is away as well, the server stops.

@@ -1,0 +1,103 @@
+/*
+ * A standby is promoted while the former primary may run on, with one cache server that may be dead
+ * or cut off from the controller: rules H6 and H7 of docs/protocol.md. history.pml has the rest.
+ *
+ * The standby is one of three kinds. The server can reach the primary throughout, and the store's
+ * address names both hosts. An operator may accept the doubt without stopping anything.
+ *
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
+ */
+
+#define WRITES 2
+
+mtype = { AWAITED, SPARE, UNAWAITED };  /* SPARE: commits wait, but for another standby */
+
+/* ---- Database ---- */
+mtype kind;
+byte onPrimary, onStandby;
+bool promoted;
+
+/* ---- Controller ---- */
+byte mark;
+bool answered, leaseEnded, accepted, newLife, overwritten;
+
+/* ---- Server ---- */
+bool inTerm = true, valid = true;       /* valid outlasts the term, and storage renews it (L10) */
+bool closed;
+byte acknowledged;
+
+#ifdef BUG_SILENT_LEASE_TRUSTED
+#define vouched true
+#elif defined(BUG_SPARE_STANDBY_VOUCHES)
+#define vouched (answered || kind != UNAWAITED)
+#else
+#define vouched (answered || kind == AWAITED)  /* H6 */
+#endif
+
+/* H7: an awaited standby confirms a commit, and any other is asked. Neither does once promoted. */
+#ifdef BUG_ONLY_COMMITS_PROVE
+#define proof (kind != AWAITED || !promoted)
+#else
+#define proof (!promoted)
+#endif
+
+#ifdef BUG_READ_WITHOUT_PROOF
+#define mayRead true
+#else
+#define mayRead (inTerm || proof)
+#endif
+
+#ifdef BUG_RENEWAL_WITHOUT_PROOF
+#define mayRenew true
+#else
+#define mayRenew proof
+#endif
+
+proctype Database() {
+end:
+  do
+  :: d_step { !promoted -> onStandby = onPrimary }
+  :: promoted = true
+  od
+}
+
+proctype Server() {
+end:
+  do
+  :: d_step { valid && !closed && onPrimary < WRITES -> onPrimary++ }
+  :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary) && acknowledged < onPrimary ->
+       acknowledged = onPrimary; assert(!newLife || accepted || acknowledged <= onStandby) }
+  :: d_step { !leaseEnded -> mark = acknowledged }
+  :: d_step { promoted && !leaseEnded -> closed = true; mark = acknowledged; answered = true }
+  :: inTerm = false
+  :: d_step { !inTerm -> valid = false }
+  :: d_step { !closed && mayRenew -> valid = true }
+  :: d_step { valid && !closed -> assert(!overwritten) }   /* a hit */
+  :: d_step { !closed && mayRead -> assert(!overwritten) } /* a read from the primary */
+  od
+}
+
+proctype Controller() {
+  bool graceOver;
+end:
+  do
+  :: d_step { !inTerm -> leaseEnded = true }
+  :: d_step { promoted && leaseEnded && !newLife -> accepted = true }
+  :: d_step { promoted && !newLife && (answered || leaseEnded) &&
+         (accepted || (onStandby >= mark && vouched)) ->
+       newLife = true; assert(accepted || acknowledged <= onStandby) }
+  :: d_step { newLife && (closed || !valid) -> graceOver = true }  /* L10 */
+  :: d_step { graceOver -> overwritten = true }
+  od
+}
+
+init {
+  atomic {
+    if
+    :: kind = AWAITED
+    :: kind = SPARE
+    :: kind = UNAWAITED
+    fi;
+    run Database(); run Server(); run Controller()
+  }
+}
