@@ -24,6 +24,12 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
+    <!-- Where Netty finds it, it reads private keys in every form that OpenSSL writes. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>dev.rangefence</groupId>
       <artifactId>rangefence-wire</artifactId>

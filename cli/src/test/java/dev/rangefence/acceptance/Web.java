@@ -3,6 +3,7 @@ package dev.rangefence.acceptance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.rangefence.net.Login;
+import dev.rangefence.net.internal.Pem;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
 import java.net.URI;
@@ -28,7 +29,7 @@ final class Web {
       throws GeneralSecurityException, IOException {
     KeyStore trusted = KeyStore.getInstance("PKCS12");
     trusted.load(null, null);
-    trusted.setCertificateEntry("authority", TlsFolder.readCertificate(user.authority()));
+    trusted.setCertificateEntry("authority", Pem.certificate(user.authority()));
     TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
     trust.init(trusted);
     SSLContext tls = SSLContext.getInstance("TLS");

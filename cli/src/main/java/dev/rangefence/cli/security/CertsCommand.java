@@ -25,7 +25,8 @@ public final class CertsCommand implements Callable<Integer> {
       paramLabel = "HOST",
       description =
           "Names and IP addresses by which Redis clients, browsers and Prometheus reach"
-              + " nodes, besides localhost. Wildcards such as *.example.com work.")
+              + " nodes, besides localhost. Wildcards such as *.example.com work (default: those"
+              + " of the certificates that are renewed).")
   private List<String> hosts = List.of();
 
   @Option(names = "--valid-for", paramLabel = "TIME", description = "Their life (default: 730d).")

@@ -11,6 +11,7 @@ import dev.rangefence.node.security.UsersFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,20 +65,28 @@ public final class UserCommand {
         description = "Read and write only keys that start with this. It can be repeated.")
     private List<String> prefixes = List.of();
 
-    @Option(names = "--replace", description = "Replace the user, ending its old secret.")
+    @Option(names = "--replace", description = "Replace the user, ending its old secret. With no --prefix, it keeps those that it has.")
     private boolean replace;
 
     @Override
     protected void run() throws IOException {
-      if (!replace && keyring().users().containsKey(name)) {
-        throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
-      }
       if (prefixes.contains("")) {
         throw new IllegalArgumentException("an empty --prefix would allow every key");
       }
-      TlsFolder credentials = keyring().setUser(name, rights, prefixes);
+      TlsFolder credentials = keyring().alone(this::add);
       System.out.println("--credentials for " + name + ": " + credentials.path());
       remind();
+    }
+
+    private TlsFolder add() throws IOException {
+      UsersFile.User old = keyring().users().get(name);
+      if (old != null && !replace) {
+        throw new CommandFailure(Exit.REFUSED, "the user '" + name + "' exists; see --replace");
+      } else if (old != null && prefixes.isEmpty() && !old.prefixes().isEmpty()) {
+        System.out.println(name + " keeps its prefixes. To allow every key, remove it first.");
+        return keyring().setUser(name, rights, old.prefixes());
+      }
+      return keyring().setUser(name, rights, prefixes);
     }
   }
 
@@ -91,19 +100,24 @@ public final class UserCommand {
 
     @Override
     protected void run() throws IOException {
+      keyring()
+          .alone(this::rotate)
+          .ifPresent(folder -> System.out.println("--credentials for " + name + ": " + folder.path()));
+      remind();
+    }
+
+    private Optional<TlsFolder> rotate() throws IOException {
       UsersFile.User user = keyring().users().get(name);
       if (user == null) {
         throw new CommandFailure(Exit.NO, "there is no user '" + name + "'");
       } else if (finish) {
         keyring().finishRotation(name);
+        return Optional.empty();
       } else if (user.isRotating()) {
         throw new CommandFailure(
             Exit.REFUSED, "'" + name + "' has two secrets already; see --finish");
-      } else {
-        System.out.println(
-            "--credentials for " + name + ": " + keyring().beginRotation(name, user).path());
       }
-      remind();
+      return Optional.of(keyring().beginRotation(name, user));
     }
   }
 

@@ -1,9 +1,13 @@
 package dev.rangefence.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.rangefence.core.link.Role;
+import dev.rangefence.net.internal.Pem;
 import dev.rangefence.node.PrivateFiles;
 import dev.rangefence.node.security.TlsFolder;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -15,11 +19,15 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
+import java.security.interfaces.RSAKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -33,6 +41,7 @@ import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
@@ -62,12 +71,19 @@ final class CertificateAuthority {
     if (!Files.exists(certificateFile)) {
       create(certificateFile, keyFile);
     }
-    try (PEMParser pem = new PEMParser(Files.newBufferedReader(keyFile))) {
-      if (!(pem.readObject() instanceof PrivateKeyInfo key)) {
-        throw new IOException(keyFile + " is not a private key in PKCS #8");
+    return new CertificateAuthority(Pem.certificate(certificateFile), readKey(keyFile));
+  }
+
+  /** OpenSSL may write a curve's parameters before the key. */
+  private static PrivateKey readKey(Path file) throws IOException {
+    try (PEMParser pem = new PEMParser(new InputStreamReader(Pem.open(file), UTF_8))) {
+      for (Object block = pem.readObject(); block != null; block = pem.readObject()) {
+        Object key = block instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : block;
+        if (key instanceof PrivateKeyInfo info) {
+          return new JcaPEMKeyConverter().getPrivateKey(info);
+        }
       }
-      return new CertificateAuthority(
-          TlsFolder.readCertificate(certificateFile), new JcaPEMKeyConverter().getPrivateKey(key));
+      throw new IOException(file + " is not a PEM key with no passphrase");
     }
   }
 
@@ -89,7 +105,7 @@ final class CertificateAuthority {
     KeyPair keys = newKeys();
     X500Principal name = new X500Principal("CN=Rangefence " + role.label() + ",OU=" + role.label());
     GeneralName[] names =
-        hosts.stream().map(CertificateAuthority::host).toArray(GeneralName[]::new);
+        hosts.stream().map(CertificateAuthority::host).distinct().toArray(GeneralName[]::new);
     KeyPurposeId[] bothEnds = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     X509v3CertificateBuilder draft =
         draft(certificate.getSubjectX500Principal(), name, keys.getPublic(), life)
@@ -105,6 +121,20 @@ final class CertificateAuthority {
     writePem(to.key(), new JcaPKCS8Generator(keys.getPrivate(), null));
     writePem(to.certificate(), sign(draft, key));
     writePem(to.authority(), certificate);
+  }
+
+  /** The names and addresses in a folder's certificate, if it has one. */
+  static List<String> hostsIn(TlsFolder folder) throws GeneralSecurityException {
+    Collection<List<?>> names =
+        Files.exists(folder.certificate())
+            ? Pem.certificate(folder.certificate()).getSubjectAlternativeNames()
+            : null;
+    return names == null
+        ? List.of()
+        : names.stream()
+            .filter(name -> Set.of(GeneralName.dNSName, GeneralName.iPAddress).contains((Integer) name.get(0)))
+            .map(name -> String.valueOf(name.get(1)))
+            .toList();
   }
 
   private static GeneralName host(String host) {
@@ -138,8 +168,14 @@ final class CertificateAuthority {
 
   private static Object sign(X509v3CertificateBuilder draft, PrivateKey key)
       throws GeneralSecurityException {
+    String algorithm =
+        switch (key) {
+          case EdECKey edwards -> edwards.getParams().getName();
+          case RSAKey _ -> "SHA256withRSA";
+          default -> "SHA256withECDSA";
+        };
     try {
-      return draft.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+      return draft.build(new JcaContentSignerBuilder(algorithm).build(key));
     } catch (OperatorCreationException e) {
       throw new GeneralSecurityException(e);
     }

@@ -1,5 +1,8 @@
 package dev.rangefence.cluster;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import dev.rangefence.core.link.Right;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Identity;
@@ -9,6 +12,8 @@ import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.node.security.UsersFile;
 import dev.rangefence.node.security.UsersFile.User;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -36,6 +41,7 @@ public record Keyring(Path path) {
 
   private static final List<String> LOOPBACK = List.of("localhost", "127.0.0.1", "::1");
   private static final int SECRET_BYTES = 32;
+  private static final ScopedValue<Boolean> LOCKED = ScopedValue.newInstance();
 
   public TlsFolder of(Role role) {
     return new TlsFolder(path.resolve(role.label()));
@@ -45,29 +51,81 @@ public record Keyring(Path path) {
     return new TlsFolder(path.resolve("clients").resolve(Identity.client(name).name()));
   }
 
-  /** Gives every role a new certificate. An authority and users that exist are kept. */
+  /** A change of a keyring, with the checks that it rests on. */
+  @FunctionalInterface
+  public interface Change<T> {
+    T make() throws IOException;
+  }
+
+  /** Makes a change while no other process or thread makes one. Changes may be nested. */
+  public <T> T alone(Change<T> change) throws IOException {
+    requireKeyring();
+    return locked(change);
+  }
+
+  private <T> T locked(Change<T> change) throws IOException {
+    if (LOCKED.isBound()) {
+      return change.make();
+    }
+    synchronized (LOCKED) { // A file's lock is the whole process's.
+      try (FileChannel file = FileChannel.open(path.resolve(".lock"), CREATE, WRITE);
+          FileLock _ = file.lock()) {
+        return ScopedValue.where(LOCKED, true).call(change::make);
+      }
+    }
+  }
+
+  /**
+   * Gives every role a new certificate. An authority and users that exist are kept, and so is each
+   * certificate's list of hosts if {@code hosts} is empty.
+   */
   public void issueCertificates(List<String> hosts, Duration life) throws IOException {
-    List<String> all = Stream.concat(hosts.stream(), LOOPBACK.stream()).distinct().toList();
+    Files.createDirectories(path);
+    locked(() -> issue(hosts, life));
+  }
+
+  private Keyring issue(List<String> hosts, Duration life) throws IOException {
+    Path key = path.resolve("ca.key");
+    TlsFolder cache = of(Role.CACHE);
+    requireKept(own().authority(), key, cache.authority());
+    requireKept(own().users(), cache.users());
     try {
-      var authority = CertificateAuthority.at(own().authority(), path.resolve("ca.key"));
+      var authority = CertificateAuthority.at(own().authority(), key);
       for (Role role : ClusterSpec.ROLES) {
-        authority.issue(of(role), role, all, life);
+        List<String> named = hosts.isEmpty() ? CertificateAuthority.hostsIn(of(role)) : hosts;
+        authority.issue(
+            of(role), role, Stream.concat(named.stream(), LOOPBACK.stream()).toList(), life);
       }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make certificates: " + e.getMessage(), e);
     }
-    if (Files.exists(own().users())) {
-      save(users());
-    } else {
-      save(new TreeMap<>());
-      setUser(ADMIN, EnumSet.allOf(Right.class), List.of());
+    if (!Files.exists(own().users())) {
+      User admin = User.of(EnumSet.allOf(Right.class), newSecret(ADMIN));
+      UsersFile.write(own().users(), Map.of(ADMIN, admin));
+    }
+    save(users());
+    return this;
+  }
+
+  /** To make a lost file anew would lock out whoever relies on the old one. */
+  private static void requireKept(Path file, Path... signsOfIt) {
+    for (Path sign : signsOfIt) {
+      if (!Files.exists(file) && Files.exists(sign)) {
+        throw new IllegalArgumentException(
+            "%s is missing, though %s is there: copy it back from a role's folder, or name a new keyring"
+                .formatted(file, sign));
+      }
+    }
+  }
+
+  private void requireKeyring() {
+    if (!Files.exists(own().users()) || !Files.isDirectory(of(Role.CACHE).path())) {
+      throw new IllegalArgumentException(path + " is not a folder that 'rangefence certs' made");
     }
   }
 
   public SortedMap<String, User> users() throws IOException {
-    if (!Files.exists(own().users()) || !Files.isDirectory(of(Role.CACHE).path())) {
-      throw new IllegalArgumentException(path + " is not a folder that 'rangefence certs' made");
-    }
+    requireKeyring();
     return UsersFile.read(own().users());
   }
 
@@ -83,40 +141,53 @@ public record Keyring(Path path) {
   }
 
   public void finishRotation(String name) throws IOException {
-    SortedMap<String, User> users = users();
-    users.computeIfPresent(name, (_, user) -> user.withNewestSecretOnly());
-    save(users);
+    alone(() -> {
+      SortedMap<String, User> users = users();
+      users.computeIfPresent(name, (_, user) -> user.withNewestSecretOnly());
+      save(users);
+      return users;
+    });
   }
 
   private TlsFolder giveSecret(String name, Function<String, User> withSecret) throws IOException {
-    SortedMap<String, User> users = users();
+    return alone(() -> {
+      SortedMap<String, User> users = users();
+      users.put(name, withSecret.apply(newSecret(name)));
+      save(users);
+      return ofUser(name);
+    });
+  }
+
+  /** Puts it into the user's folder too. */
+  private String newSecret(String name) throws IOException {
     byte[] random = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(random);
     String secret = HexFormat.of().formatHex(random);
     TlsFolder client = ofUser(name);
     PrivateFiles.replace(client.authority(), Files.readString(own().authority()));
     ConfigFile.write(client.loginFile(), new TreeMap<>(Map.of("user", name, "secret", secret)));
-    users.put(name, withSecret.apply(secret));
-    save(users);
-    return client;
+    return secret;
   }
 
   /** Returns whether there was such a user. */
   public boolean removeUser(String name) throws IOException {
-    SortedMap<String, User> users = users();
-    if (users.remove(name) == null) {
-      return false;
-    }
-    save(users);
-    Files.deleteIfExists(ofUser(name).loginFile());
-    return true;
+    return alone(() -> {
+      SortedMap<String, User> users = users();
+      if (users.remove(name) == null) {
+        return false;
+      }
+      Files.deleteIfExists(ofUser(name).loginFile());
+      save(users);
+      return true;
+    });
   }
 
+  /** The keyring's own list goes last, so that a change that fails halfway can be repeated. */
   private void save(SortedMap<String, User> users) throws IOException {
-    UsersFile.write(own().users(), users);
     for (Role role : ClusterSpec.ROLES) {
       UsersFile.write(of(role).users(), users);
     }
+    UsersFile.write(own().users(), users);
   }
 
   private TlsFolder own() {

@@ -4,15 +4,12 @@ import dev.rangefence.core.link.Role;
 import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Certified;
+import dev.rangefence.net.internal.Pem;
 import dev.rangefence.net.internal.Tls;
 import dev.rangefence.node.ConfigFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Map;
 
@@ -53,7 +50,7 @@ public record TlsFolder(Path path) {
   }
 
   void checkCertificate(Role role) {
-    if (!Certified.as(role, readCertificate(certificate()))) {
+    if (!Certified.as(role, Pem.certificate(certificate()))) {
       throw new IllegalArgumentException(certificate() + " is not for the role " + role.label());
     }
     if (expiry().isBefore(Instant.now())) {
@@ -79,15 +76,7 @@ public record TlsFolder(Path path) {
 
   /** When the node's certificate runs out. */
   public Instant expiry() {
-    return readCertificate(certificate()).getNotAfter().toInstant();
-  }
-
-  public static X509Certificate readCertificate(Path file) {
-    try (InputStream in = Files.newInputStream(file)) {
-      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-    } catch (IOException | CertificateException e) {
-      throw new IllegalArgumentException(file + " is not a PEM certificate: " + e.getMessage(), e);
-    }
+    return Pem.certificate(certificate()).getNotAfter().toInstant();
   }
 
   private void require(String whose, Path... files) {

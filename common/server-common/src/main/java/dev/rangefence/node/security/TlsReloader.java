@@ -49,6 +49,13 @@ public final class TlsReloader implements AutoCloseable {
     return expiry;
   }
 
+  /** Says so if nobody can open a link to this node any more. Any thread may ask. */
+  public Optional<String> expired(Instant now) {
+    return Optional.of(expiry)
+        .filter(end -> !end.isAfter(now))
+        .map(end -> "it ran out at " + end + ", so no link can open: run 'rangefence certs' again");
+  }
+
   /** Why the list of users is not in force as it stands. Any thread may ask. */
   public Optional<String> usersProblem() {
     return tls.accounts() instanceof FileAccounts users ? users.problem() : Optional.empty();

@@ -14,7 +14,11 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
+import java.security.PublicKey;
+import java.security.interfaces.ECKey;
+import java.security.interfaces.EdECKey;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,14 +49,26 @@ public final class Tls extends Security {
 
   /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
   public static Tls forNode(Path authority, Path certificate, Path key, Accounts accounts) {
-    return new Tls(
-        build(dialer(authority).keyManager(certificate.toFile(), key.toFile())),
-        build(
-            SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-                .trustManager(authority.toFile())
-                .clientAuth(ClientAuth.OPTIONAL)),
-        null,
-        accounts);
+    SslContextBuilder dialer = dialer(authority);
+    if (needsJdk(certificate) && !needsJdk(authority)) {
+      throw new IllegalArgumentException(
+          certificate
+              + " has an Ed25519 or P-521 key, which peers take only if the authority has such a"
+              + " key too: use RSA, P-256 or P-384 under this authority");
+    }
+    SslContextBuilder server;
+    try {
+      // Netty reads keys other than PKCS #8 through Bouncy Castle, which every server has.
+      dialer.keyManager(Pem.open(certificate), Pem.open(key));
+      server = SslContextBuilder.forServer(Pem.open(certificate), Pem.open(key));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s must be a PEM certificate, and %s its PEM key with no passphrase: %s"
+              .formatted(certificate, key, e.getMessage()),
+          e);
+    }
+    trust(server, authority).clientAuth(ClientAuth.OPTIONAL);
+    return new Tls(build(dialer), build(server), null, accounts);
   }
 
   /**
@@ -129,9 +145,21 @@ public final class Tls extends Security {
   }
 
   private static SslContextBuilder dialer(Path authority) {
-    return SslContextBuilder.forClient()
-        .trustManager(authority.toFile())
-        .endpointIdentificationAlgorithm(null);
+    return trust(SslContextBuilder.forClient(), authority).endpointIdentificationAlgorithm(null);
+  }
+
+  /** The authority decides on the provider, since it is all that both ends know beforehand. */
+  private static SslContextBuilder trust(SslContextBuilder builder, Path authority) {
+    return builder
+        .sslProvider(needsJdk(authority) ? SslProvider.JDK : null)
+        .trustManager(Pem.open(authority));
+  }
+
+  /** BoringSSL takes no Ed25519 or P-521 key from a peer, and Netty cannot tell it to. */
+  private static boolean needsJdk(Path certificate) {
+    PublicKey key = Pem.certificate(certificate).getPublicKey();
+    return key instanceof EdECKey
+        || (key instanceof ECKey curve && curve.getParams().getOrder().bitLength() > 384);
   }
 
   private static SslContext build(SslContextBuilder builder) {

@@ -82,11 +82,13 @@ final class NodeProcess {
     if (reloader != null) {
       reloader.start();
       host.addHealthNote("users", reloader::usersProblem);
+      host.addHealthCheck("certificate", () -> reloader.expired(Instant.now()));
       host.addHealthNote(
           "certificate",
           () ->
               Optional.of(reloader.expiry())
                   .filter(end -> end.isBefore(Instant.now().plus(CERTIFICATE_NOTICE)))
+                  .filter(end -> end.isAfter(Instant.now()))
                   .map(end -> "it runs out at " + end + ": run 'rangefence certs' again"));
     }
     RunningNode node = role.start(this);
