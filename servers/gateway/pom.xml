@@ -24,5 +24,12 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-redis</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.rangefence</groupId>
+      <artifactId>rangefence-wire</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

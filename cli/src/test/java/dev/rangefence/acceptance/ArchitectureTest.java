@@ -61,7 +61,7 @@ class ArchitectureTest {
                   "protocol",
                   "storage",
                   "store")),
-          entry("gateway", List.of("client", "net", "node")),
+          entry("gateway", List.of("client", "net", "node", "protocol")),
           entry(
               "linked", List.of("cache", "client", "control", "net", "node", "protocol", "store")));
 

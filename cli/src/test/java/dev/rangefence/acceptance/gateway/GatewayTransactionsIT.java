@@ -65,6 +65,20 @@ class GatewayTransactionsIT {
   }
 
   @Test
+  void soDoesAKeyThatIsCreatedAndDeletedAgain() {
+    for (String command : List.of("SET {c}b 1", "GET elsewhere")) {
+      call(redis, "WATCH {c}a");
+      other.set("{c}a", "granted");
+      other.del("{c}a");
+      assertThat(exec(redis, command)).isEqualTo("null");
+    }
+    call(redis, "WATCH {c}a");
+    other.set("{c}beside", "v");
+    other.del("{c}beside");
+    assertThat(exec(redis, "SET {c}a 1")).isEqualTo("[OK]");
+  }
+
+  @Test
   void aListingComesInPagesAndCanBeWatched() {
     redis.mset("{s}/t/b", "", "{s}/t/a", "", "{s}/t/c", "", "{s}/u", "");
 

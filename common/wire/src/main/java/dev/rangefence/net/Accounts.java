@@ -15,6 +15,11 @@ public interface Accounts {
   /** Returns the user's rights, or none if the user is unknown or the secret is wrong. */
   Set<Right> rightsOf(Login login);
 
+  /** Names who tried to log in, for a log. A name that is nobody's may be a misplaced secret. */
+  default String describe(Login login) {
+    return rightsOf(login).isEmpty() ? "an unknown user" : "user " + login.user();
+  }
+
   /** The keys that those rights apply to. With a key, it must accept all that start with it. */
   default Predicate<Key> keysOf(Login login) {
     return Peer.ALL_KEYS;

@@ -17,10 +17,15 @@ import org.jspecify.annotations.Nullable;
  * One command as it arrived. Its name is word 0.
  *
  * @param heldBytes what it has taken from its connection's memory account
- * @param dropped why the words after the name were thrown away as they arrived, if they were
+ * @param dropped why it cannot run, if that was clear as it arrived; only its name may be left then
  */
 record Command(List<byte[]> words, long heldBytes, @Nullable String dropped) {
   static final int LONGEST_KEYWORD = 32;
+
+  /** The same command, which is to be turned down when its turn comes. */
+  Command turnedDown(String why) {
+    return new Command(words, heldBytes, why);
+  }
 
   int size() {
     return words.size();

@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the connection instead would make stock clients send their earlier writes again.
  */
 final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
+  static final String TOO_SLOW =
+      "the command arrived too slowly while the gateway was short of memory";
+
   private static final int MAX_WORDS = 2 * Limits.MAX_BATCH_KEYS + 1;
   private static final int MAX_BYTES_BEFORE_LOGIN = 4096;
   private static final int FIRST_ROOM_BYTES = 16 << 10;
@@ -52,6 +55,7 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
   private long wordsLeft;
   private long heldBytes;
   private @Nullable String dropped;
+  private @Nullable String lineCut;
   private byte[] word = EMPTY;
   private int wordLength;
   private int filled;
@@ -87,7 +91,12 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
 
   /** The form for people and health checks. Guessing at quotes could store the wrong value. */
   private void readInline(ChannelHandlerContext context, String line) {
+    String cut = lineCut;
+    lineCut = null;
     if (line.isBlank()) {
+      if (cut != null) {
+        context.fireExceptionCaught(new RedisCodecException("a long line with no name"));
+      }
       return;
     }
     if (HTTP.matcher(line).lookingAt()) {
@@ -96,6 +105,10 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
     }
     List<String> parts = SPACES.splitAsStream(line.strip()).toList();
     boolean plain = line.chars().allMatch(c -> c <= '~' && c != '"' && c != '\'');
+    if (cut != null) {
+      context.fireChannelRead(new Command(List.of(parts.getFirst().getBytes(UTF_8)), 0, cut));
+      return;
+    }
     wordsLeft = parts.size();
     for (String part : parts) {
       byte[] bytes = part.getBytes(UTF_8);
@@ -108,6 +121,11 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
       }
       endWord(context);
     }
+  }
+
+  /** Only the start of the line that comes next is left, so its command is turned down. */
+  void noteCutLine(String why) {
+    lineCut = why;
   }
 
   private void startWord(int length) {
@@ -180,7 +198,7 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
   /** Gives back the memory of an unfinished command, which gets an error if it ever ends. */
   void shed() {
     if (!words.isEmpty() || wordLength > Command.LONGEST_KEYWORD) {
-      drop("the command arrived too slowly while the gateway was short of memory");
+      drop(TOO_SLOW);
     }
   }
 

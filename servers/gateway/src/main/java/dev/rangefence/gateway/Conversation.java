@@ -7,7 +7,9 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,8 @@ final class Conversation {
   private Set<Right> rights;
   private Predicate<Key> keys = Peer.ALL_KEYS;
   private String user = "";
-  private boolean denied;
+  private String sender;
+  private final Set<String> denied = new HashSet<>();
   private @Nullable Bytes name;
   private int failedLogins;
   private boolean resp3;
@@ -36,6 +39,7 @@ final class Conversation {
 
   Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id, String host) {
     this.host = host;
+    this.sender = host;
     this.reads = reads;
     this.memory = memory;
     this.shard = shard;
@@ -60,21 +64,34 @@ final class Conversation {
     return rights.contains(right);
   }
 
-  boolean mayUse(Key key) {
-    return keys.test(key);
+  void require(Right right) {
+    if (!may(right)) {
+      throw deny(right.name().toLowerCase(Locale.ROOT));
+    }
+  }
+
+  void require(Right right, Key key) {
+    require(right);
+    if (!keys.test(key)) {
+      throw deny("keys outside its prefixes");
+    }
   }
 
   boolean mayUseEveryKey() {
     return Peer.coversAll(keys);
   }
 
-  /** Only a login's first denial is logged, so that a loop cannot fill the disk. */
-  BadCommand deny(String right) {
-    if (!denied) {
-      denied = true;
+  /** Only a login's first denial of each kind is logged, so that a loop cannot fill the disk. */
+  private BadCommand deny(String right) {
+    if (denied.add(right)) {
       Audit.denial(Audit.who("user " + user, host, "Redis"), right);
     }
     return new BadCommand("NOPERM this user has no right to " + right);
+  }
+
+  /** Who is at the other end, as far as that lasts from one connection to the next. */
+  String sender() {
+    return sender;
   }
 
   boolean resp3() {
@@ -181,14 +198,18 @@ final class Conversation {
     }
     Set<Right> granted = accounts.rightsOf(login);
     if (granted.isEmpty()) {
-      Audit.denial(Audit.who("user " + login.user(), host, "Redis"), "a login");
+      Audit.denial(Audit.who(accounts.describe(login), host, "Redis"), "a login");
       over = ++failedLogins >= MAX_FAILED_LOGINS;
       throw new BadCommand("WRONGPASS invalid username-password pair or user is disabled.");
+    }
+    if (!loggedIn() || !login.user().equals(user)) {
+      transaction.noticeOtherLogin();
     }
     rights = granted;
     keys = accounts.keysOf(login);
     user = login.user();
-    denied = false;
+    sender = host + " " + user;
+    denied.clear();
     memory.assignTo(login.user());
   }
 

@@ -11,13 +11,21 @@ import java.util.function.Function;
 
 /** What a command asks for and how it is answered, whether it runs alone or in a transaction. */
 sealed interface DataCommand {
+  /** The keys that it names, or the prefix that it lists. */
+  List<Key> keys();
+
   /**
    * @param showsValues false if the reply needs only the versions
    */
   record Read(List<Key> keys, boolean showsValues, Function<Answers, Resp> reply)
       implements DataCommand {}
 
-  record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {}
+  record ListKeys(ListCursor cursor, Function<Listing, Resp> reply) implements DataCommand {
+    @Override
+    public List<Key> keys() {
+      return List.of(cursor.prefix().asKey());
+    }
+  }
 
   /**
    * @param condition what must hold of each of the keys
@@ -29,13 +37,24 @@ sealed interface DataCommand {
       OnCommit onCommit,
       Function<Version, Resp> onConflict)
       implements DataCommand {
-    List<Key> keys() {
+    @Override
+    public List<Key> keys() {
       return changes.stream().map(Change::key).toList();
+    }
+
+    /** Whether neither its effect nor its reply depends on what its keys held before. */
+    boolean isBlind() {
+      return condition instanceof Condition.Always && changes.getFirst().value() != null;
     }
   }
 
   /** A command that touches no key, and whose reply is known already. */
-  record Answered(Resp reply) implements DataCommand {}
+  record Answered(Resp reply) implements DataCommand {
+    @Override
+    public List<Key> keys() {
+      return List.of();
+    }
+  }
 
   /** The most keys that it names or lists, counting repeats. */
   default int maxKeys() {

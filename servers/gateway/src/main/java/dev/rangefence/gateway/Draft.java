@@ -1,9 +1,13 @@
 package dev.rangefence.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
 import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.Condition.IfVersion;
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Versioned;
@@ -14,30 +18,50 @@ import dev.rangefence.core.internal.Change;
 import dev.rangefence.gateway.DataCommand.Write;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a transaction's commands over what one snapshot showed, each seeing those before it. That
+ * Plays a transaction's commands over what was read for it, each seeing those before it. That
  * gives its replies, and the batch that makes them true if nothing that was read has changed.
  */
 final class Draft {
+  /**
+   * The keys whose state decides a reply. Plain sets need none, and so never conflict. Nor does the
+   * delete of a key that no other command names, since the commit tells whether it had a value.
+   *
+   * @param all of most of them it matters only whether they have a value
+   * @param versions those whose very version matters
+   * @param values those whose value is shown
+   */
+  record Needs(Set<Key> all, Set<Key> versions, Set<Key> values) {}
+
+  private final Needs needs;
   private final Map<Key, Versioned> read;
   private final Map<Key, Change> written = new LinkedHashMap<>();
 
-  /** Each takes the batch's version, which a reply may name. */
-  private final List<Function<Version, Resp>> replies = new ArrayList<>();
+  /** Each takes the batch's outcome, of which a reply may tell. */
+  private final List<Function<Outcome, Resp>> replies = new ArrayList<>();
+
+  private record Outcome(Version version, Set<Key> removed) {}
 
   /**
-   * @param read has each of {@link #keysToRead}
+   * @param read has each key that is needed
    * @throws BadCommand if a command's conflict is an error, which fails the whole transaction
    */
-  Draft(List<DataCommand> commands, Map<Key, Versioned> read, Function<ListCursor, Listing> pages) {
+  Draft(
+      List<DataCommand> commands,
+      Needs needs,
+      Map<Key, Versioned> read,
+      Function<ListCursor, Listing> pages) {
+    this.needs = needs;
     this.read = read;
     for (DataCommand command : commands) {
       replies.add(
@@ -50,22 +74,27 @@ final class Draft {
     }
   }
 
-  /** The keys whose state decides a reply. Plain sets need none, and so never conflict. */
-  static Set<Key> keysToRead(List<DataCommand> commands) {
-    Set<Key> keys = new LinkedHashSet<>();
+  static Needs needsOf(List<DataCommand> commands) {
+    Needs needs = new Needs(new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>());
+    Map<Key, Long> mentions =
+        commands.stream()
+            .flatMap(command -> command.keys().stream())
+            .collect(groupingBy(key -> key, counting()));
     for (DataCommand command : commands) {
       if (command instanceof DataCommand.Read get) {
-        keys.addAll(get.keys());
-      } else if (command instanceof Write write && !isBlind(write)) {
-        keys.addAll(write.keys());
+        needs.all.addAll(get.keys());
+        needs.values.addAll(get.showsValues() ? get.keys() : List.of());
+      } else if (command instanceof Write write && write.condition() instanceof IfVersion exactly) {
+        needs.all.addAll(write.keys());
+        needs.versions.addAll(exactly.version().isAbsent() ? List.of() : write.keys());
+      } else if (command instanceof Write write && !write.isBlind()) {
+        write.changes().stream()
+            .filter(change -> change.value() != null || mentions.getOrDefault(change.key(), 0L) > 1)
+            .forEach(change -> needs.all.add(change.key()));
       }
     }
-    return keys;
-  }
-
-  private static boolean isBlind(Write write) {
-    return write.condition() instanceof Condition.Always
-        && write.changes().getFirst().value() != null;
+    needs.versions.addAll(needs.values);
+    return needs;
   }
 
   static void requireOneTag(Collection<Key> keys) {
@@ -84,27 +113,41 @@ final class Draft {
     }
   }
 
-  Batch batch() {
+  /** The changes, with a check of each key that was read and is {@code toCheck}. */
+  Batch batch(Predicate<Key> toCheck) {
     Batch batch = new Batch();
-    read.forEach((key, seen) -> batch.check(key, Condition.ifVersion(seen.version())));
+    needs.all.stream().filter(toCheck).forEach(key -> batch.check(key, conditionOn(key)));
     written.values().forEach(change -> add(batch, change));
     return batch;
   }
 
-  Resp reply(Version committed) {
-    return new Resp.Array(replies.stream().map(reply -> reply.apply(committed)).toList());
+  private Condition conditionOn(Key key) {
+    Version seen = requireNonNull(read.get(key)).version();
+    return seen.isAbsent() || needs.versions.contains(key)
+        ? Condition.ifVersion(seen)
+        : Condition.ifPresent();
   }
 
-  private Function<Version, Resp> play(DataCommand.Read get) {
+  Resp reply(BatchOutcome.Committed done) {
+    Outcome outcome = new Outcome(done.version(), Set.copyOf(done.removed()));
+    return new Resp.Array(replies.stream().map(reply -> reply.apply(outcome)).toList());
+  }
+
+  private Function<Outcome, Resp> play(DataCommand.Read get) {
     List<Function<Version, Versioned>> states = get.keys().stream().map(this::stateOf).toList();
-    return committed ->
+    return done ->
         get.reply()
-            .apply(Answers.of(states.stream().map(state -> state.apply(committed)).toList()));
+            .apply(Answers.of(states.stream().map(state -> state.apply(done.version)).toList()));
   }
 
-  private Function<Version, Resp> play(Write write) {
+  private Function<Outcome, Resp> play(Write write) {
     int removed = 0;
-    for (Change change : isBlind(write) ? List.<Change>of() : write.changes()) {
+    List<Key> unread = new ArrayList<>();
+    for (Change change : write.isBlind() ? List.<Change>of() : write.changes()) {
+      if (!needs.all.contains(change.key())) {
+        unread.add(change.key());
+        continue;
+      }
       Version current = versionOf(change.key());
       if (!holds(write.condition(), current)) {
         Resp conflict = write.onConflict().apply(current == null ? Version.ABSENT : current);
@@ -118,7 +161,10 @@ final class Draft {
     }
     write.changes().forEach(change -> written.put(change.key(), change));
     int count = removed;
-    return committed -> write.onCommit().reply(committed, count);
+    return done ->
+        write
+            .onCommit()
+            .reply(done.version, count + (int) unread.stream().filter(done.removed::contains).count());
   }
 
   private Function<Version, Versioned> stateOf(Key key) {
@@ -141,11 +187,11 @@ final class Draft {
     return switch (condition) {
       case Condition.Always _ -> true;
       case Condition.IfPresent _ -> !Version.ABSENT.equals(current);
-      case Condition.IfVersion(Version wanted) -> wanted.equals(current);
+      case IfVersion(Version wanted) -> wanted.equals(current);
     };
   }
 
-  private static Function<Version, Resp> fixed(Resp reply) {
+  private static Function<Outcome, Resp> fixed(Resp reply) {
     return _ -> reply;
   }
 }

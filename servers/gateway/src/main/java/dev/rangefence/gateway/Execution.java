@@ -10,57 +10,81 @@ import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
- * One {@code EXEC}. It takes a snapshot of what the commands read, and plays them over it. If they
- * write, one batch commits that on condition that nothing read or watched has changed. A change to
- * what is only read starts it again, since a Redis transaction fails for its watches alone.
+ * One {@code EXEC}. It reads what the commands need, and plays them over that. If they write, one
+ * batch commits that on condition that nothing read or watched has changed. A change to what is
+ * only read starts it again, since a Redis transaction fails for its watches alone.
+ *
+ * <p>Values are read in a snapshot, and held. A key whose version is enough stays out of that where
+ * something else makes it true of the same instant: the commit's check, being the only read, or
+ * being found as it was watched after all else has been read.
  */
 final class Execution {
   private static final long MAX_REPLY_BYTES = 64 << 20;
 
-  /** Stands for the batch's version while a reply is only being measured. */
-  private static final Version LONGEST_VERSION = new Version(Long.MAX_VALUE);
+  /** Stands for the batch's outcome while a reply is only being measured. */
+  private static final BatchOutcome.Committed LONGEST_OUTCOME =
+      new BatchOutcome.Committed(new Version(Long.MAX_VALUE), List.of());
 
-  private record Seen(Map<Key, Versioned> keys, Map<ListCursor, Listing> pages) {}
+  /**
+   * What a connection has watched.
+   *
+   * @param stamps of those of the keys that have no value
+   */
+  record Watches(Map<Key, Version> keys, Map<Key, Version> stamps, Map<Prefix, Listing> prefixes) {}
+
+  private static final class Seen {
+    final Map<Key, Versioned> keys = new HashMap<>();
+    final Map<ListCursor, Listing> pages = new HashMap<>();
+    boolean otherStamps;
+  }
 
   private final LoopContext context;
   private final MemoryPool.Account memory;
+  private final KeyReads reads;
   private final List<DataCommand> commands;
-  private final Map<Key, Version> watchedKeys;
+  private final Watches watches;
   private final Map<ListCursor, Listing> watchedPages = new HashMap<>();
   private final long deadlineNanos;
   private final List<Key> written = new ArrayList<>();
   private final List<ListCursor> cursors = new ArrayList<>();
-  private final Set<Key> keysToRead;
+  private final Draft.Needs needs;
+  private final Set<Key> inSnapshot;
+  private final Set<Key> counted;
+  private boolean hasTurn;
 
   /** Throws {@link BadCommand} if the commands cannot run together. */
   Execution(
       LoopContext context,
       MemoryPool.Account memory,
+      KeyReads reads,
       List<DataCommand> commands,
-      Map<Key, Version> watchedKeys,
-      Map<Prefix, Listing> watchedPrefixes,
+      Watches watches,
       Duration timeout) {
     this.context = context;
     this.memory = memory;
+    this.reads = reads;
     this.commands = commands;
-    this.watchedKeys = watchedKeys;
+    this.watches = watches;
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
-    this.keysToRead = Draft.keysToRead(commands);
-    watchedPrefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
+    this.needs = Draft.needsOf(commands);
+    watches.prefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
     for (DataCommand command : commands) {
       if (command instanceof DataCommand.Write write) {
         written.addAll(write.keys());
@@ -69,31 +93,58 @@ final class Execution {
       }
     }
     if (written.isEmpty()) {
-      keysToRead.addAll(watchedKeys.keySet());
       cursors.addAll(watchedPages.keySet());
     } else if (cursors.isEmpty()) {
       List<Key> all = new ArrayList<>(written);
-      all.addAll(keysToRead);
-      all.addAll(watchedKeys.keySet());
-      watchedPrefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
+      all.addAll(needs.all());
+      all.addAll(watches.keys.keySet());
+      watches.prefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
       Draft.requireOneTag(all);
     } else {
       throw new BadCommand(
           "EXECABORT a transaction that writes cannot list: use RF.WATCH before it");
     }
+    boolean oneRead =
+        needs.values().isEmpty()
+            && cursors.isEmpty()
+            && needs.all().size() <= Limits.MAX_KEYS_PER_READ;
+    inSnapshot = written.isEmpty() && !oneRead ? needs.all() : needs.values();
+    counted = new LinkedHashSet<>(needs.all());
+    counted.removeAll(inSnapshot);
   }
 
   /** The future never fails. */
   CompletableFuture<Resp> start() {
+    if (!written.isEmpty()) {
+      for (Key key : needs.all()) {
+        if (context.turns().hasLine(key)) {
+          return attemptInTurn(key);
+        }
+      }
+    }
+    return attempt();
+  }
+
+  private CompletableFuture<Resp> attemptInTurn(Key contested) {
+    if (hasTurn) {
+      return attempt();
+    }
+    hasTurn = true;
+    return context.turns().take(contested, context.loop(), timeLeft(), this::attempt);
+  }
+
+  private CompletableFuture<Resp> attempt() {
     if (!timeLeft().isPositive()) {
       return completedFuture(
           Failures.refused("the transaction's keys kept changing until its time was up"));
     }
     CompletableFuture<Seen> snapshot =
-        keysToRead.isEmpty() && cursors.isEmpty()
-            ? completedFuture(new Seen(Map.of(), Map.of()))
+        inSnapshot.isEmpty() && cursors.isEmpty()
+            ? completedFuture(new Seen())
             : context.client().snapshotAsync(this::read, timeLeft());
     return snapshot
+        .thenCompose(seen -> readVersions(counted, seen))
+        .thenCompose(seen -> written.isEmpty() ? readWatches(seen) : completedFuture(seen))
         .handle((seen, failure) -> failure == null ? play(seen) : completedFuture(failed(failure)))
         .thenCompose(reply -> reply);
   }
@@ -103,19 +154,17 @@ final class Execution {
   }
 
   private CompletableFuture<Seen> read(Snapshot view) {
-    Seen seen = new Seen(new HashMap<>(), new HashMap<>());
-    CompletableFuture<?> steps = completedFuture(null);
-    List<Key> all = List.copyOf(keysToRead);
-    for (int from = 0; from < all.size(); from += Limits.MAX_KEYS_PER_READ) {
-      List<Key> keys = all.subList(from, Math.min(all.size(), from + Limits.MAX_KEYS_PER_READ));
-      Consumer<List<Versioned>> keep =
-          answers -> {
-            for (int i = 0; i < keys.size(); i++) {
-              seen.keys.put(keys.get(i), answers.get(i));
-            }
-          };
-      steps = steps.thenCompose(_ -> view.getAllAsync(keys)).thenAccept(keep);
-    }
+    Seen seen = new Seen();
+    CompletableFuture<?> steps =
+        inParts(
+            inSnapshot,
+            keys ->
+                view.getAllAsync(keys)
+                    .thenAccept(answers -> {
+                      for (int i = 0; i < keys.size(); i++) {
+                        seen.keys.put(keys.get(i), answers.get(i));
+                      }
+                    }));
     for (ListCursor cursor : cursors) {
       steps =
           steps
@@ -125,21 +174,64 @@ final class Execution {
     return steps.thenApply(_ -> seen);
   }
 
+  private static CompletableFuture<?> inParts(
+      Collection<Key> keys, Function<List<Key>, CompletableFuture<?>> read) {
+    CompletableFuture<?> steps = completedFuture(null);
+    List<Key> all = List.copyOf(keys);
+    for (int from = 0; from < all.size(); from += Limits.MAX_KEYS_PER_READ) {
+      List<Key> part = all.subList(from, Math.min(all.size(), from + Limits.MAX_KEYS_PER_READ));
+      steps = steps.thenCompose(_ -> read.apply(part));
+    }
+    return steps;
+  }
+
+  private CompletableFuture<Seen> readVersions(Collection<Key> all, Seen seen) {
+    return inParts(
+            all,
+            keys ->
+                reads.versions(
+                    keys,
+                    deadlineNanos,
+                    (key, version) ->
+                        seen.keys.put(
+                            key,
+                            version.isAbsent()
+                                ? Versioned.ABSENT
+                                : new Versioned(Bytes.EMPTY, version))))
+        .thenApply(_ -> seen);
+  }
+
+  /** No version or stamp comes back, so a key that is as it was watched has been so all along. */
+  private CompletableFuture<Seen> readWatches(Seen seen) {
+    List<Key> unread =
+        watches.keys.keySet().stream()
+            .filter(key -> !seen.keys.containsKey(key) && !watches.stamps.containsKey(key))
+            .toList();
+    return readVersions(unread, seen)
+        .thenCompose(_ -> Stamps.of(context, watches.stamps.keySet(), deadlineNanos))
+        .thenApply(stamps -> {
+          seen.otherStamps = !stamps.equals(watches.stamps);
+          return seen;
+        });
+  }
+
   private CompletableFuture<Resp> play(Seen seen) {
     if (breaksAWatch(seen)) {
       return completedFuture(new Resp.NullArray());
     }
     try {
       Draft draft =
-          new Draft(commands, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
-      return written.isEmpty() ? completedFuture(draft.reply(Version.ABSENT)) : commit(draft, seen);
+          new Draft(commands, needs, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
+      return written.isEmpty()
+          ? completedFuture(draft.reply(new BatchOutcome.Committed(Version.ABSENT, List.of())))
+          : commit(draft, seen);
     } catch (BadCommand conflict) {
       return completedFuture(conflict.reply());
     }
   }
 
   private boolean breaksAWatch(Seen seen) {
-    for (Map.Entry<Key, Version> watch : watchedKeys.entrySet()) {
+    for (Map.Entry<Key, Version> watch : watches.keys.entrySet()) {
       Versioned now = seen.keys.get(watch.getKey());
       if (now != null && !now.version().equals(watch.getValue())) {
         return true;
@@ -152,12 +244,12 @@ final class Execution {
         return true;
       }
     }
-    return false;
+    return seen.otherStamps;
   }
 
   /** Room for the reply is taken first, since a committed transaction must be told so. */
   private CompletableFuture<Resp> commit(Draft draft, Seen seen) {
-    long replyBytes = draft.reply(LONGEST_VERSION).maxBytes();
+    long replyBytes = draft.reply(LONGEST_OUTCOME).maxBytes();
     long heldBytes =
         Math.max(replyBytes, seen.keys.values().stream().mapToLong(Versioned::length).sum());
     Duration timeout = timeLeft();
@@ -167,23 +259,16 @@ final class Execution {
       return completedFuture(
           Failures.refused("the gateway has no room for the transaction's reply"));
     }
-    Batch batch = draft.batch();
-    watchedKeys.forEach((key, version) -> {
-      if (!keysToRead.contains(key)) {
-        batch.check(key, Condition.ifVersion(version));
-      }
-    });
-    watchedPages.values().forEach(batch::checkUnchanged);
     return context
         .client()
-        .write(batch, timeout)
+        .write(guarded(draft), timeout)
         .whenComplete((_, _) -> memory.release(heldBytes))
         .thenCompose(outcome ->
             switch (outcome) {
-              case BatchOutcome.Committed done -> completedFuture(draft.reply(done.version()));
+              case BatchOutcome.Committed done -> completedFuture(draft.reply(done));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
-              case BatchOutcome.Conflict _ -> start();
+              case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
               case BatchOutcome.Refused refused ->
                   completedFuture(Failures.refused(refused.detail()));
               case BatchOutcome.Unknown unknown ->
@@ -191,8 +276,21 @@ final class Execution {
             });
   }
 
+  /** A watched key that was read too was as it was watched, so the watch's check does for both. */
+  private Batch guarded(Draft draft) {
+    Batch batch = draft.batch(key -> !watches.keys.containsKey(key));
+    watches.keys.forEach((key, version) -> {
+      if (!watches.stamps.containsKey(key)) {
+        batch.check(key, Condition.ifVersion(version));
+      }
+    });
+    watches.stamps.forEach(batch::checkStamp);
+    watchedPages.values().forEach(batch::checkUnchanged);
+    return batch;
+  }
+
   private boolean isWatched(Key key) {
-    return watchedKeys.containsKey(key)
+    return watches.keys.containsKey(key)
         || watchedPages.keySet().stream().anyMatch(cursor -> cursor.prefix().asKey().equals(key));
   }
 

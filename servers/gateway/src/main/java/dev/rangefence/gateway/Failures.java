@@ -26,6 +26,14 @@ final class Failures {
     return new Resp.Problem("UNAVAILABLE " + why);
   }
 
+  /** Whether it says that the cluster gave no verdict, unlike a conflict, say. */
+  static boolean isFailure(Resp reply) {
+    return reply instanceof Resp.Problem(String text)
+        && (text.startsWith("REFUSED ")
+            || text.startsWith("UNKNOWN ")
+            || text.startsWith("UNAVAILABLE "));
+  }
+
   static Resp.Problem ofRead(Throwable failure) {
     return Causes.unwrap(failure) instanceof ReadException read && read.reason() == Reason.TOO_LARGE
         ? new Resp.Problem("ERR " + describe(read))

@@ -1,6 +1,10 @@
 package dev.rangefence.gateway;
 
+import dev.rangefence.client.Location;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.core.Address;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
@@ -20,7 +24,9 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +34,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A running gateway. Each thread has its own client and its own Redis connections, so a command
@@ -35,6 +43,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class GatewayNode implements RunningNode {
   private static final int MAX_CONNECTIONS = 10_000;
+  private static final int OWNERS_TO_TRY = 16;
 
   private final Tls security;
   private final Map<EventLoop, LoopContext> shards = new HashMap<>();
@@ -43,11 +52,15 @@ public final class GatewayNode implements RunningNode {
   private final AtomicLong lastId = new AtomicLong();
   private final ByteBufAllocator buffers;
   private final Channel listener;
+  private final Restart restart;
+  private final Reachability reachability;
   private volatile CompletableFuture<Void> joined;
   private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
 
   private GatewayNode(Host host, GatewaySettings settings) {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
+    Clock clock = loops.getFirst().clock();
+    restart = restartOf(host, clock);
     security = Tls.of(host.security());
     clients =
         RangefenceClient.builder(settings.cacheServers())
@@ -60,6 +73,8 @@ public final class GatewayNode implements RunningNode {
     GatewayMeters meters = new GatewayMeters(host.meters(), clients, connections, memory);
     // With no cache for each thread, which would hand out the buffer that has been idle longest.
     buffers = new PooledByteBufAllocator(true, 1, settings.threads(), 8192, 9, 0, 0, false);
+    Turns turns = new Turns();
+    Resends resends = new Resends(clock);
     for (int i = 0; i < clients.size(); i++) {
       Loop loop = loops.get(i);
       shards.put(
@@ -67,10 +82,14 @@ public final class GatewayNode implements RunningNode {
           new LoopContext(
               clients.get(i),
               loop.clock(),
+              loop,
               host.security().enabled() ? Tls.of(host.security()).accounts() : null,
               memory,
               new LargeReads(loop.clock()),
-              meters));
+              meters,
+              turns,
+              restart,
+              resends));
     }
     joined = join();
     EventLoopGroup threads = NettyLoop.unwrap(loops.getFirst()).parent();
@@ -82,7 +101,36 @@ public final class GatewayNode implements RunningNode {
       throw new StartupException(String.valueOf(e.getMessage()), e);
     }
     Pacing.turnOffOnLoopback(listener);
+    reachability =
+        new Reachability(host.network(), loops.getFirst(), () -> someCacheServers(settings));
+    loops.getFirst().execute(reachability::start);
     host.addHealthCheck("cluster", this::problem);
+  }
+
+  /** systemd names a folder that outlasts a restart, which its private temporary one does not. */
+  private static Restart restartOf(Host host, Clock clock) {
+    String folder =
+        System.getenv().getOrDefault("STATE_DIRECTORY", System.getProperty("java.io.tmpdir"));
+    Address address = host.listenAddress();
+    Path note =
+        Path.of(
+            folder.split(":", 2)[0],
+            "rangefence-watches-%s-%s-%s"
+                .formatted(System.getProperty("user.name"), address.host(), address.port()));
+    try {
+      return new Restart(note, clock, host.network().affiliation()::id);
+    } catch (IOException e) {
+      throw new StartupException("cannot read " + note + ": " + e, e);
+    }
+  }
+
+  private List<Address> someCacheServers(GatewaySettings settings) {
+    Stream<Address> owners =
+        IntStream.range(0, OWNERS_TO_TRY)
+            .mapToObj(number -> clients.getFirst().locate(Key.of("owner " + number)))
+            .flatMap(Optional::stream)
+            .map(Location::address);
+    return Stream.concat(owners, settings.cacheServers().stream()).distinct().toList();
   }
 
   /** Listens at once. Commands wait for the cluster, within their time limit. */
@@ -102,7 +150,7 @@ public final class GatewayNode implements RunningNode {
     if (joined.isCompletedExceptionally()) {
       joined = join();
     }
-    return problem;
+    return problem.or(reachability::problem);
   }
 
   private void accept(SocketChannel channel) {
@@ -125,12 +173,17 @@ public final class GatewayNode implements RunningNode {
     }
   }
 
-  /** Answers the commands that it has taken, and takes no more. */
+  /** Answers the commands that it has taken, and takes only those that end a transaction. */
   @Override
   public CompletableFuture<?> drain() {
     listener.close().awaitUninterruptibly();
     CompletableFuture<Void> drained = new CompletableFuture<>();
-    connections.newCloseFuture().addListener(closed -> drained.complete(null));
+    connections
+        .newCloseFuture()
+        .addListener(_ -> {
+          restart.onDrained();
+          drained.complete(null);
+        });
     connections.forEach(
         channel -> channel.pipeline().fireUserEventTriggered(RedisSession.Event.DRAIN));
     return drained;

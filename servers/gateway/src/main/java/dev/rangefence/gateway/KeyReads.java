@@ -5,16 +5,24 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Causes;
 import io.netty.channel.Channel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +75,25 @@ final class KeyReads {
     return reading.reply;
   }
 
+  /** Reads keys as of one instant, and keeps no value. The future fails with the reason. */
+  CompletableFuture<Void> versions(
+      List<Key> keys, long deadlineNanos, BiConsumer<Key, Version> onEach) {
+    Duration timeout = Duration.ofNanos(Math.max(1, deadlineNanos - context.clock().nanos()));
+    Function<Answers, Resp> tell =
+        answers -> {
+          for (int i = 0; i < keys.size(); i++) {
+            onEach.accept(keys.get(i), answers.version(i));
+          }
+          return Resp.Status.OK;
+        };
+    return start(new DataCommand.Read(keys, false, tell), timeout)
+        .thenAccept(reply -> {
+          if (reply instanceof Resp.Problem(String text)) {
+            throw new BadCommand(text.substring(text.indexOf(' ') + 1));
+          }
+        });
+  }
+
   /** Starts the reads that wait for memory, as far as there is some now. */
   void startWaiting() {
     while (!waiting.isEmpty()) {
@@ -104,6 +131,9 @@ final class KeyReads {
     private final int[] sizes;
     private final @Nullable Resp[] values;
 
+    /** By index. Most reads have none. */
+    private @Nullable Map<Integer, MemoryPool.SharedValue> shared;
+
     /** The sum of {@link #sizes}, whether or not the values were kept. */
     private long neededBytes;
 
@@ -130,16 +160,37 @@ final class KeyReads {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      if (admit(index, version, value.remaining())) {
-        values[index] = copy(value);
+      if (!admit(index, version, value.remaining())) {
+        return;
+      }
+      if (value.remaining() >= LargeReads.LARGE_BYTES) {
+        share(index, version, () -> toHeap(value));
+      } else if (value.remaining() >= OWN_BUFFER_BYTES) {
+        values[index] = Resp.Encoded.bulk(value, channel.alloc());
+      } else {
+        values[index] = new Resp.Bulk(toHeap(value));
       }
     }
 
     @Override
     public void foundToKeep(int index, Version version, Bytes value) {
-      if (admit(index, version, value.length())) {
+      if (!admit(index, version, value.length())) {
+        return;
+      }
+      if (value.length() >= LargeReads.LARGE_BYTES) {
+        share(index, version, () -> value);
+      } else {
         values[index] = new Resp.Bulk(value);
       }
+    }
+
+    private void share(int index, Version version, Supplier<Bytes> bytes) {
+      MemoryPool.SharedValue value = memory.share(read.keys().get(index), version, bytes);
+      if (shared == null) {
+        shared = new HashMap<>();
+      }
+      shared.put(index, value);
+      values[index] = new Resp.Bulk(value.bytes());
     }
 
     /** Notes an answer, and says whether its value is wanted and has been given room. */
@@ -178,13 +229,10 @@ final class KeyReads {
       }
     }
 
-    private Resp copy(ByteBuffer value) {
-      if (value.remaining() >= OWN_BUFFER_BYTES) {
-        return Resp.Encoded.bulk(value, channel.alloc());
-      }
+    private static Bytes toHeap(ByteBuffer value) {
       byte[] bytes = new byte[value.remaining()];
       value.get(bytes);
-      return new Resp.Bulk(Bytes.wrap(bytes));
+      return Bytes.wrap(bytes);
     }
 
     boolean hold(long bytes) {
@@ -214,6 +262,10 @@ final class KeyReads {
       if (values[index] instanceof Resp.Encoded encoded) {
         encoded.bytes().release();
       }
+      MemoryPool.SharedValue value = shared == null ? null : shared.remove(index);
+      if (value != null) {
+        value.leave();
+      }
       values[index] = null;
     }
 
@@ -239,7 +291,8 @@ final class KeyReads {
       lastReplyBytes = neededBytes;
       if (!lacksRoom) {
         Resp found = read.reply().apply(this);
-        return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes));
+        Collection<MemoryPool.SharedValue> large = shared == null ? List.of() : shared.values();
+        return finish(heldBytes == 0 ? found : new Resp.Charged(found, heldBytes, large));
       }
       long bytes = neededBytes;
       for (int index = 0; index < values.length; index++) {

@@ -3,6 +3,7 @@ package dev.rangefence.gateway;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.Accounts;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
 record LoopContext(
     RangefenceClient client,
     Clock clock,
+    Executor loop,
     @Nullable Accounts accounts,
     MemoryPool memory,
     LargeReads largeReads,
-    GatewayMeters meters) {}
+    GatewayMeters meters,
+    Turns turns,
+    Restart restart,
+    Resends resends) {}

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one connection's commands in program order, and answers each in time.
  *
  * <p>A command is queued, then running, then answered. Reads in a row run side by side. Any other
- * command starts when all before it are answered, and runs alone.
+ * command starts when all before it are answered, and runs alone. A write starts once the input at
+ * hand has been read, so that a {@link CutTransaction} can be told by what follows it.
  *
  * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
  * has a deadline that counts from its arrival, and a connection closes only after its last reply.
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command that is left in the socket has no known arrival. So a full queue stops the reading
  * only while it moves: once it is held up, the rest of the pipeline is read, as memory allows.
+ *
+ * <p>A drain closes the connection between two transactions, because some clients would reconnect
+ * and carry on without their {@code WATCH} or {@code MULTI}.
  *
  * <p>When memory is short, a client that {@link Stalls} loses what it holds: an unfinished command
  * or transaction gets an error, and only unread replies cost it the connection.
@@ -48,15 +52,18 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   /** The shortest default timeout among stock clients is Jedis's 2 s. */
   static final Duration TIME_LIMIT = Duration.ofMillis(1500);
 
+  /** How long a drain waits for a transaction to end. A process has 30 s for its drain. */
+  static final Duration DRAIN_LIMIT = Duration.ofSeconds(20);
+
   private static final Logger LOG = System.getLogger(RedisSession.class.getName());
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final int LOGIN_SECONDS = 10;
+  private static final Duration LOGIN_TIME = Duration.ofSeconds(10);
   private static final int MAX_QUEUED = 4096;
   private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final int QUEUE_ENTRY_BYTES = 160;
 
-  private record Queued(Verb verb, Command command, long arrivedNanos) {
+  private record Queued(Verb verb, Command command, long arrivedNanos, boolean afterDrain) {
     long heldBytes() {
       return command.heldBytes() + QUEUE_ENTRY_BYTES;
     }
@@ -69,12 +76,16 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private final CommandReader reader;
   private final Replies replies;
   private final Stalls stalls;
+  private final UnfinishedLine line;
+  private final CutTransaction cutTransaction;
   private final Queue<Queued> queue = new ArrayDeque<>();
 
   private long queuedBytes;
   private int running;
   private boolean alone;
   private boolean advancing;
+  private boolean reading;
+  private boolean draining;
   private boolean finishing;
   private boolean willLookAgain;
   private boolean blocked;
@@ -85,6 +96,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private long excusedUntilNanos;
   private long blockedSinceNanos;
 
+  private boolean late;
+  private long lateSinceNanos;
+  private @Nullable Command runningWrite;
+
   private RedisSession(Channel channel, LoopContext shard, long id) {
     this.channel = channel;
     this.shard = shard;
@@ -93,6 +108,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
         new Conversation(
             shard, memory, new KeyReads(channel, shard, memory), id, Sockets.remoteHost(channel));
     this.reader = new CommandReader(memory, conversation::loggedIn);
+    this.line =
+        new UnfinishedLine(memory, () -> conversation.loggedIn() && memory.poolHasPlenty(), reader);
+    this.cutTransaction = new CutTransaction(shard.restart().isRecent());
     this.stalls = new Stalls(shard.memory());
     this.replies = new Replies(channel, memory, shard.meters(), this::afterReplies);
   }
@@ -100,6 +118,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   /** Replies that the socket took have freed memory, for which reads may be waiting. */
   private void afterReplies() {
     conversation.reads().startWaiting();
+    if (queue.isEmpty() && replies.allSent()) {
+      conversation.transaction().noticeAllTold();
+    }
     advance();
   }
 
@@ -108,13 +129,17 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     RedisSession session = new RedisSession(channel, shard, id);
     channel
         .pipeline()
-        .addLast(new ChunkedWriteHandler(), new RedisDecoder(true), session.reader, session);
+        .addLast(new ChunkedWriteHandler(), session.line, session.line.newDecoder(), session.reader, session);
     if (!session.conversation.loggedIn()) {
-      Future<?> timer =
-          channel.eventLoop().schedule(session::requireLogin, LOGIN_SECONDS, TimeUnit.SECONDS);
-      channel.closeFuture().addListener(_ -> timer.cancel(false));
+      session.after(LOGIN_TIME, session::requireLogin);
     }
     return session;
+  }
+
+  /** Sets a timer that ends with the connection. A connection has only a few in its life. */
+  private void after(Duration time, Runnable task) {
+    Future<?> timer = channel.eventLoop().schedule(task, time.toNanos(), TimeUnit.NANOSECONDS);
+    channel.closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   private void requireLogin() {
@@ -136,12 +161,19 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void enqueue(Command command) {
-    Queued queued = new Queued(Verb.of(command), command, shard.clock().nanos() - excusedNanos);
+    Verb verb = Verb.of(command);
+    Queued queued = new Queued(verb, command, shard.clock().nanos() - excusedNanos, draining);
+    reading = true;
+    switch (cutTransaction.onArrival(verb, command)) {
+      case NOTHING -> {}
+      case START_TIMER -> after(CutTransaction.WAIT, this::releaseWrites);
+      case REFUSE_WRITES -> refuseQueuedWrites();
+    }
     queue.add(queued);
     queuedBytes += queued.heldBytes();
     if (!memory.tryTake(QUEUE_ENTRY_BYTES)) {
       memory.take(QUEUE_ENTRY_BYTES);
-      if (!channel.isWritable()) {
+      if (!channel.isWritable() && queue.size() > MAX_QUEUED) {
         // It neither reads nor stops sending, so there is no way to tell it anything.
         cutOff();
       } else if (shard.memory().isExhausted()) {
@@ -151,6 +183,22 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     advance();
   }
 
+  private void releaseWrites() {
+    cutTransaction.stopWaiting();
+    advance();
+  }
+
+  private void refuseQueuedWrites() {
+    for (int left = queue.size(); left > 0; left--) {
+      Queued next = queue.remove();
+      Command command =
+          next.verb.kind() == Verb.Kind.WRITE
+              ? next.command.turnedDown(CutTransaction.WHY)
+              : next.command;
+      queue.add(new Queued(next.verb, command, next.arrivedNanos, next.afterDrain));
+    }
+  }
+
   private void cutOff() {
     abandon();
     channel.close();
@@ -158,8 +206,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    reading = false;
     stalls.noteInput();
-    keepLooking();
+    advance();
   }
 
   /** Starts all that may start. Commands that end at once call this again, from inside. */
@@ -168,11 +217,14 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       return;
     }
     advancing = true;
-    while (!queue.isEmpty() && mayStart(queue.element().verb)) {
+    while (!queue.isEmpty() && !isDrained() && mayStart(queue.element().verb)) {
       start(queue.remove());
       if (conversation.over()) {
         abandon();
       }
+    }
+    if (isDrained()) {
+      abandon();
     }
     advancing = false;
     regulateReading();
@@ -182,6 +234,26 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
         conversation.transaction().clear();
       }
     }
+  }
+
+  /** Whether all that came before the drain has started, and left no transaction under way. */
+  private boolean isDrained() {
+    return draining
+        && !alone
+        && (queue.isEmpty() || queue.element().afterDrain)
+        && !conversation.transaction().isUnderWay();
+  }
+
+  private void stopDraining() {
+    if (alone || conversation.transaction().isUnderWay()) {
+      shard.restart().noteCut();
+      LOG.log(
+          Level.WARNING,
+          "closing the connection from %s, whose transaction or pipeline outlasted the drain's %d s"
+              .formatted(channel.remoteAddress(), DRAIN_LIMIT.toSeconds()));
+    }
+    finishing = true;
+    advance();
   }
 
   private void regulateReading() {
@@ -204,6 +276,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void lookAgain() {
     willLookAgain = false;
+    reading = false; // A timer runs between reads, even if TLS did not announce the last one's end.
     if (running > 0 || !queue.isEmpty()) {
       stalls.noteInput(); // A client that awaits replies has not stalled.
     }
@@ -211,6 +284,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (memory.isPastAllowance() && stalls.stoppedReading()) {
       cutOff();
     } else if (memory.isPastAllowance() && stalls.stoppedSending()) {
+      line.shed();
       reader.shed();
       conversation.transaction().shed();
     }
@@ -222,16 +296,21 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     return shard.clock().nanos() - excusedNanos - queue.element().arrivedNanos >= nanos;
   }
 
+  private boolean isLoneWrite(Verb verb) {
+    return verb.kind() == Verb.Kind.WRITE && !conversation.transaction().isOpen();
+  }
+
   private boolean mayStart(Verb verb) {
     boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !alone);
     return inOrder
+        && !(isLoneWrite(verb) && (reading || cutTransaction.holdsWrites(queue.size())))
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
   }
 
   private void start(Queued next) {
     long nowNanos = shard.clock().nanos();
-    Duration left = TIME_LIMIT.minusNanos(Math.max(0, nowNanos - excusedNanos - next.arrivedNanos));
+    Duration left = timeLeft(next, nowNanos);
     if (running++ == 0) {
       excusedUntilNanos = nowNanos;
     }
@@ -239,10 +318,22 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     queuedBytes -= next.heldBytes();
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
+    runningWrite = isLoneWrite(next.verb) ? next.command : null;
     next.verb
         .start(conversation, next.command, left)
         .thenAccept(reply -> finish(next, slot, reply, writes))
         .exceptionally(this::report);
+  }
+
+  /** The late commands of one backlog share one grace, which begins when the first is started. */
+  private Duration timeLeft(Queued command, long nowNanos) {
+    Duration left =
+        TIME_LIMIT.minusNanos(Math.max(0, nowNanos - excusedNanos - command.arrivedNanos));
+    if (left.isPositive() || !late) {
+      lateSinceNanos = nowNanos;
+    }
+    late = !left.isPositive();
+    return late ? Duration.ofNanos(lateSinceNanos - nowNanos) : left;
   }
 
   /** A future would keep a bug to itself, and the client would wait for ever. */
@@ -252,10 +343,11 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void finish(Queued done, Replies.Slot slot, Resp reply, boolean ofWrite) {
-    if (!advancing && !(reply instanceof Resp.Problem)) {
+    if (!advancing && !Failures.isFailure(reply)) {
       excuseProgress();
     }
     running--;
+    runningWrite = null;
     alone = false;
     memory.release(done.heldBytes());
     slot.fill(reply, conversation.resp3(), ofWrite);
@@ -286,10 +378,16 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+  public void userEventTriggered(ChannelHandlerContext context, Object event)
+      throws ReflectiveOperationException {
     if (event == Event.HTTP_SEEN) {
       finishWith(new Resp.Problem("ERR this port speaks the Redis protocol, not HTTP"));
-    } else if (event == Event.DRAIN || event instanceof ChannelInputShutdownEvent) {
+    } else if (event == Event.DRAIN) {
+      draining = true;
+      after(DRAIN_LIMIT, this::stopDraining);
+      advance();
+    } else if (event instanceof ChannelInputShutdownEvent) {
+      HalfClose.keepOpen(channel);
       finishing = true;
       advance();
     }
@@ -307,6 +405,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    if (runningWrite != null) {
+      shard.resends().noteUnanswered(conversation.sender(), runningWrite);
+    }
     abandon();
     advance();
   }

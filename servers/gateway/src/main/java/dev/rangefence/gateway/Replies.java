@@ -7,6 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -30,6 +32,7 @@ final class Replies {
   private static final int FIRST_WINDOW = 8;
   private static final int MAX_WINDOW = 256;
   private static final long WINDOW_BYTES = 16 << 20;
+  private static final int SLOT_BYTES = 160;
 
   /**
    * For batches alone, and with no cache for each thread. It thus hands out the same memory again
@@ -63,6 +66,8 @@ final class Replies {
       reply = answer;
       resp3 = inResp3;
       heldBytes = bytes;
+      ready++;
+      readyBytes += bytes;
       queueFlush();
     }
   }
@@ -76,6 +81,8 @@ final class Replies {
   private final Queue<Slot> slots = new ArrayDeque<>();
   private Resp.@Nullable Problem last;
   private int window = FIRST_WINDOW;
+  private int ready;
+  private long readyBytes;
   private int unsentBatches;
   private long sentBytes;
   private boolean flushQueued;
@@ -98,12 +105,25 @@ final class Replies {
 
   /** Whether the window has room for another reply. */
   boolean hasRoom() {
-    return slots.size() < window;
+    return inWindow() < window;
   }
 
   /** Whether the widest window has, for a command that cannot wait any longer. */
   boolean hasAnyRoom() {
-    return slots.size() < MAX_WINDOW;
+    return inWindow() < MAX_WINDOW;
+  }
+
+  /**
+   * Replies that are ready behind a late one leave the window while they are small. Or else one
+   * stalled read in each window would set the pace of all the others.
+   */
+  private int inWindow() {
+    boolean pass =
+        ready > 0
+            && slots.element().reply == null
+            && readyBytes + (long) ready * SLOT_BYTES < WINDOW_BYTES / 2
+            && memory.poolHasPlenty();
+    return slots.size() - (pass ? ready : 0);
   }
 
   /** Sets an error to follow every other reply. */
@@ -178,19 +198,31 @@ final class Replies {
             streams.write(value);
           }
         };
+    List<MemoryPool.SharedValue> shared = new ArrayList<>();
     for (; count > 0; count--) {
       Slot slot = slots.remove();
+      ready--;
+      readyBytes -= slot.heldBytes;
+      if (slot.reply instanceof Resp.Charged charged) {
+        shared.addAll(charged.shared());
+      }
       Objects.requireNonNull(slot.reply).writeTo(loose, insert, slot.resp3);
     }
     long batchBytes = bytes;
     unsentBatches++;
-    channel.writeAndFlush(loose).addListener(_ -> onSent(batchBytes));
+    channel.writeAndFlush(loose).addListener(_ -> onSent(batchBytes, shared));
   }
 
-  private void onSent(long bytes) {
+  private void onSent(long bytes, List<MemoryPool.SharedValue> shared) {
+    shared.forEach(MemoryPool.SharedValue::leave);
     unsentBatches--;
     sentBytes += bytes;
     memory.release(bytes);
+  }
+
+  /** Whether every command so far has had its reply handed to the socket. */
+  boolean allSent() {
+    return slots.isEmpty();
   }
 
   /** Whether the socket has been offered more than it has taken. */

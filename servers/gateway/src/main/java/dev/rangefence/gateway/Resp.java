@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -50,8 +51,9 @@ sealed interface Resp {
     }
   }
 
-  /** A reply for which the connection's account already holds this much. */
-  record Charged(Resp reply, long heldBytes) implements Resp {}
+  /** A reply for which the connection's account already holds this much, and these values. */
+  record Charged(Resp reply, long heldBytes, Collection<MemoryPool.SharedValue> shared)
+      implements Resp {}
 
   record Null() implements Resp {}
 
@@ -79,7 +81,7 @@ sealed interface Resp {
           case Encoded(ByteBuf bytes) -> whole ? bytes.readableBytes() : 0;
           case Bulk(Bytes bytes) -> whole || bytes.length() < STREAMED_BYTES ? bytes.length() : 0;
           case Array(List<Resp> items) -> maxBytes(items, whole);
-          case Charged(Resp reply, long _) -> reply.maxBytes(whole);
+          case Charged charged -> charged.reply.maxBytes(whole);
           case Status(String text) -> text.length();
           case Problem(String text) -> text.length();
           case Pairs(List<Resp> items) -> maxBytes(items, whole);
@@ -112,7 +114,7 @@ sealed interface Resp {
         line(out, '*', items.size());
         items.forEach(item -> item.writeTo(out, insert, resp3));
       }
-      case Charged(Resp reply, long _) -> reply.writeTo(out, insert, resp3);
+      case Charged charged -> charged.reply.writeTo(out, insert, resp3);
       case Null _ -> line(out, resp3 ? '_' : '$', resp3 ? "" : "-1");
       case Status(String text) -> line(out, '+', text);
       case Problem(String text) -> line(out, '-', text);

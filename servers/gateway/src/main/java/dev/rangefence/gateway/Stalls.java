@@ -8,17 +8,22 @@ import java.util.concurrent.TimeUnit;
  * half of the memory is free.
  */
 final class Stalls {
+  /** A reader loses its connection, so this must outlast an application's longer pauses. */
+  private static final long READER_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /**
-   * While others are being turned down. It leaves a read that waits for memory most of its time.
+   * For a sender, which only gets an error, while others are being turned down. It leaves a read
+   * that waits for memory most of its time.
    */
   private static final long SHORT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Otherwise. The strictest stock client has given up by now. */
+  /** For a sender otherwise. The strictest stock client has given up by now. */
   private static final long LONG_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MemoryPool pool;
   private long refusalsSeen;
-  private long patienceNanos = Long.MAX_VALUE;
+  private boolean memoryIsShort;
+  private long senderPatienceNanos;
   private long nowNanos;
   private long progressSeen;
   private long lastOutputNanos;
@@ -47,8 +52,8 @@ final class Stalls {
       lastInputNanos = nanos;
     }
     long refusals = pool.refusals();
-    long whenShort = refusals == refusalsSeen ? LONG_PATIENCE_NANOS : SHORT_PATIENCE_NANOS;
-    patienceNanos = pool.hasPlenty() ? Long.MAX_VALUE : whenShort;
+    senderPatienceNanos = refusals == refusalsSeen ? LONG_PATIENCE_NANOS : SHORT_PATIENCE_NANOS;
+    memoryIsShort = !pool.hasPlenty();
     refusalsSeen = refusals;
     progressSeen = outputProgress;
     hadInput = false;
@@ -56,11 +61,11 @@ final class Stalls {
 
   /** Whether, as of the last look, it has left replies unread for too long. */
   boolean stoppedReading() {
-    return nowNanos - lastOutputNanos >= patienceNanos;
+    return memoryIsShort && nowNanos - lastOutputNanos >= READER_PATIENCE_NANOS;
   }
 
   /** Whether, as of the last look, it has all its replies and has sent nothing for too long. */
   boolean stoppedSending() {
-    return nowNanos - lastInputNanos >= patienceNanos;
+    return memoryIsShort && nowNanos - lastInputNanos >= senderPatienceNanos;
   }
 }

@@ -6,6 +6,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.link.Right;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,12 +15,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * What one connection has watched, and what it has queued since {@code MULTI}.
  *
  * <p>Clients send a whole transaction before they read its first reply. So any of its commands that
  * fails, a {@code WATCH} or the {@code MULTI} included, makes the {@code EXEC} fail too.
+ *
+ * <p>A transaction can stay open for longer than its user keeps a right. So {@code EXEC} checks the
+ * rights to all that is queued and watched once more.
  */
 final class Transaction {
   private static final int MAX_COMMANDS = 8192;
@@ -33,6 +38,7 @@ final class Transaction {
   private final KeyReads reads;
   private final List<DataCommand> queued = new ArrayList<>();
   private final Map<Key, Version> watchedKeys = new LinkedHashMap<>();
+  private final Map<Key, Version> stamps = new LinkedHashMap<>();
   private final Map<Prefix, Listing> watchedPrefixes = new LinkedHashMap<>();
   private final Set<Key> keysUnderWatchedPrefixes = new HashSet<>();
   private long heldBytes;
@@ -40,7 +46,20 @@ final class Transaction {
   private boolean broken;
   private boolean sawAChange;
 
+  /** The positions of the keys and prefixes whose watches got no answer from the cluster. */
+  private final Set<Long> failedWatches = new HashSet<>();
+
+  /** Whether the client had been sent those failures before it began the transaction. */
+  private boolean toldOfFailedWatches;
+
+  private boolean openedWithoutLogin;
+  private boolean toldOfNoLogin;
+
+  /** Whether the client may have begun its first transaction with the gateway before this one. */
+  private boolean mayBeResumed;
+
   Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads) {
+    this.mayBeResumed = context.restart().isRecent();
     this.reads = reads;
     this.context = context;
     this.memory = memory;
@@ -55,10 +74,34 @@ final class Transaction {
     return queued.stream().anyMatch(DataCommand.Write.class::isInstance);
   }
 
+  /** Whether the client relies on state that it would lose with this connection. */
+  boolean isUnderWay() {
+    return open || broken || isWatching() || !failedWatches.isEmpty();
+  }
+
+  /** Every reply so far has left, so what arrives from now on may be in answer to them. */
+  void noticeAllTold() {
+    toldOfFailedWatches |= !open && !failedWatches.isEmpty();
+    toldOfNoLogin = openedWithoutLogin;
+  }
+
+  /**
+   * What one login has begun, another does not finish. But a client that logs in because its {@code
+   * MULTI} was told to has begun nothing.
+   */
+  void noticeOtherLogin() {
+    if (toldOfNoLogin && !isWatching()) {
+      clear();
+    } else {
+      broken = isUnderWay();
+    }
+  }
+
   /** Hears of each command that was turned down. */
-  void noticeFailure(Command command) {
+  void noticeFailure(Command command, boolean loggedIn) {
     switch (command.keyword(0)) {
       case "MULTI" -> {
+        openedWithoutLogin |= !open && !loggedIn;
         open = true;
         broken = true;
       }
@@ -80,9 +123,9 @@ final class Transaction {
   }
 
   /**
-   * Returns the same read, which also tells the watches what it saw. A watched key that is absent,
-   * created and deleted has its first version again. That is harmless unless this connection saw it
-   * in between.
+   * Returns the same read, which also tells the watches what it saw. A watched prefix under which a
+   * key is created and deleted has its first keys again. That is harmless unless this connection saw
+   * the key in between.
    */
   DataCommand.Read noticing(DataCommand.Read read) {
     if (!isWatching()) {
@@ -143,19 +186,54 @@ final class Transaction {
       throw new BadCommand("ERR too many keys are watched; the limit is " + Limits.MAX_BATCH_KEYS);
     }
     hold(added.stream().mapToLong(key -> key.length() + COMMAND_OVERHEAD_BYTES).sum());
-    DataCommand.Read versions =
-        new DataCommand.Read(
-            keys,
-            false,
-            answers -> {
-              for (int i = 0; i < keys.size(); i++) {
-                watchedKeys.putIfAbsent(keys.get(i), answers.version(i));
-              }
-              return Resp.Status.OK;
-            });
+    long deadlineNanos = context.clock().nanos() + timeout.toNanos();
     return reads
-        .start(noticing(versions), timeout)
-        .thenApply(reply -> reply instanceof Resp.Problem problem ? breakWith(problem) : reply);
+        .versions(
+            keys,
+            deadlineNanos,
+            (key, version) -> {
+              noticeKey(key, version);
+              watchedKeys.putIfAbsent(key, version);
+            })
+        .thenCompose(_ ->
+            Stamps.of(
+                context,
+                added.stream().filter(key -> Version.ABSENT.equals(watchedKeys.get(key))).toList(),
+                deadlineNanos))
+        .thenAccept(found -> {
+          context.restart().noteWatch();
+          stamps.putAll(found);
+        })
+        .handle((_, failure) -> {
+          if (failure == null) {
+            return Resp.Status.OK;
+          }
+          added.forEach(watchedKeys::remove);
+          return failWatch(keys, failure);
+        });
+  }
+
+  private Resp failWatch(List<Key> keys, Throwable failure) {
+    keys.forEach(key -> failedWatches.add(key.position()));
+    broken |= failedWatches.size() > Limits.MAX_BATCH_KEYS;
+    if (broken) {
+      failedWatches.clear();
+    }
+    toldOfFailedWatches = false;
+    return Failures.ofRead(failure);
+  }
+
+  /**
+   * A client that has read the error may have put the connection back into a pool, with no {@code
+   * UNWATCH}. A later transaction under other tags is then another user's.
+   */
+  private boolean restsOnAFailedWatch() {
+    return !failedWatches.isEmpty()
+        && (!toldOfFailedWatches
+            || Stream.concat(
+                    watchedKeys.keySet().stream(),
+                    queued.stream().flatMap(command -> command.keys().stream()))
+                .anyMatch(key -> failedWatches.contains(key.position())));
   }
 
   /** {@code RF.WATCH prefix} answers with the very keys that must then stay as they are. */
@@ -170,8 +248,12 @@ final class Transaction {
     return context
         .client()
         .listAsync(ListCursor.of(prefix), timeout)
+        .thenApply(page -> {
+          context.restart().noteWatch();
+          return page;
+        })
         .handle((page, failure) ->
-            failure == null ? watch(prefix, page) : breakWith(Failures.ofRead(failure)));
+            failure == null ? watch(prefix, page) : failWatch(List.of(prefix.asKey()), failure));
   }
 
   private Resp watch(Prefix prefix, Listing page) {
@@ -209,10 +291,18 @@ final class Transaction {
     return Resp.Status.OK;
   }
 
-  CompletableFuture<Resp> exec(Duration timeout) {
+  CompletableFuture<Resp> exec(Conversation from, Duration timeout) {
     requireOpen("EXEC");
-    if (broken) {
+    if (broken || restsOnAFailedWatch()) {
       throw new BadCommand("EXECABORT Transaction discarded because of previous errors.");
+    }
+    requireRights(from);
+    if (mayBeResumed && context.restart().mayHaveLostWatches()) {
+      sawAChange = true;
+      if (!isWatching()) {
+        String why = "the gateway has restarted, and may have lost this transaction's WATCH";
+        throw new BadCommand((writes() ? Failures.refused(why) : Failures.unavailable(why)).text());
+      }
     }
     CompletableFuture<Resp> reply =
         sawAChange
@@ -220,17 +310,29 @@ final class Transaction {
             : new Execution(
                     context,
                     memory,
+                    reads,
                     List.copyOf(queued),
-                    Map.copyOf(watchedKeys),
-                    Map.copyOf(watchedPrefixes),
+                    new Execution.Watches(
+                        Map.copyOf(watchedKeys), Map.copyOf(stamps), Map.copyOf(watchedPrefixes)),
                     timeout)
                 .start();
     return reply.whenComplete((_, _) -> clear());
   }
 
+  private void requireRights(Conversation from) {
+    watchedKeys.keySet().forEach(key -> from.require(Right.READ, key));
+    watchedPrefixes.keySet().forEach(prefix -> from.require(Right.READ, prefix.asKey()));
+    for (DataCommand command : queued) {
+      Right right = command instanceof DataCommand.Write ? Right.WRITE : Right.READ;
+      command.keys().forEach(key -> from.require(right, key));
+    }
+  }
+
   void clear() {
     queued.clear();
     watchedKeys.clear();
+    stamps.clear();
+    failedWatches.clear();
     watchedPrefixes.clear();
     keysUnderWatchedPrefixes.clear();
     memory.release(heldBytes);
@@ -238,6 +340,10 @@ final class Transaction {
     open = false;
     broken = false;
     sawAChange = false;
+    toldOfFailedWatches = false;
+    openedWithoutLogin = false;
+    toldOfNoLogin = false;
+    mayBeResumed = false;
   }
 
   /** Gives its memory back, and has the next {@code EXEC} fail. */

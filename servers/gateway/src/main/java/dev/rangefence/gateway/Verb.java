@@ -38,7 +38,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     /** A read that no other may overtake. */
     WATCH,
     WRITE,
-    /** Its commands had their rights checked as they were queued. */
+    /** Needs the rights of all that its transaction has queued and watched. */
     EXEC
   }
 
@@ -50,6 +50,9 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
 
   /** So that a read behind a write that used up all its time still has enough to reach a backup. */
   private static final Duration READ_GRACE = Duration.ofMillis(250);
+
+  /** Enough for a hit. */
+  private static final Duration LEAST_TIME = Duration.ofMillis(10);
 
   private static final int MANY = Integer.MAX_VALUE;
   private static final Map<String, Verb> BY_NAME = new HashMap<>();
@@ -87,7 +90,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             (from, it, time) -> from.transaction().watchPrefix(it, time)));
     add(
         "EXEC",
-        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(time)));
+        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(from, time)));
     add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
@@ -193,28 +196,30 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     try {
       check(from, command);
       if (!writes(from)) {
-        return action.start(
-            from, command, (timeLeft.isNegative() ? Duration.ZERO : timeLeft).plus(READ_GRACE));
+        Duration time = timeLeft.plus(READ_GRACE);
+        return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
+      } else if (kind == Kind.WRITE && from.shard().resends().isResend(from.sender(), command)) {
+        return completedFuture(Failures.unknown(Resends.WHY));
       } else if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);
       }
       throw new BadCommand(
           Failures.refused("earlier commands on this connection took too long").text());
     } catch (BadCommand bad) {
-      from.transaction().noticeFailure(command);
+      from.transaction().noticeFailure(command, from.loggedIn());
       return completedFuture(bad.reply());
     }
   }
 
   private void check(Conversation from, Command command) {
     boolean reads = kind == Kind.READ || kind == Kind.WATCH;
+    Right right = reads ? Right.READ : Right.WRITE;
     if (kind != Kind.OPEN && !from.loggedIn()) {
       throw new BadCommand("NOAUTH Authentication required.");
-    } else if (reads && !from.may(Right.READ)) {
-      throw from.deny("read");
-    } else if (kind == Kind.WRITE && !from.may(Right.WRITE)) {
-      throw from.deny("write");
-    } else if (command.dropped() != null) {
+    } else if (reads || kind == Kind.WRITE) {
+      from.require(right);
+    }
+    if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
       throw command.wrongNumberOfArguments();
@@ -222,14 +227,14 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       throw new BadCommand(
           turnDown("this connection's SELECT failed, and there is only database 0").text());
     } else if (!from.mayUseEveryKey()) {
-      checkKeys(from, command);
+      checkKeys(from, right, command);
     }
   }
 
-  private void checkKeys(Conversation from, Command command) {
+  private void checkKeys(Conversation from, Right right, Command command) {
     for (int word = 1; word < command.size(); word++) {
-      if (keys.include(word) && !from.mayUse(command.key(word))) {
-        throw from.deny("keys outside its prefixes");
+      if (keys.include(word)) {
+        from.require(right, command.key(word));
       }
     }
   }

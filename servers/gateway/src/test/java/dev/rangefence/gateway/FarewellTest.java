@@ -3,10 +3,19 @@ package dev.rangefence.gateway;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Address;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.net.Loops;
 import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -48,5 +57,49 @@ class FarewellTest {
       assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
           .isEqualTo("8000\r\n" + PADDING + "\r\n+OK\r\n");
     }
+  }
+
+  @Test
+  @Timeout(30)
+  void aClientThatClosesItsSendingSideGetsRepliesThatHaveToWaitForRoom() throws Exception {
+    Rig rig = new Rig();
+    rig.client.holding = true;
+    rig.client.table.put(Key.of("k"), new Versioned(Bytes.utf8("x".repeat(8 << 20)), new Version(1)));
+    CompletableFuture<Void> inputEnded = new CompletableFuture<>();
+    try (Loops loops = new Loops("test", 1);
+        Socket client = new Socket()) {
+      Channel listener =
+          Sockets.listen(
+              Address.loopback(0),
+              false,
+              loops,
+              channel -> {
+                channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+                channel.pipeline().addLast(onInputEnd(() -> {
+                  rig.client.held.getFirst().finish().run();
+                  channel.eventLoop().execute(() -> inputEnded.complete(null));
+                }));
+                RedisSession.attach(channel, rig.shard, 1);
+              });
+      client.setReceiveBufferSize(1024);
+      client.connect(listener.localAddress());
+      client.getOutputStream().write(Rig.encode("GET", "k").getBytes(US_ASCII));
+      client.shutdownOutput();
+      inputEnded.join();
+
+      assertThat(client.getInputStream().readAllBytes().length).isGreaterThan(8 << 20);
+    }
+  }
+
+  private static ChannelHandler onInputEnd(Runnable afterwards) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        context.fireUserEventTriggered(event);
+        if (event instanceof ChannelInputShutdownEvent) {
+          context.executor().execute(afterwards);
+        }
+      }
+    };
   }
 }

@@ -8,8 +8,12 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.net.Accounts;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -35,9 +39,15 @@ class MemoryTest {
     return new Versioned(Bytes.wrap(new byte[bytes]), new Version(1));
   }
 
-  /** Its socket takes nothing. */
   private Rig stalledReader() {
+    return stalledReader(1);
+  }
+
+  /** Its socket takes nothing. */
+  private Rig stalledReader(int version) {
     Rig rig = connect();
+    rig.client.table.put(
+        Key.of("large"), new Versioned(valueOf(1 << 20).value(), new Version(version)));
     rig.channel
         .pipeline()
         .addFirst(
@@ -57,16 +67,47 @@ class MemoryTest {
   }
 
   @Test
-  void stalledReadersOfLargeValuesKeepNobodyFromReading() {
+  void stalledReadersOfOneLargeValueKeepNobodyFromReadingAndAreKept() {
+    for (int i = 0; i < 40; i++) {
+      stalledReader();
+    }
+    Rig healthy = connect();
+    healthy.client.table.put(Key.of("another"), valueOf(1 << 20));
+
+    assertThat(healthy.ask("GET usual")).startsWith("$50000|");
+    assertThat(healthy.ask("GET large")).startsWith(LARGE);
+    assertThat(healthy.ask("GET another")).startsWith(LARGE);
+    pass(6000);
+    assertThat(rigs).allMatch(rig -> rig.channel.isOpen());
+    rigs.forEach(rig -> rig.channel.close());
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void aReplyNeverCarriesTheVersionThatAStalledReaderHolds() {
+    stalledReader();
+    Rig healthy = connect();
+    String value = "n".repeat(1 << 20);
+
+    assertThat(healthy.ask("SET large " + value, "GET large")).endsWith(value + "|");
+  }
+
+  @Test
+  void readersWhoFillTheMemoryAreKeptThroughAPauseAndThenGiveWay() {
     List<Rig> stalled = new ArrayList<>();
-    for (int i = 0; i < 7; i++) {
-      stalled.add(stalledReader());
+    for (int version = 2; version < 9; version++) {
+      stalled.add(stalledReader(version));
     }
     Rig healthy = connect();
 
     assertThat(healthy.ask("GET usual")).startsWith("$50000|");
+    pass(4500);
     assertThat(healthy.ask("GET large")).as("it waits for memory").isEmpty();
-    pass(700);
+    pass(300);
+    stalled.getFirst().setWritable(false, ZERO);
+    stalled.getFirst().ask("GET usual");
+    assertThat(stalled).allMatch(rig -> rig.channel.isOpen());
+    pass(400);
     assertThat(healthy.replies()).startsWith(LARGE);
     assertThat(stalled.getFirst().channel.isOpen()).isFalse();
     rigs.forEach(rig -> rig.channel.close());
@@ -74,9 +115,36 @@ class MemoryTest {
   }
 
   @Test
+  void halfSentLinesAreCountedAndKeepNobodyOut() {
+    List<Rig> senders = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      senders.add(connect());
+      senders.getLast().send("SET k " + "x".repeat(60_000));
+    }
+
+    assertThat(pool.usedBytes()).isBetween(60_000L, 400 * 60_000L / 2);
+    assertThat(connect().ask("GET usual")).startsWith("$50000|");
+    assertThat(senders.getFirst().send("\r\n")).isEqualTo("+OK|");
+    senders.getLast().send("x".repeat(100_000) + "\r");
+    assertThat(senders.getLast().send("\nGET k\r\n")).matches("-REFUSED [^|]+memory[^|]+\\|\\$-1\\|");
+    rigs.forEach(rig -> rig.channel.close());
+    assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void aLongLineTakesNoMemoryBeforeALogin() {
+    Rig stranger = new Rig(Accounts.NONE, pool);
+    ByteBuf line = Unpooled.copiedBuffer("x".repeat(60_000), StandardCharsets.US_ASCII);
+    stranger.channel.writeInbound(line);
+
+    assertThat(line.capacity()).isLessThan(1000);
+    assertThat(stranger.send("\r\n")).startsWith("-NOAUTH");
+  }
+
+  @Test
   void aStalledReaderIsLeftAloneWhileThereIsPlenty() {
     Rig stalled = stalledReader();
-    pass(5000);
+    pass(10_000);
 
     assertThat(stalled.channel.isOpen()).isTrue();
   }

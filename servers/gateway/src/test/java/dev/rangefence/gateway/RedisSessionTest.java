@@ -98,6 +98,39 @@ class RedisSessionTest {
   }
 
   @Test
+  void norIsOneOfConflicts() {
+    rig.ask(times(1000, "RF.CAS k 5 v"));
+
+    for (int i = 0; i < 1000; i++) {
+      assertThat(rig.finish(0, ofMillis(3))).matches("-CONFLICT[^|]+\\|");
+    }
+  }
+
+  @Test
+  void hitsBehindAStalledReadAreLookedUpMeanwhile() {
+    rig.ask("GET stalled");
+    rig.client.holding = false;
+    rig.ask(times(3000, "GET hit"));
+    rig.client.holding = true;
+    rig.ask("GET stalled");
+
+    assertThat(rig.client.held).hasSize(2);
+  }
+
+  @Test
+  void theLateReadsOfABacklogShareOneGrace() {
+    rig.client.failing.put(Key.of("stalled"), new WriteOutcome.Unknown(Reason.TIMEOUT, "late"));
+    rig.ask("SET stalled 1");
+    rig.ask(times(300, "GET k"));
+    rig.finish(0, RedisSession.TIME_LIMIT);
+    rig.pass(ofMillis(250));
+    rig.finish(0, ZERO);
+
+    assertThat(rig.client.held.getFirst().timeout()).isEqualTo(ofMillis(250));
+    assertThat(rig.client.held.getLast().timeout()).isLessThan(ofMillis(50));
+  }
+
+  @Test
   void theUnreadTailOfAStalledPipelineDoesNotWaitAllOverAgain() {
     rig.client.failing.put(Key.of("stalled"), new WriteOutcome.Unknown(Reason.TIMEOUT, "late"));
     rig.ask(times(5000, "SET stalled v"));

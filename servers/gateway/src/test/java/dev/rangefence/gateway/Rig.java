@@ -2,19 +2,27 @@ package dev.rangefence.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.Accounts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /** One Redis connection with no socket, on a clock that the test moves. */
 final class Rig implements Clock {
-  final ScriptedClient client = new ScriptedClient();
+  static final ClusterId CLUSTER = new ClusterId(1, 1);
+
+  final ScriptedClient client;
   final EmbeddedChannel channel = new EmbeddedChannel();
   final MemoryPool memory;
   final LoopContext shard;
@@ -29,12 +37,61 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
+    this(accounts, memory, rig -> rig.restart(newNote()), Restart.RECONNECT_TIME);
+  }
+
+  /** A connection to a gateway that has this note, and started {@code age} ago. */
+  Rig(Path note, Duration age) {
+    this(null, new MemoryPool(1 << 20), rig -> rig.restart(note), age);
+  }
+
+  private Rig(Accounts accounts, MemoryPool memory, Function<Rig, Restart> start, Duration age) {
     this.memory = memory;
+    client = new ScriptedClient();
+    Restart restart = start.apply(this);
+    nowNanos = age.toNanos();
+    shard = attach(accounts, restart, new Turns(), new Resends(this));
+  }
+
+  /** Another connection to the same gateway. */
+  Rig(Rig first) {
+    memory = first.memory;
+    client = first.client;
+    nowNanos = first.nowNanos;
+    LoopContext other = first.shard;
+    shard = attach(other.accounts(), other.restart(), other.turns(), other.resends());
+  }
+
+  private LoopContext attach(Accounts accounts, Restart restart, Turns turns, Resends resends) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
-    shard = new LoopContext(client, this, accounts, memory, new LargeReads(this), meters);
-    RedisSession.attach(channel, shard, 7);
+    LoopContext context =
+        new LoopContext(
+            client,
+            this,
+            channel.eventLoop(),
+            accounts,
+            memory,
+            new LargeReads(this),
+            meters,
+            turns,
+            restart,
+            resends);
+    RedisSession.attach(channel, context, 7);
+    return context;
+  }
+
+  private static Path newNote() {
+    return Path.of("target", "notes", UUID.randomUUID().toString());
+  }
+
+  private Restart restart(Path note) {
+    try {
+      return new Restart(note, this, () -> CLUSTER);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   static String encode(String... words) {
@@ -83,6 +140,11 @@ final class Rig implements Clock {
   void pass(Duration time) {
     nowNanos += time.toNanos();
     channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
+    channel.runPendingTasks();
+  }
+
+  void drain() {
+    channel.pipeline().fireUserEventTriggered(RedisSession.Event.DRAIN);
     channel.runPendingTasks();
   }
 

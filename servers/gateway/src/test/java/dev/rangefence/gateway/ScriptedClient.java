@@ -2,6 +2,7 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
+import dev.rangefence.client.Batches;
 import dev.rangefence.client.ClientStats;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.ListCursor;
@@ -10,6 +11,7 @@ import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.ValueReader;
 import dev.rangefence.client.Versioned;
@@ -17,6 +19,9 @@ import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
+import dev.rangefence.protocol.Condition.IfStamp;
+import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +42,8 @@ final class ScriptedClient implements RangefenceClient {
   final List<Held> held = new ArrayList<>();
   boolean holding;
   int largeValuesFetched;
+  int valuesInSnapshots;
+  private final Map<Key, Version> stamps = new HashMap<>();
   private long lastVersion = 1L << 60;
 
   @Override
@@ -84,6 +91,7 @@ final class ScriptedClient implements RangefenceClient {
       return new WriteOutcome.Conflict(find(key).version());
     }
     Version version = new Version(++lastVersion);
+    stamps.put(key, version);
     table.compute(key, (_, _) -> value == null ? null : new Versioned(value, version));
     return new WriteOutcome.Committed(version);
   }
@@ -99,7 +107,34 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<BatchOutcome> write(Batch batch, Duration timeout) {
-    throw new AssertionError("these tests send no batch");
+    Transaction sent = Batches.onWire(batch);
+    return run(timeout, () -> apply(sent));
+  }
+
+  private BatchOutcome apply(Transaction batch) {
+    if (failing.get(batch.anyKey()) instanceof WriteOutcome.Refused(Reason why, String detail)) {
+      return new BatchOutcome.Refused(why, detail);
+    }
+    for (Transaction.KeyCheck check : batch.keyChecks()) {
+      Version current =
+          check.condition() instanceof IfStamp
+              ? stamps.getOrDefault(check.key(), new Version(1))
+              : find(check.key()).version();
+      if (!check.condition().allows(current)) {
+        return new BatchOutcome.Conflict(check.key(), current);
+      }
+    }
+    Version version = new Version(++lastVersion);
+    List<Key> removed = new ArrayList<>();
+    for (Change change : batch.changes()) {
+      stamps.put(change.key(), version);
+      if (change.value() != null) {
+        table.put(change.key(), new Versioned(change.value(), version));
+      } else if (table.remove(change.key()) != null) {
+        removed.add(change.key());
+      }
+    }
+    return new BatchOutcome.Committed(version, removed);
   }
 
   @Override
@@ -125,7 +160,30 @@ final class ScriptedClient implements RangefenceClient {
   @Override
   public <T> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    throw new AssertionError("these tests do not read in steps");
+    Snapshot view =
+        new Snapshot() {
+          @Override
+          public List<Versioned> getAll(List<Key> keys) {
+            throw new AssertionError("the gateway never blocks");
+          }
+
+          @Override
+          public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys) {
+            valuesInSnapshots += keys.size();
+            return ScriptedClient.this.getAllAsync(keys, timeout);
+          }
+
+          @Override
+          public Listing list(ListCursor cursor) {
+            throw new AssertionError("the gateway never blocks");
+          }
+
+          @Override
+          public CompletableFuture<Listing> listAsync(ListCursor cursor) {
+            return ScriptedClient.this.listAsync(cursor, timeout);
+          }
+        };
+    return reader.apply(view).toCompletableFuture();
   }
 
   @Override

@@ -37,8 +37,11 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,7 +71,9 @@ public final class HttpEndpoint implements AutoCloseable {
   private final Loops loops = new Loops("http", 1);
   private final Map<String, Page> pages = new ConcurrentHashMap<>();
   private final Security security;
-  private int connections;
+
+  /** The oldest makes way, so that idle ones cannot keep a probe of health out. */
+  private final SequencedSet<Channel> connections = new LinkedHashSet<>();
 
   public HttpEndpoint(Security security) {
     this.security = security;
@@ -83,23 +88,25 @@ public final class HttpEndpoint implements AutoCloseable {
     pages.put(path, new Page(audience, content));
   }
 
-  public void listen(Address address) {
-    Sockets.listen(address, Tls.of(security).accepting() != null, loops, this::accept);
+  /** Returns the address with the port that it got. */
+  public Address listen(Address address) {
+    Channel listener =
+        Sockets.listen(address, Tls.of(security).accepting() != null, loops, this::accept);
+    return new Address(address.host(), ((InetSocketAddress) listener.localAddress()).getPort());
   }
 
   private void accept(SocketChannel channel) {
-    connections++;
+    connections.add(channel);
     var deadline =
         channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
     channel
         .closeFuture()
         .addListener(_ -> {
-          connections--;
+          connections.remove(channel);
           deadline.cancel(false);
         });
-    if (connections > MAX_CONNECTIONS) {
-      channel.close();
-      return;
+    if (connections.size() > MAX_CONNECTIONS) {
+      connections.removeFirst().close();
     }
     boolean loopback = channel.parent().localAddress().getAddress().isLoopbackAddress();
     SslContext tls = Tls.of(security).accepting();
@@ -115,7 +122,8 @@ public final class HttpEndpoint implements AutoCloseable {
     if (request.decoderResult().isFailure()) {
       return completedFuture(Response.text(400, "not an HTTP request\n"));
     }
-    Page page = pages.get(new QueryStringDecoder(request.uri()).rawPath());
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    Page page = pages.get(path);
     if (page == null) {
       return completedFuture(Response.text(404, "try /health or /metrics\n"));
     } else if (!request.method().equals(HttpMethod.GET)
@@ -130,7 +138,8 @@ public final class HttpEndpoint implements AutoCloseable {
     if (open || (login != null && maySee(login, page.audience()))) {
       return page.content().get();
     } else if (login != null) {
-      Audit.denial(Audit.who("user " + login.user(), host, "HTTP"), "the page " + request.uri());
+      String who = Tls.of(security).accounts().describe(login);
+      Audit.denial(Audit.who(who, host, "HTTP"), "the page " + path);
     }
     String right = page.audience() == Audience.LOGIN ? "read every key" : "monitor";
     return completedFuture(

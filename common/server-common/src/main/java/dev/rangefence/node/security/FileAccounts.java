@@ -49,6 +49,7 @@ public final class FileAccounts implements Accounts {
   /** An account outlives its line, so that open connections work again if that comes back. */
   private final Map<Credentials, Account> accounts = new ConcurrentHashMap<>();
 
+  private final Set<String> names = ConcurrentHashMap.newKeySet();
   private Map<String, User> present = Map.of();
   private @Nullable String textInForce;
   private volatile Optional<String> problem = Optional.empty();
@@ -68,6 +69,11 @@ public final class FileAccounts implements Accounts {
   public KeyScope keysOf(Login login) {
     Account account = accountOf(login);
     return account == null ? List::of : account;
+  }
+
+  @Override
+  public String describe(Login login) {
+    return names.contains(login.user()) ? "user " + login.user() : Accounts.super.describe(login);
   }
 
   private @Nullable Account accountOf(Login login) {
@@ -116,6 +122,7 @@ public final class FileAccounts implements Accounts {
 
   private void adopt(Map<String, User> users) {
     present = users;
+    names.addAll(users.keySet());
     accounts.forEach((credentials, account) -> {
       User now = users.get(credentials.user());
       if (now == null || !now.secretHashes().contains(credentials.secretHash())) {

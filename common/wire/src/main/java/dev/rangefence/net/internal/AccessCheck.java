@@ -38,7 +38,9 @@ record AccessCheck(Identity node, Affiliation affiliation, Security security) {
     if (rights.isEmpty()) {
       Audit.denial(
           Audit.who(
-              login == null ? caller.role().label() : "user " + login.user(), host, caller.name()),
+              login == null ? caller.role().label() : Tls.of(security).accounts().describe(login),
+              host,
+              caller.name()),
           "a login");
       return rejected(
           caller.role() == Role.CLIENT

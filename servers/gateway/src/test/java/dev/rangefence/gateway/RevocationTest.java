@@ -1,0 +1,136 @@
+package dev.rangefence.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.KeyScope;
+import dev.rangefence.core.link.Right;
+import dev.rangefence.net.Accounts;
+import dev.rangefence.net.Login;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.logging.Logger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ada loses a right while her connection has something under way. Anybody else has all. */
+class RevocationTest implements Accounts {
+  private final Set<Right> rights = EnumSet.of(Right.READ, Right.WRITE);
+  private final Rig rig = new Rig(this, 1 << 20);
+  private boolean mayUseHr = true;
+
+  @Override
+  public Set<Right> rightsOf(Login login) {
+    if (login.user().equals("secret")) {
+      return Set.of();
+    }
+    return login.equals(new Login("ada", "old")) ? rights : Set.of(Right.values());
+  }
+
+  @Override
+  public KeyScope keysOf(Login login) {
+    return () -> mayUseHr ? KeyScope.EVERY_KEY : List.of(Bytes.utf8("{t}sales/"));
+  }
+
+  @BeforeEach
+  void logIn() {
+    assertThat(rig.ask("AUTH ada old")).isEqualTo("+OK|");
+  }
+
+  private void assertExecFails(String word) {
+    assertThat(rig.ask("EXEC")).matches("-" + word + " [^|]+\\|");
+    assertThat(rig.client.table).isEmpty();
+    assertThat(rig.memory.usedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MULTI;GET {t}hr/k",
+        "MULTI;EXISTS {t}sales/k {t}hr/k",
+        "MULTI;RF.LIST {t}hr/",
+        "MULTI;SET {t}hr/k v",
+        "MULTI;MSET {t}sales/k v {t}hr/k v",
+        "WATCH {t}hr/k;MULTI;SET {t}sales/k v",
+        "RF.WATCH {t}hr/;MULTI;SET {t}sales/k v"
+      })
+  void aPrefixThatIsTakenAwayStopsTheExec(String commands) {
+    assertThat(rig.ask(commands.split(";", -1))).endsWith("+QUEUED|");
+    mayUseHr = false;
+    assertExecFails("NOPERM");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MULTI;GET k;SET k v", "WATCH k;MULTI;SET k v"})
+  void eitherRightThatIsTakenAwayStopsTheExec(String commands) {
+    for (Right right : new Right[] {Right.READ, Right.WRITE}) {
+      assertThat(rig.ask(commands.split(";", -1))).endsWith("+QUEUED|");
+      rights.remove(right);
+      assertExecFails("NOPERM");
+      rights.add(right);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AUTH root any", "HELLO 2 AUTH root any", "AUTH ada new"})
+  void noOtherLoginFinishesTheTransactionOfOneThatWasRemoved(String login) {
+    rig.ask("MULTI", "SET k v");
+    rights.clear();
+    assertThat(rig.ask(login)).doesNotStartWith("-");
+    assertExecFails("EXECABORT");
+  }
+
+  @Test
+  void aMultiThatWasToldToLogInHasBegunNothing() {
+    assertThat(rig.ask("RESET", "MULTI")).contains("-NOAUTH");
+    assertThat(rig.ask("AUTH ada old", "GET k")).isEqualTo("+OK|$-1|");
+
+    assertThat(rig.ask("RESET", "MULTI", "AUTH ada old", "SET k v")).endsWith("+QUEUED|");
+    assertExecFails("EXECABORT");
+  }
+
+  @Test
+  void theAuditLogHasEachKindOfDenialOnceAndNoMisplacedSecret() {
+    List<String> lines = new ArrayList<>();
+    Logger log = Logger.getLogger("dev.rangefence.Audit");
+    log.setFilter(line -> lines.add(line.getMessage()));
+    try {
+      rights.remove(Right.WRITE);
+      mayUseHr = false;
+      rig.ask("SET k v", "SET k v", "GET k", "GET k", "AUTH secret nobody");
+    } finally {
+      log.setFilter(null);
+    }
+
+    assertThat(lines)
+        .map(line -> line.replaceAll(" at .*:", ":"))
+        .containsExactly(
+            "denied to user ada: write",
+            "denied to user ada: keys outside its prefixes",
+            "denied to an unknown user: a login");
+  }
+
+  @Test
+  void aUserWhoKeepsItsRightsMayLogInAgainMeanwhile() {
+    rig.ask("MULTI", "SET {t}sales/k v", "AUTH ada new");
+    mayUseHr = false;
+    assertThat(rig.ask("EXEC")).isEqualTo("*1|+OK|");
+  }
+
+  @Test
+  void writesThatWaitInAPipelineAreCheckedWhenTheirTurnComes() {
+    rig.client.holding = true;
+    rig.ask("SET first v", "SET {t}sales/a v", "SET {t}hr/b v", "SET {t}sales/c v");
+    mayUseHr = false;
+    rig.client.holding = false;
+
+    assertThat(rig.finish(0, Duration.ZERO)).matches("(\\+OK\\|){2}-NOPERM[^|]+\\|\\+OK\\|");
+    assertThat(rig.client.table).doesNotContainKey(Key.of("{t}hr/b"));
+  }
+}

@@ -1,0 +1,105 @@
+package dev.rangefence.gateway;
+
+import static java.time.Duration.ZERO;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Key;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a transaction reads and checks, beside other connections. */
+class TransactionsTest {
+  private final Rig rig = new Rig();
+  private final Rig other = new Rig(rig);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET k granted", "GET elsewhere", "PING"})
+  void aWatchSeesAKeyThatOthersCreateAndDelete(String command) {
+    assertThat(rig.ask("WATCH k", "MULTI", "EXISTS k", "EXEC")).endsWith("*1|:0|");
+    rig.ask("WATCH k");
+    other.ask("SET k granted", "DEL k");
+
+    assertThat(rig.ask("MULTI", command, "EXEC")).endsWith("*-1|");
+    assertThat(rig.client.table).isEmpty();
+  }
+
+  @Test
+  void valuesThatAreOnlyDeletedCountedOrWatchedAreNotHeld() {
+    rig.ask("MSET {t}a v {t}b v {t}c v {t}d v");
+
+    assertThat(rig.ask("WATCH {t}a", "MULTI", "EXISTS {t}b {t}x", "EXEC")).endsWith("*1|:1|");
+    assertThat(rig.ask("MULTI", "EXISTS {t}c", "DEL {t}a {t}c {t}x", "DEL {t}b", "DEL {t}y", "EXEC"))
+        .endsWith("*4|:1|:2|:1|:0|");
+    assertThat(rig.client.table).containsOnlyKeys(Key.of("{t}d"));
+    assertThat(rig.client.valuesInSnapshots).isZero();
+  }
+
+  @Test
+  void aKeyOfWhichOnlyThePresenceMattersMayBeOverwrittenButNotDeleted() {
+    rig.ask("SET k old");
+
+    assertThat(replaceWhile("SET k new")).isEqualTo("*2|:1|+OK|");
+    assertThat(replaceWhile("DEL k")).isEmpty();
+    assertThat(rig.client.table).isNotEmpty();
+  }
+
+  /** Has another command come between the transaction's read and its first commit. */
+  private String replaceWhile(String between) {
+    rig.client.holding = true;
+    rig.ask("MULTI", "DEL k", "SET k mine", "EXEC");
+    rig.finish(0, ZERO);
+    rig.client.holding = false;
+    other.ask(between);
+    rig.client.holding = true;
+    String reply = rig.finish(0, ZERO);
+    if (reply.isEmpty()) {
+      assertThat(rig.finish(0, ZERO) + rig.finish(0, ZERO)).isEqualTo("*2|:0|+OK|");
+    }
+    return reply;
+  }
+
+  @Test
+  void transactionsThatMeetAtAKeyTryAgainInTurn() {
+    List<Rig> rivals = Stream.generate(() -> new Rig(rig)).limit(20).toList();
+    rig.client.holding = true;
+    rivals.forEach(rival -> rival.ask("MULTI", "GET k", "SET k v", "EXEC"));
+
+    StringBuilder replies = new StringBuilder();
+    int steps = 0;
+    for (; !rig.client.held.isEmpty(); steps++) {
+      rig.finish(0, ZERO);
+      rivals.forEach(rival -> replies.append(rival.replies()));
+    }
+
+    assertThat(replies.toString()).matches("(\\*2\\|\\$[^+]+\\+OK\\|){20}");
+    assertThat(steps).as("a read and a commit, twice at most").isLessThanOrEqualTo(20 * 4);
+  }
+
+  @Test
+  void aFailedWatchStopsItsOwnTransactionButNotThatOfTheConnectionsNextUser() {
+    rig.client.failing.put(Key.of("a"), new WriteOutcome.Refused(Reason.TIMEOUT, "no owner"));
+
+    assertThat(rig.ask("WATCH a", "MULTI", "SET b 1", "EXEC")).contains("-EXECABORT");
+    assertThat(rig.ask("WATCH a")).startsWith("-UNAVAILABLE");
+    assertThat(rig.ask("MULTI", "SET {a}x 1", "EXEC")).contains("-EXECABORT");
+    assertThat(rig.client.table).isEmpty();
+
+    rig.ask("WATCH a");
+    assertThat(rig.ask("MULTI", "SET b 1", "EXEC")).endsWith("*1|+OK|");
+  }
+
+  @Test
+  @ExpectedToFail("Spring reads only MULTI's reply, so its transaction over two tags fails unseen")
+  void aTransactionThatChangesNothingSaysSoWhereSpringLooks() {
+    boolean told = rig.ask("MULTI").startsWith("-");
+    rig.ask("SET acl:alice none", "SET acl:bob none", "EXEC");
+
+    assertThat(told || rig.client.table.size() == 2).isTrue();
+  }
+}
