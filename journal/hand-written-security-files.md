@@ -1,6 +1,6 @@
 # Users and keys that were written by hand
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+This entry describes the tree of 03daedd8, which was never released. All of it ships.
 
 Evidence: `FileAccountsTest` and `OwnCertificatesTest`, which runs `openssl`.
 

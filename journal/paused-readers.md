@@ -1,6 +1,6 @@
 # Keeping a Redis client that pauses
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+This entry describes the tree of 03daedd8, which was never released. All of it ships.
 
 Evidence: `MemoryTest`, and the runs below. It replaces the 0.5 s for readers in [gateway-memory.md](gateway-memory.md).
 

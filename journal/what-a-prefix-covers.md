@@ -1,6 +1,6 @@
 # A withdrawn prefix ends all that a link holds
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+This entry describes the tree of 03daedd8, which was never released. All of it ships.
 
 Evidence: a reproduction on real processes, and held stories for each case (`PrefixesTest`).
 

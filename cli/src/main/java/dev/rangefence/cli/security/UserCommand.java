@@ -65,7 +65,11 @@ public final class UserCommand {
         description = "Read and write only keys that start with this. It can be repeated.")
     private List<String> prefixes = List.of();
 
-    @Option(names = "--replace", description = "Replace the user, ending its old secret. With no --prefix, it keeps those that it has.")
+    @Option(
+        names = "--replace",
+        description =
+            "Replace the user, ending its old secret. With no --prefix, it keeps those that it"
+                + " has.")
     private boolean replace;
 
     @Override
@@ -102,7 +106,8 @@ public final class UserCommand {
     protected void run() throws IOException {
       keyring()
           .alone(this::rotate)
-          .ifPresent(folder -> System.out.println("--credentials for " + name + ": " + folder.path()));
+          .ifPresent(
+              folder -> System.out.println("--credentials for " + name + ": " + folder.path()));
       remind();
     }
 

@@ -21,7 +21,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -103,20 +102,9 @@ class GatewayIT {
     byte[] value = new byte[4 << 20];
     new Random().nextBytes(value);
     try (var jedis = redis.clients.jedis.RedisClient.create(gateway.host(), gateway.port())) {
-      assertThat(onceInTime(() -> jedis.set(key, value), "UNKNOWN")).isEqualTo("OK");
-      assertThat(onceInTime(() -> jedis.get(key), "UNAVAILABLE")).isEqualTo(value);
+      assertThat(jedis.set(key, value)).isEqualTo("OK");
+      assertThat(jedis.get(key)).isEqualTo(value);
     }
-  }
-
-  private static <T> T onceInTime(Supplier<T> command, String lateWord) {
-    for (int attempt = 1; attempt < 5; attempt++) {
-      try {
-        return command.get();
-      } catch (JedisDataException late) {
-        assertThat(late).hasMessageStartingWith(lateWord);
-      }
-    }
-    return command.get();
   }
 
   @Test

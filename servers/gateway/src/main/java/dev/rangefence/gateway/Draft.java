@@ -29,8 +29,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a transaction's commands over what was read for it, each seeing those before it. That
- * gives its replies, and the batch that makes them true if nothing that was read has changed.
+ * Plays a transaction's commands over what was read for it, each seeing those before it. That gives
+ * its replies, and the batch that makes them true if nothing that was read has changed.
  */
 final class Draft {
   /**
@@ -164,7 +164,8 @@ final class Draft {
     return done ->
         write
             .onCommit()
-            .reply(done.version, count + (int) unread.stream().filter(done.removed::contains).count());
+            .reply(
+                done.version, count + (int) unread.stream().filter(done.removed::contains).count());
   }
 
   private Function<Version, Versioned> stateOf(Key key) {

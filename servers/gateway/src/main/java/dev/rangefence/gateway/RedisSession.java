@@ -129,7 +129,12 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     RedisSession session = new RedisSession(channel, shard, id);
     channel
         .pipeline()
-        .addLast(new ChunkedWriteHandler(), session.line, session.line.newDecoder(), session.reader, session);
+        .addLast(
+            new ChunkedWriteHandler(),
+            session.line,
+            session.line.newDecoder(),
+            session.reader,
+            session);
     if (!session.conversation.loggedIn()) {
       session.after(LOGIN_TIME, session::requireLogin);
     }

@@ -3,7 +3,6 @@ package dev.rangefence.gateway;
 import dev.rangefence.core.time.Clock;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -17,9 +16,13 @@ final class Resends {
 
   private static final int MAX_WRITES = 10_000;
 
-  private record Write(String sender, List<Integer> wordHashes) {
+  private record Write(String sender, long hash) {
     Write(String sender, Command command) {
-      this(sender, command.words().stream().map(Arrays::hashCode).toList());
+      this(
+          sender,
+          command.words().stream()
+              .mapToLong(Arrays::hashCode)
+              .reduce(0, (all, word) -> all * Integer.MAX_VALUE + word));
     }
   }
 

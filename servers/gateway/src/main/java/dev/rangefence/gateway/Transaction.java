@@ -52,6 +52,7 @@ final class Transaction {
   /** Whether the client had been sent those failures before it began the transaction. */
   private boolean toldOfFailedWatches;
 
+  private boolean multiFailed;
   private boolean openedWithoutLogin;
   private boolean toldOfNoLogin;
 
@@ -101,6 +102,7 @@ final class Transaction {
   void noticeFailure(Command command, boolean loggedIn) {
     switch (command.keyword(0)) {
       case "MULTI" -> {
+        multiFailed |= !open;
         openedWithoutLogin |= !open && !loggedIn;
         open = true;
         broken = true;
@@ -124,8 +126,8 @@ final class Transaction {
 
   /**
    * Returns the same read, which also tells the watches what it saw. A watched prefix under which a
-   * key is created and deleted has its first keys again. That is harmless unless this connection saw
-   * the key in between.
+   * key is created and deleted has its first keys again. That is harmless unless this connection
+   * saw the key in between.
    */
   DataCommand.Read noticing(DataCommand.Read read) {
     if (!isWatching()) {
@@ -169,7 +171,9 @@ final class Transaction {
   }
 
   Resp queue(DataCommand command, long bytes) {
-    if (queued.size() == MAX_COMMANDS) {
+    if (multiFailed) {
+      throw new BadCommand("ERR the MULTI before this command was turned down: send DISCARD");
+    } else if (queued.size() == MAX_COMMANDS) {
       throw new BadCommand("ERR a transaction has too many commands; the limit is " + MAX_COMMANDS);
     }
     hold(bytes + COMMAND_OVERHEAD_BYTES + (long) KEY_OVERHEAD_BYTES * command.maxKeys());
@@ -341,6 +345,7 @@ final class Transaction {
     broken = false;
     sawAChange = false;
     toldOfFailedWatches = false;
+    multiFailed = false;
     openedWithoutLogin = false;
     toldOfNoLogin = false;
     mayBeResumed = false;

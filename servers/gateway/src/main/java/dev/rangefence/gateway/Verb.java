@@ -90,7 +90,12 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             (from, it, time) -> from.transaction().watchPrefix(it, time)));
     add(
         "EXEC",
-        new Verb(Kind.EXEC, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().exec(from, time)));
+        new Verb(
+            Kind.EXEC,
+            1,
+            1,
+            KeyWords.NONE,
+            (from, _, time) -> from.transaction().exec(from, time)));
     add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));

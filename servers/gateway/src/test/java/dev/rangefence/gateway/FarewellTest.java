@@ -64,7 +64,8 @@ class FarewellTest {
   void aClientThatClosesItsSendingSideGetsRepliesThatHaveToWaitForRoom() throws Exception {
     Rig rig = new Rig();
     rig.client.holding = true;
-    rig.client.table.put(Key.of("k"), new Versioned(Bytes.utf8("x".repeat(8 << 20)), new Version(1)));
+    rig.client.table.put(
+        Key.of("k"), new Versioned(Bytes.utf8("x".repeat(8 << 20)), new Version(1)));
     CompletableFuture<Void> inputEnded = new CompletableFuture<>();
     try (Loops loops = new Loops("test", 1);
         Socket client = new Socket()) {
@@ -75,10 +76,13 @@ class FarewellTest {
               loops,
               channel -> {
                 channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-                channel.pipeline().addLast(onInputEnd(() -> {
-                  rig.client.held.getFirst().finish().run();
-                  channel.eventLoop().execute(() -> inputEnded.complete(null));
-                }));
+                channel
+                    .pipeline()
+                    .addLast(
+                        onInputEnd(() -> {
+                          rig.client.held.getFirst().finish().run();
+                          channel.eventLoop().execute(() -> inputEnded.complete(null));
+                        }));
                 RedisSession.attach(channel, rig.shard, 1);
               });
       client.setReceiveBufferSize(1024);

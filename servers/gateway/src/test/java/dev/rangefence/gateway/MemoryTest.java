@@ -126,7 +126,8 @@ class MemoryTest {
     assertThat(connect().ask("GET usual")).startsWith("$50000|");
     assertThat(senders.getFirst().send("\r\n")).isEqualTo("+OK|");
     senders.getLast().send("x".repeat(100_000) + "\r");
-    assertThat(senders.getLast().send("\nGET k\r\n")).matches("-REFUSED [^|]+memory[^|]+\\|\\$-1\\|");
+    assertThat(senders.getLast().send("\nGET k\r\n"))
+        .matches("-REFUSED [^|]+memory[^|]+\\|\\$-1\\|");
     rigs.forEach(rig -> rig.channel.close());
     assertThat(pool.usedBytes()).isZero();
   }

@@ -129,7 +129,8 @@ class RestartTest {
     old.client.holding = false;
     revoker.ask("SET acl none");
 
-    assertThat(reconnected.ask("SET acl editor", "GET acl")).matches("-UNKNOWN [^|]+\\|\\$4\\|none\\|");
+    assertThat(reconnected.ask("SET acl editor", "GET acl"))
+        .matches("-UNKNOWN [^|]+\\|\\$4\\|none\\|");
     assertThat(reconnected.ask("SET acl editor")).as("it has been told").isEqualTo("+OK|");
   }
 

@@ -91,7 +91,7 @@ class RevocationTest implements Accounts {
     assertThat(rig.ask("RESET", "MULTI")).contains("-NOAUTH");
     assertThat(rig.ask("AUTH ada old", "GET k")).isEqualTo("+OK|$-1|");
 
-    assertThat(rig.ask("RESET", "MULTI", "AUTH ada old", "SET k v")).endsWith("+QUEUED|");
+    assertThat(rig.ask("RESET", "MULTI", "AUTH ada old", "SET k v")).contains("-ERR the MULTI");
     assertExecFails("EXECABORT");
   }
 

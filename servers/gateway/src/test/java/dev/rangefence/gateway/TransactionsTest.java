@@ -34,7 +34,8 @@ class TransactionsTest {
     rig.ask("MSET {t}a v {t}b v {t}c v {t}d v");
 
     assertThat(rig.ask("WATCH {t}a", "MULTI", "EXISTS {t}b {t}x", "EXEC")).endsWith("*1|:1|");
-    assertThat(rig.ask("MULTI", "EXISTS {t}c", "DEL {t}a {t}c {t}x", "DEL {t}b", "DEL {t}y", "EXEC"))
+    assertThat(
+            rig.ask("MULTI", "EXISTS {t}c", "DEL {t}a {t}c {t}x", "DEL {t}b", "DEL {t}y", "EXEC"))
         .endsWith("*4|:1|:2|:1|:0|");
     assertThat(rig.client.table).containsOnlyKeys(Key.of("{t}d"));
     assertThat(rig.client.valuesInSnapshots).isZero();

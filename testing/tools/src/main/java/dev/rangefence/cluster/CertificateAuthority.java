@@ -132,7 +132,8 @@ final class CertificateAuthority {
     return names == null
         ? List.of()
         : names.stream()
-            .filter(name -> Set.of(GeneralName.dNSName, GeneralName.iPAddress).contains((Integer) name.get(0)))
+            .filter(name ->
+                Set.of(GeneralName.dNSName, GeneralName.iPAddress).contains((Integer) name.get(0)))
             .map(name -> String.valueOf(name.get(1)))
             .toList();
   }

@@ -82,7 +82,7 @@ class BacklogTest {
     assertThat(stalled.isOpen()).isTrue();
 
     Peer slow = new Peer().send(5 * MIB);
-    stalled.waitTenths(40, 0);
+    stalled.waitTenths(5, 0);
     slow.waitTenths(40, 1000);
 
     assertThat(stalled.isOpen()).isFalse();
@@ -91,11 +91,13 @@ class BacklogTest {
   }
 
   @Test
-  void aPeerThatPausesForThreeSecondsStaysOpenThoughMemoryIsScarce() {
+  void whileMemoryIsScarceAPeerMayPauseForThreeAndAHalfSecondsAndNoLonger() {
     Peer paused = new Peer().send(7 * MIB);
-    paused.waitTenths(30, 0);
-
+    paused.waitTenths(34, 0);
     assertThat(paused.isOpen()).isTrue();
+
+    paused.waitTenths(1, 0);
+    assertThat(paused.isOpen()).isFalse();
   }
 
   @Test
