@@ -116,7 +116,7 @@ final class Execution {
   /** The future never fails. */
   CompletableFuture<Resp> start() {
     if (!written.isEmpty()) {
-      for (Key key : needs.all()) {
+      for (Key key : needs.versions()) {
         if (context.turns().hasLine(key)) {
           return attemptInTurn(key);
         }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys and certificates that the {@code openssl} command has written. */
 class OwnCertificatesTest {
@@ -85,6 +86,14 @@ class OwnCertificatesTest {
     for (Path file : List.of(folder.authority(), folder.certificate(), folder.key())) {
       Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", " \t\r\n  "));
     }
+
+    assertThatCode(this::shakeHands).doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail("a node's Ed25519 key is refused under an authority with an RSA or P-256 key")
+  void anEd25519KeyServesUnderAnyAuthority() throws Exception {
+    make(P256, ED25519);
 
     assertThatCode(this::shakeHands).doesNotThrowAnyException();
   }
