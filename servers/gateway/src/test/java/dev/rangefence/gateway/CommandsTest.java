@@ -88,7 +88,8 @@ class CommandsTest {
 
   @Test
   void aWatchOrMultiThatFailedStillGuardsTheWritesAfterIt() {
-    assertThat(secured.ask("MULTI", "AUTH w", "SET k v", "EXEC")).contains("+QUEUED|-EXECABORT");
+    assertThat(secured.ask("MULTI", "AUTH w", "SET k v", "EXEC"))
+        .matches("-NOAUTH[^|]+\\|\\+OK\\|-ERR[^|]+\\|-EXECABORT.*");
     assertThat(secured.ask("WATCH " + "k".repeat(5000), "MULTI", "SET k v", "EXEC"))
         .startsWith("-ERR")
         .contains("+QUEUED|-EXECABORT");
