@@ -43,11 +43,13 @@ public final class UsersFile {
   private static final Pattern BLANKS = Pattern.compile("\\h+");
 
   // Possessive, or a very long word would overflow the stack.
-  private static final Pattern RIGHTS = Pattern.compile("(?i)(?:,?(?:read|write|admin|monitor)\\b)++");
+  private static final Pattern RIGHTS =
+      Pattern.compile("(?i)(?:,?(?:read|write|admin|monitor)\\b)++");
   private static final Pattern HASHES = Pattern.compile("\\p{XDigit}{64}(?:,\\p{XDigit}{64})*+");
 
   /** Marks of comments, lists and quotes, which encoding removes, and a broken escape or letter. */
-  private static final Pattern NO_PREFIX = Pattern.compile("^/[/*]|[#;,\"'()\uFFFD]|%(?!\\p{XDigit}{2})");
+  private static final Pattern NO_PREFIX =
+      Pattern.compile("^/[/*]|[#;,\"'()\uFFFD]|%(?!\\p{XDigit}{2})");
 
   /**
    * All that a whole file says.

@@ -148,8 +148,7 @@ final class PageFetches {
       KeyPage page = KeyPage.of(answer.page().entries(), request.limit());
       Key after = request.after();
       int bytes = request.prefix().asKey().length() + (after == null ? 0 : after.length());
-      long sinceNanos =
-          shard.sightings().sinceNanos(request, bytes, answer.absences(), contents);
+      long sinceNanos = shard.sightings().sinceNanos(request, bytes, answer.absences(), contents);
       end(reader -> reader.found(page, sinceNanos));
     }
 
