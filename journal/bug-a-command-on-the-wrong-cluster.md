@@ -16,6 +16,12 @@ Tests: `WholeJobIT` and the launcher's `CommandsTest`.
 The first fix refused only if the addresses disagreed. Writing its test showed the likelier case: production is paused or cut off, only the stranger answers, and nobody disagrees.
 Requiring answers from most addresses would make `status` useless with two of three controllers down. So an address also counts if a node that answered lists it.
 
+## What a test of the fix found
+
+- `--cluster` was ignored when a command fell back to a local folder, as under cron. It is checked there too.
+- `batch --delete a --help` and `-h delete k` still exited with 0. Help beside any part of a job exits with 2.
+- We had said that an `Error` exits with 4. A full heap never got that far, since the JVM was told to exit on it, which it does with 3. Commands now end themselves.
+
 ## Cost and limits
 
 When most addresses are silent a command waits 5 s for them. If the node that answers does not list them, as with storage nodes or other spellings, it needs `--cluster`.

@@ -20,5 +20,8 @@ Tests: `WholeJobIT.aNewClusterTakesNeither...` and `PartCopierTest.norIsOneWhose
 
 ## Cost
 
-An incremental backup now reads the whole earlier backup from its folder, and again after each new instant. At 6 TB that is far longer than the copy itself. We did not time it.
+An incremental backup now reads the whole earlier backup from its folder. At 6 TB that is far longer than the copy itself. We did not time it.
+
+Our first version did that inside each part's copy. A model that tested the fix slowed the folder's disk: the reading counted as storage's silence, so the first failure of a node ended the backup. It now comes before the backup has its instant.
+
 `--resume` waits out its `--timeout`, 30 s by default, since a killed run's writes may still be in the network.

@@ -29,6 +29,8 @@ import dev.rangefence.cli.local.FaultCommand;
 import dev.rangefence.cli.security.CertsCommand;
 import dev.rangefence.cli.security.UserCommand;
 import dev.rangefence.launcher.Commands;
+import dev.rangefence.launcher.Exit;
+import dev.rangefence.launcher.Failures;
 import dev.rangefence.launcher.roles.CacheCommand;
 import dev.rangefence.launcher.roles.ControllerCommand;
 import dev.rangefence.launcher.roles.GatewayCommand;
@@ -77,6 +79,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+      try {
+        Failures.report(failure);
+      } finally {
+        if (failure instanceof OutOfMemoryError) {
+          Runtime.getRuntime().halt(Exit.UNKNOWN);
+        }
+      }
+    });
     System.exit(run(List.of(arguments)));
   }
 

@@ -61,6 +61,7 @@ class WholeJobIT {
         .fails(3, "one cluster");
     Cli named = Cli.rangefence().with("RANGEFENCE_CLUSTER", REAL.name());
     named.run("put", "stray", "v", "--connect", stranger).fails(3, REAL.name());
+    named.run("put", "stray", "v", "--dir", SCRATCH.folder()).fails(3, REAL.name());
     named.ok("put", "stray", "v", "--connect", address(REAL, Role.CACHE));
 
     Cli.on(SCRATCH).run("get", "stray").fails(1, "not found");
@@ -80,6 +81,15 @@ class WholeJobIT {
   void aJvmThatCannotStartHasNotLookedForTheKey() {
     real.with("RANGEFENCE_JAVA_OPTS", "-Xmx1k").run("get", "any").exits(3);
     real.run("get").exits(2);
+  }
+
+  @Test
+  void anImportThatRunsOutOfHeapDoesNotSayThatNothingWasApplied() {
+    String lines = line("small", "v") + line("large", "x".repeat(15 << 20));
+    real.with("RANGEFENCE_JAVA_OPTS", "-Xmx32m")
+        .reading(lines.getBytes(UTF_8))
+        .run("import")
+        .exits(4);
   }
 
   @Test

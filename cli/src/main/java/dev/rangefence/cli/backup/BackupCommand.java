@@ -63,6 +63,7 @@ public final class BackupCommand extends TargetedCommand {
     }
     try (FileChannel _ = folder.lock()) {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());
+      draft.dropDamagedParts();
       Manifest manifest = copyUntilWhole(draft);
       System.out.println("saved " + manifest.describe(draft.number));
       tellCluster(manifest);
@@ -121,7 +122,7 @@ public final class BackupCommand extends TargetedCommand {
       progress.report();
       return draft.finish(instant);
     } finally {
-      stall.noteAnswers(openedNanos, source.answeredNanos());
+      stall.noteAnswers(openedNanos, source.activeNanos());
       view.close().join();
     }
   }

@@ -11,6 +11,7 @@ import java.util.Optional;
 /** A backup that is being written. Each part is as of some earlier instant. For any thread. */
 final class Draft {
   private static final long SAVE_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int CHECKING_THREADS = 8;
 
   final BackupFolder folder;
   final int number;
@@ -28,6 +29,29 @@ final class Draft {
     int last = numbers.isEmpty() ? 0 : numbers.getLast();
     number = last == 0 || folder.isWhole(last) ? last + 1 : last;
     parts = new ArrayList<>(baseOf(folder, numbers, cluster).parts());
+  }
+
+  /**
+   * Reads the values that this backup would build on, and has the parts with a damaged file copied
+   * afresh. That may take hours, so it comes before the backup has its instant.
+   */
+  void dropDamagedParts() throws IOException {
+    Parts.forEach(
+        CHECKING_THREADS,
+        index -> {
+          try {
+            for (Manifest.Layer layer : part(index).layers()) {
+              folder.checkContent(layer.values());
+            }
+          } catch (DamagedBackup damage) {
+            System.err.println("copying a part afresh, since " + damage.getMessage());
+            drop(index);
+          }
+        });
+  }
+
+  private synchronized void drop(int index) {
+    parts.set(index, Part.EMPTY);
   }
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */

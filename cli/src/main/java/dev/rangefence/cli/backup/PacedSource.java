@@ -27,16 +27,16 @@ final class PacedSource implements PartCopier.Source {
   private final double nanosPerByte;
   private final Map<Integer, Semaphore> turns = new ConcurrentHashMap<>();
 
-  private volatile long answeredNanos = System.nanoTime();
+  private volatile long activeNanos = System.nanoTime();
 
   PacedSource(ClusterView view, long bytesPerSecond) {
     this.view = view;
     this.nanosPerByte = READS_PER_GROUP * 1e9 / bytesPerSecond;
   }
 
-  /** When the last read that was answered had been waited out. */
-  long answeredNanos() {
-    return answeredNanos;
+  /** Since when it has been waiting for storage: the last time that a read began, or ended well. */
+  long activeNanos() {
+    return activeNanos;
   }
 
   @Override
@@ -65,10 +65,11 @@ final class PacedSource implements PartCopier.Source {
     turn.acquireUninterruptibly();
     try {
       long startNanos = System.nanoTime();
+      activeNanos = startNanos;
       T found = read.get().join();
       long dueNanos = startNanos + (long) (costBytes.applyAsLong(found) * nanosPerByte);
       Waiting.sleep(Duration.ofNanos(dueNanos - System.nanoTime()));
-      answeredNanos = System.nanoTime();
+      activeNanos = System.nanoTime();
       return found;
     } finally {
       turn.release();

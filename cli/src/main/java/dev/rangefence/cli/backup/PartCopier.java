@@ -72,7 +72,7 @@ final class PartCopier {
     try {
       for (Layer layer : earlier.layers()) {
         folder.checkContent(layer.keys());
-        folder.checkContent(layer.values());
+        folder.checkSize(layer.values());
       }
       return true;
     } catch (DamagedBackup damage) {

@@ -41,7 +41,7 @@ public final class Target {
   @Option(
       names = "--cluster",
       paramLabel = "NAME",
-      description = "With --connect: refuse a cluster of any other name.")
+      description = "Refuse a cluster of any other name.")
   private String cluster = "";
 
   @Option(names = "--config", paramLabel = "FILE", description = "A file that sets the above.")
@@ -88,6 +88,10 @@ public final class Target {
       TlsFolder user = remote.credentials();
       if (!isLocal()) {
         access = remote.open(cluster);
+      } else if (!cluster.isEmpty() && !cluster.equals(local().name())) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            "the cluster in %s is '%s', not '%s'".formatted(folder, local().name(), cluster));
       } else {
         access = user == null ? local().access() : local().accessWith(user.forClient());
       }

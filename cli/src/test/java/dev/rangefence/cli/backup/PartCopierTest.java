@@ -116,6 +116,14 @@ class PartCopierTest {
     byte[] bytes = Files.readAllBytes(values);
     bytes[0] ^= 1;
     Files.write(values, bytes);
+    Draft first = new Draft(folder, "cluster");
+    first.replace(0, part);
+    first.finish("");
+
+    Draft next = new Draft(folder, "cluster");
+    assertThat(next.part(0)).isEqualTo(part);
+    next.dropDamagedParts();
+    part = next.part(0);
     assertThat(copy()).isEqualTo(KEYS.size());
   }
 

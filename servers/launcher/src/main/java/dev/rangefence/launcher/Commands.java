@@ -116,11 +116,20 @@ public final class Commands {
     } catch (IllegalArgumentException e) {
       return Failures.report(e);
     }
-    CommandLine.ParseResult last = typed.asCommandLineList().getLast().getParseResult();
     int exitCode = new CommandLine.RunLast().execute(typed);
     // Beside a key or a value, "--help" may have been meant as another, and the job is not done.
-    boolean hasOperands = !last.matchedPositionals().isEmpty() || !last.unmatched().isEmpty();
-    return last.isUsageHelpRequested() && hasOperands ? Exit.USAGE : exitCode;
+    List<CommandLine.ParseResult> levels =
+        typed.asCommandLineList().stream().map(CommandLine::getParseResult).toList();
+    boolean helped = levels.stream().anyMatch(CommandLine.ParseResult::isUsageHelpRequested);
+    return helped && levels.stream().anyMatch(Commands::describesJob) ? Exit.USAGE : exitCode;
+  }
+
+  private static boolean describesJob(CommandLine.ParseResult level) {
+    return !level.matchedPositionals().isEmpty()
+        || !level.unmatched().isEmpty()
+        || level.matchedOptions().stream()
+            .anyMatch(
+                it -> !it.usageHelp() && !LayeredSettings.PLACE_FLAGS.contains(it.longestName()));
   }
 
   private static void addHelp(CommandLine command) {

@@ -64,6 +64,14 @@ class CommandsTest {
   }
 
   @Test
+  void norIsAJobWhoseFlagsStandBesideOne() {
+    Commands commands = new Commands(List.of(Length.class, Node.class));
+
+    assertThat(commands.run(List.of("node", "--store", "a", "--help"))).isEqualTo(Exit.USAGE);
+    assertThat(commands.run(List.of("-h", "length", "key"))).isEqualTo(Exit.USAGE);
+  }
+
+  @Test
   void anErrorLeavesTheOutcomeUnknown() {
     assertThat(new Commands(List.of(Break.class)).run(List.of("break"))).isEqualTo(Exit.UNKNOWN);
   }
