@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What placement is asked, on the controllers' port, and what it answers. */
 public sealed interface PlacementMessage {
   Protocol<PlacementMessage> PROTOCOL =
-      Protocol.of("placement", 2, PlacementMessage.class, Role.values())
+      Protocol.of("placement", 3, PlacementMessage.class, Role.values())
           .servedBy(Role.CONTROLLER)
           .openTo(Protocol.Audience.NEWCOMERS)
           .withMaxFrameBytes(8 << 20);

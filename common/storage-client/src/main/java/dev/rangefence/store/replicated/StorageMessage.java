@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The data path between a store and a storage node. */
 public sealed interface StorageMessage {
   Protocol<StorageMessage> PROTOCOL =
-      Protocol.of("storage", 2, StorageMessage.class, Role.CACHE, Role.CONTROLLER, Role.STORAGE)
+      Protocol.of("storage", 3, StorageMessage.class, Role.CACHE, Role.CONTROLLER, Role.STORAGE)
           .servedBy(Role.STORAGE);
 
   @Tag(0)

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LeaseMessage {
   Protocol<LeaseMessage> PROTOCOL =
-      Protocol.of("lease", 2, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
+      Protocol.of("lease", 3, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
   /**
    * How long after its fence a range that was taken from an ended lease stays without an owner. The
