@@ -4,8 +4,9 @@ The first three were found by a model that tested the gateway, and the last by a
 
 ## A half-closed pipeline lost its tail
 
-`nc -N` sent 6,000 `SET`s, got 1,903 replies and a clean close. At the end of the input, Netty 4.2.21 has no event left to wait for, and takes the socket out of epoll. It still holds it for added, so its next change fails and closes the connection.
-The finder saw this when reading was turned on again. Leaving that alone would not have been enough: waiting for room for a large reply fails in the same way.
+`nc -N` sent 6,000 `SET`s, got 1,903 replies and a clean close. If the input ends while reading is turned off, Netty 4.2.21 has no event left to wait for, and takes the socket out of epoll. It still holds it for added, so its next change fails and closes the connection.
+The finder saw this when reading was turned on again. Waiting for room for a large reply is such a change too.
+We guessed that any half-close would do, and our first test, of one large reply, passed without the fix. It takes a full queue.
 The gateway now sets a flag that names no event. Netty has no public call for that, so it takes reflection, and the test will notice if a later Netty moves the method.
 
 ## Conflicts counted as a stall

@@ -8,9 +8,9 @@ import java.lang.reflect.Method;
 /**
  * Keeps a connection usable after its client has closed the sending side.
  *
- * <p>Netty 4.2.21 is then left with no event to wait for. It takes the socket out of epoll, forgets
- * that it has, and closes the connection when it next wants to read, or to wait for room. A flag
- * that names no event keeps the socket in. Netty has no public way to set one.
+ * <p>Netty 4.2.21 is left with no event to wait for if reading is off then. It takes the socket out
+ * of epoll, forgets that it has, and closes the connection when it next wants to read, or to wait
+ * for room. A flag that names no event keeps the socket in. Netty has no public way to set one.
  */
 final class HalfClose {
   private HalfClose() {}

@@ -61,11 +61,12 @@ class FarewellTest {
 
   @Test
   @Timeout(30)
-  void aClientThatClosesItsSendingSideGetsRepliesThatHaveToWaitForRoom() throws Exception {
+  void aClientThatClosesItsSendingSideAfterALongPipelineGetsEveryReply() throws Exception {
     Rig rig = new Rig();
     rig.client.holding = true;
     rig.client.table.put(
         Key.of("k"), new Versioned(Bytes.utf8("x".repeat(8 << 20)), new Version(1)));
+    CompletableFuture<Channel> accepted = new CompletableFuture<>();
     CompletableFuture<Void> inputEnded = new CompletableFuture<>();
     try (Loops loops = new Loops("test", 1);
         Socket client = new Socket()) {
@@ -80,18 +81,26 @@ class FarewellTest {
                     .pipeline()
                     .addLast(
                         onInputEnd(() -> {
+                          rig.client.holding = false;
                           rig.client.held.getFirst().finish().run();
                           channel.eventLoop().execute(() -> inputEnded.complete(null));
                         }));
                 RedisSession.attach(channel, rig.shard, 1);
+                accepted.complete(channel);
               });
       client.setReceiveBufferSize(1024);
       client.connect(listener.localAddress());
-      client.getOutputStream().write(Rig.encode("GET", "k").getBytes(US_ASCII));
+      // The gateway has stopped reading when the input ends, and the last reply waits for room.
+      String pipeline = "SET a v\r\n".repeat(4500) + "GET k\r\n";
+      client.getOutputStream().write(pipeline.getBytes(US_ASCII));
+      while (accepted.join().config().isAutoRead()) {
+        Thread.sleep(1);
+      }
       client.shutdownOutput();
       inputEnded.join();
 
-      assertThat(client.getInputStream().readAllBytes().length).isGreaterThan(8 << 20);
+      assertThat(client.getInputStream().readAllBytes().length)
+          .isEqualTo(4500 * 5 + 12 + (8 << 20));
     }
   }
 
