@@ -1,7 +1,7 @@
 /*
- * One write that stalls, and a later write of the same key: rule C10 of docs/protocol.md.
- * The two take different links to one owner, so they arrive in any order, or never.
- * Moves are in ownership.pml.
+ * One write that stalls, and a later write of the same key: rules C10 and C11 of docs/protocol.md.
+ * The two take different links to one owner, so they arrive in any order, or never. A relay is only a
+ * longer link. Moves are in ownership.pml.
  *
  * Time is counted in ticks. The client's clock and the owner's have different origins. The margin
  * that the client takes off exists to make real clocks no worse than these. The owner's monotonic

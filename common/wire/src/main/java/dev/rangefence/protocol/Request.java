@@ -1,5 +1,6 @@
 package dev.rangefence.protocol;
 
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -166,6 +167,14 @@ public sealed interface Request extends CacheMessage {
    */
   @Tag(22)
   record Reserve(int bytes) implements Request {}
+
+  /**
+   * Makes this link one to {@code owner}, which the client cannot reach (C11). It gets the owner's
+   * {@link Reply.Pong}. From then on the server passes on the link's writes, and the owner's
+   * replies, and closes either link when the other closes.
+   */
+  @Tag(24)
+  record Relay(Address owner) implements Request {}
 
   /** Ends every {@link Pause} of {@code reader}. No reply. */
   @Tag(10)

@@ -47,9 +47,9 @@ abstract class Call {
   /** It was sent and then abandoned, and its reply will be ignored. */
   void onPurged() {}
 
-  /** Whether it is about a large value, which may keep the link or the server busy for long. */
-  boolean isLarge() {
-    return false;
+  /** The bytes of the large values that it is about, which may keep the link or the server busy. */
+  long largeBytes() {
+    return 0;
   }
 
   /** False if more keys can join it for as long as it waits. */

@@ -1,9 +1,9 @@
 package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Closure;
 import dev.rangefence.core.link.Link;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
  * them meanwhile.
  */
 final class Connection implements Receiver<CacheMessage> {
+  /** Opens a link to a server, directly or not. */
+  interface Dialer {
+    Link<CacheMessage> dial(Address server, Receiver<CacheMessage> receiver);
+  }
+
   private enum State {
     CONNECTING,
     OPEN,
@@ -57,7 +62,7 @@ final class Connection implements Receiver<CacheMessage> {
   /** Well short of the time after which a server may close a link whose replies nobody reads. */
   private static final long STALL_NANOS = 250_000_000;
 
-  /** Two seconds, in which the largest value crosses a link of 70 Mbit/s. */
+  /** Two seconds, in which the largest value crosses a link of 70 Mbit/s. Others need less. */
   private static final int TRANSFER_TICKS = 100;
 
   private static final int PURGE_TICKS = 50;
@@ -101,7 +106,7 @@ final class Connection implements Receiver<CacheMessage> {
   /** Takes what ended the connection before this one, which stands until this one opens. */
   Connection(
       Address address,
-      Network network,
+      Dialer dialer,
       Loop loop,
       ConnectionListener listener,
       @Nullable Failure problem) {
@@ -112,7 +117,7 @@ final class Connection implements Receiver<CacheMessage> {
     this.leases = new ReadLeases(loop, this::keepLeases);
     this.spacing = new ReadSpacing(loop, this::onWritable);
     this.writes = new WriteLine(loop, this::onWritable);
-    this.link = network.connect(address, CacheMessage.PROTOCOL, loop, this);
+    this.link = dialer.dial(address, this);
   }
 
   Address address() {
@@ -131,6 +136,17 @@ final class Connection implements Receiver<CacheMessage> {
   /** While it is slow, how long its oldest read had waited when that was last looked at. */
   long slowNanos() {
     return slowNanos;
+  }
+
+  boolean works() {
+    return state == State.OPEN && problem == null;
+  }
+
+  /** For whoever waits until it {@link #works}, and has no call on it that would be timed. */
+  void watch() {
+    if (state == State.CONNECTING) {
+      beBusy();
+    }
   }
 
   boolean closed() {
@@ -323,11 +339,20 @@ final class Connection implements Receiver<CacheMessage> {
    */
   private void noteStall() {
     long nowNanos = clock.nanos();
-    if (ticking && nowNanos - lookedNanos > STALL_NANOS && !sent.isEmpty()) {
+    if (hasJustStalled(nowNanos) && !sent.isEmpty()) {
       proof = new Ping();
       send(proof);
     }
     lookedNanos = nowNanos;
+  }
+
+  private boolean hasJustStalled(long nowNanos) {
+    return ticking && nowNanos - lookedNanos > STALL_NANOS;
+  }
+
+  /** Whether the reply in hand has waited for this client, so that its time says nothing. */
+  boolean wasStalled(long nowNanos) {
+    return proof != null || hasJustStalled(nowNanos);
   }
 
   /** Only the newest read can still grow. */
@@ -463,7 +488,9 @@ final class Connection implements Receiver<CacheMessage> {
 
   /** Taking this for silence would have the backups fetch the large value from storage as well. */
   private boolean mayBeTransferring() {
-    return quietTicks < TRANSFER_TICKS && sent.values().stream().anyMatch(Call::isLarge);
+    long bytes = sent.values().stream().mapToLong(Call::largeBytes).sum();
+    return quietTicks
+        < TRANSFER_TICKS * Math.min(bytes, Limits.MAX_VALUE_BYTES) / Limits.MAX_VALUE_BYTES;
   }
 
   boolean isExpecting() {

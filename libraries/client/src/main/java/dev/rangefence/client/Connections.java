@@ -3,7 +3,6 @@ package dev.rangefence.client;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.core.link.Closure;
-import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
@@ -33,14 +32,14 @@ final class Connections {
 
   private final @Nullable Connection[] recent = new Connection[RECENT];
   private final @Nullable CacheServer[] recentServers = new CacheServer[RECENT];
-  private final Network network;
+  private final Connection.Dialer dialer;
   private final Loop loop;
   private final ConnectionListener listener;
   private final Map<Address, Slot> slots = new LinkedHashMap<>();
   private final Queue<Connection> busy = new ArrayDeque<>();
 
-  Connections(Network network, Loop loop, ConnectionListener listener) {
-    this.network = network;
+  Connections(Connection.Dialer dialer, Loop loop, ConnectionListener listener) {
+    this.dialer = dialer;
     this.loop = loop;
     this.listener = listener;
   }
@@ -71,7 +70,7 @@ final class Connections {
   }
 
   private Connection open(Address address, @Nullable Failure lastProblem) {
-    return new Connection(address, network, loop, listener, lastProblem);
+    return new Connection(address, dialer, loop, listener, lastProblem);
   }
 
   /** Why {@code address} last failed, if it has and still stands so. It opens nothing. */
@@ -133,6 +132,23 @@ final class Connections {
         slot.connection.close(Closure.lost("the server has left the cluster"));
       }
     }
+  }
+
+  /** Closes the connection to {@code address} unless it has work, and says whether none is left. */
+  boolean forgetIfIdle(Address address) {
+    Slot slot = slots.get(address);
+    if (slot != null && mayYetBeAnswered(slot.connection)) {
+      return false;
+    } else if (slot != null) {
+      slots.remove(address);
+      slot.connection.close(Closure.lost("the link is no longer needed"));
+    }
+    return true;
+  }
+
+  /** A silent one too: to close it would leave its writes unknown. */
+  private static boolean mayYetBeAnswered(Connection connection) {
+    return !connection.closed() && connection.worked() && connection.isExpecting();
   }
 
   /** Lets the next use of each closed connection's address open a new one at once. */

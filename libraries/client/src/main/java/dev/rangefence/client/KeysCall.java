@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.client.Reads.Want;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Invariant;
+import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.core.internal.Touch;
 import dev.rangefence.protocol.AnswerBatch;
@@ -147,8 +148,9 @@ final class KeysCall extends Call {
   }
 
   @Override
-  boolean isLarge() {
-    return wants.stream().anyMatch(want -> want.query().awaitsLarge);
+  long largeBytes() {
+    // It may stand behind any number of others' large values, in the server's memory for replies.
+    return wants.stream().anyMatch(want -> want.query().awaitsLarge) ? Limits.MAX_VALUE_BYTES : 0;
   }
 
   private void stopGrowing() {

@@ -27,7 +27,9 @@ final class PendingScan extends Operation<Page> {
     if (done()) {
       return;
     }
-    Connection server = router.anyFrom(refusals + (after == null ? 0 : after.position()));
+    long position = after == null ? 0 : after.position();
+    Connection server =
+        refusals == 0 ? router.ownerOrAnyAt(position) : router.anyFrom(position + refusals);
     if (server == null) {
       router.awaitRoute(this, null, this::start);
     } else {

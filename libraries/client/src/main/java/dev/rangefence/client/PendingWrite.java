@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It is either <em>unsent</em> or <em>in doubt</em>. Sending puts it in doubt, and only the
  * server's refusal of that very attempt makes it unsent again. It is sent only while unsent, so at
  * most one attempt can ever be applied (C8). If it ends with no answer, it is refused if unsent and
- * unknown if in doubt. It is never sent to a silent owner: it waits for the next one instead. Nor
- * is it sent to a busy one with so little time left that its outcome would likely be unknown.
+ * unknown if in doubt. It is never sent to a silent owner: it takes a {@linkplain Detours detour},
+ * or waits for the next owner. Nor is it sent to a busy one with so little time left that its
+ * outcome would likely be unknown.
  *
  * <p>Each attempt has a deadline, after which the owner does not send it to storage. A write in
  * doubt does not end before then. So by the time that its caller hears "unknown", it either holds
@@ -33,6 +34,7 @@ final class PendingWrite<T> extends Operation<T> {
   record Context(
       Loop loop,
       Router router,
+      Detours detours,
       Retries retries,
       AbandonedWrites abandoned,
       Counters counters,
@@ -124,11 +126,12 @@ final class PendingWrite<T> extends Operation<T> {
       return;
     }
     Connection owner = context.router.owner(key);
-    if (owner != null && owner.problem() == null) {
-      owner.startWrite(new Attempt(owner));
+    Connection way = owner == null ? null : context.detours.wayTo(owner);
+    if (way != null) {
+      way.startWrite(new Attempt(way));
     } else {
       context.router.awaitRoute(this, owner, this::start);
-      if (owner != null) {
+      if (owner != null && owner.problem() != null) {
         context.onOwnerOut.accept(key);
       }
     }
@@ -182,8 +185,8 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     @Override
-    boolean isLarge() {
-      return !asking && weightBytes > LARGE_BYTES;
+    long largeBytes() {
+      return !asking && weightBytes > LARGE_BYTES ? weightBytes : 0;
     }
 
     @Override
@@ -204,13 +207,21 @@ final class PendingWrite<T> extends Operation<T> {
       long leftNanos = deadlineNanos - nowNanos;
       if (leftNanos <= 0) {
         timeOut();
-      } else if (connection.address().equals(heldAt)
-          && (hasWaitedTooLong(heldSinceNanos, nowNanos)
-              || leftNanos < TIMES_THE_USUAL * connection.writes().usualNanos())) {
+      } else if (connection.address().equals(heldAt) && isTooLate(nowNanos, leftNanos)) {
         fail(Failure.of(connection.address(), Refusal.OVERLOADED));
       } else if (connection.equals(keptAt) && leftNanos < neededNanos) {
         fail(Objects.requireNonNull(obstacle));
       }
+    }
+
+    /** With a surplus behind it, a newer write can use its turn. */
+    private boolean isTooLate(long nowNanos, long leftNanos) {
+      WriteLine line = connection.writes();
+      boolean doubtful =
+          hasWaitedTooLong(heldSinceNanos, nowNanos)
+              || leftNanos < TIMES_THE_USUAL * line.usualNanos();
+      return doubtful
+          && (leftNanos < (TIMES_THE_USUAL - 1) * line.usualNanos() || line.hasSurplus(this));
     }
 
     /**
@@ -254,7 +265,7 @@ final class PendingWrite<T> extends Operation<T> {
       if (reply instanceof Reply.Refused refused && refused.why() == Refusal.OVERLOADED) {
         connection.writes().shed(this);
       } else {
-        connection.writes().accepted(this);
+        connection.writes().accepted(this, connection.wasStalled(repliedNanos));
       }
       if (reply instanceof Reply.Committed committed) {
         end(new BatchOutcome.Committed(committed.version(), committed.removed()));
@@ -281,7 +292,8 @@ final class PendingWrite<T> extends Operation<T> {
         }
         case OVERLOADED -> {
           onHeld(sentNanos);
-          if (connection.equals(context.router.owner(key))) {
+          Connection owner = context.router.owner(key);
+          if (owner != null && owner.address().equals(connection.address())) {
             connection.restartWrite(new Attempt(connection));
           } else {
             start();
@@ -293,6 +305,7 @@ final class PendingWrite<T> extends Operation<T> {
                 .ping(); // The deadline may have passed because the server's clock has jumped.
           }
           attemptNanos = Math.max(attemptNanos, 2 * (repliedNanos - sentNanos));
+          context.router.askAnother(connection, position() + refusals);
           keptAt = connection;
           neededNanos = Math.max(neededNanos, (repliedNanos - sentNanos) * 3 / 2);
           context.retries.backOff(refusals++, PendingWrite.this::start);

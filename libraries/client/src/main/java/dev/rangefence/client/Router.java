@@ -10,6 +10,7 @@ import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
+import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
@@ -48,6 +49,13 @@ final class Router implements ConnectionListener {
   private static final Duration MAP_QUIET = Duration.ofSeconds(1);
   private static final Duration REFRESH_PAUSE = Duration.ofMillis(100);
 
+  private static final Duration REPLACE_PAUSE = Duration.ofMillis(250);
+
+  private static final int REFRESHES_PER_SECOND_OPINION = 10;
+
+  /** For so long, a client that locates keys asks the same second server. */
+  private static final long SECOND_OPINION_NANOS = 10_000_000_000L;
+
   private final List<Address> seeds;
   private final Loop loop;
   private final Clock clock;
@@ -68,6 +76,9 @@ final class Router implements ConnectionListener {
   private @Nullable Connection source;
   private long sourceEpoch;
   private Timer quiet = Timer.NONE;
+  private Timer replacing = Timer.NONE;
+  private int firstChoice;
+  private int refreshes;
   private List<Address> candidates;
   private int nextCandidate;
   private int ticks;
@@ -97,12 +108,17 @@ final class Router implements ConnectionListener {
     this.retries = retries;
     this.recall = recall;
     this.leaseAccount = leaseAccount;
-    this.connections = new Connections(network, loop, this);
+    this.connections =
+        new Connections(
+            (address, receiver) -> network.connect(address, CacheMessage.PROTOCOL, loop, receiver),
+            loop,
+            this);
     this.outages = new Outages(clock);
   }
 
   /** Starts at a seed of its own choice, so that many clients do not all follow one server. */
   void start(int randomChoice) {
+    firstChoice = randomChoice;
     nextCandidate = randomChoice;
     Affiliation affiliation = network.affiliation();
     if (seeds.size() > 1) {
@@ -201,6 +217,34 @@ final class Router implements ConnectionListener {
     } else {
       source.ping();
       awaitMap();
+      if (++refreshes % REFRESHES_PER_SECOND_OPINION == 0) {
+        askAnother(source, firstChoice + clock.nanos() / SECOND_OPINION_NANOS);
+      }
+    }
+  }
+
+  /**
+   * A server that is cut off from the controllers answers, but its map stands still. So this asks
+   * another for its epoch, which may make that one the source.
+   */
+  void askAnother(Connection doubted, long start) {
+    Connection other = anyFrom(start);
+    other = doubted.equals(other) ? anyFrom(start + 1) : other;
+    if (other != null) {
+      other.ping();
+    }
+  }
+
+  /** An idle client must follow the map too, or all the servers that it knows may leave. */
+  private void replaceSourceSoon() {
+    replacing.cancel();
+    replacing = loop.schedule(REPLACE_PAUSE, this::replaceSource);
+  }
+
+  private void replaceSource() {
+    if (tracker != null && (source == null || source.problem() != null)) {
+      replaceSourceSoon();
+      search();
     }
   }
 
@@ -227,6 +271,13 @@ final class Router implements ConnectionListener {
       }
     }
     return null;
+  }
+
+  /** Returns a server that owns some range, as one that has lost its storage soon does not. */
+  @Nullable Connection ownerOrAnyAt(long position) {
+    CacheServer owner = map.ownerAt(position);
+    Connection connection = owner == null ? null : usable(owner);
+    return connection != null ? connection : anyFrom(position);
   }
 
   private @Nullable Connection usable(CacheServer server) {
@@ -298,6 +349,9 @@ final class Router implements ConnectionListener {
   public void onAvailabilityChanged(Connection connection) {
     if (connection.closed()) {
       connections.onClosed(connection);
+      if (connection.equals(source)) {
+        replaceSourceSoon();
+      }
       return;
     }
     outages.onReached(connection.address());
@@ -419,6 +473,7 @@ final class Router implements ConnectionListener {
   }
 
   void close() {
+    replacing.cancel();
     quiet.cancel();
     clusterWatch.cancel();
     if (tracker != null) {

@@ -43,6 +43,7 @@ final class RoutingClient implements RangefenceClient {
   private final OpenOperations operations;
   private final Retries retries;
   private final Router router;
+  private final Detours detours;
   private final Reads reads;
   private final PendingWrite.Context writes;
 
@@ -94,10 +95,11 @@ final class RoutingClient implements RangefenceClient {
             this::recall,
             copies.leaseAccount(),
             this::forgetCluster);
+    this.detours = new Detours(network, loop, router, retries, ticker);
     this.reads = new Reads(loop, router, retries, copies, counters);
     this.writes =
         new PendingWrite.Context(
-            loop, router, retries, new AbandonedWrites(), counters, this::reportOwnerOut);
+            loop, router, detours, retries, new AbandonedWrites(), counters, this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
     loop.execute(() -> router.start(loop.random().nextInt()));
   }
@@ -322,7 +324,11 @@ final class RoutingClient implements RangefenceClient {
 
   private boolean tick() {
     boolean waiting = operations.expire();
-    return !operations.closed() && (router.tick() || waiting);
+    if (operations.closed()) {
+      return false;
+    }
+    boolean relaying = detours.tick();
+    return router.tick() || relaying || waiting;
   }
 
   private void forgetCluster() {
@@ -375,6 +381,7 @@ final class RoutingClient implements RangefenceClient {
       operations.close();
       loop.execute(() -> {
         operations.failAll(Failure.CLOSED);
+        detours.close();
         router.close();
       });
       afterClose.run();

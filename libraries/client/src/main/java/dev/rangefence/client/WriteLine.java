@@ -36,6 +36,8 @@ final class WriteLine {
   /** A larger write counts as this much for the pace, so that small ones need not wait for it. */
   private static final long MAX_PACED_BYTES = 64 << 10;
 
+  private static final long IDLE_NANOS = 100_000_000;
+
   /** One attempt at a write. */
   abstract static class Attempt extends Call {
     abstract long weightBytes();
@@ -91,6 +93,9 @@ final class WriteLine {
   @Nullable Attempt take() {
     while (!resting && !taking && !waiting.isEmpty()) {
       Attempt next = waiting.remove();
+      if (openBytes == 0 && loop.clock().nanos() - answeredNanos > IDLE_NANOS) {
+        usualNanos = 0; // Whatever queue the server had has gone.
+      }
       taking = true;
       try {
         next.onTurn();
@@ -130,6 +135,16 @@ final class WriteLine {
         && openPacedBytes <= write.pacedBytes() + answerableBytes / TIME_LEFT_DIVISOR;
   }
 
+  /**
+   * Whether more wait behind {@code first} than the link's pace clears in the time that it has
+   * left. If not, they are the tail of a burst, and to refuse it would help none of them.
+   */
+  boolean hasSurplus(Attempt first) {
+    long nowNanos = loop.clock().nanos();
+    double backlogBytes = (waiting.size() + 1.0) * first.pacedBytes();
+    return backlogBytes > bytesPerNano(nowNanos) * (first.deadlineNanos() - nowNanos);
+  }
+
   /** The pace of about the last round trip. An idle link has none, and must earn it again. */
   private double bytesPerNano(long nowNanos) {
     double idleNanos = (double) Math.abs(nowNanos - answeredNanos);
@@ -151,13 +166,17 @@ final class WriteLine {
     openPacedBytes -= write.pacedBytes();
   }
 
-  /** The server did not turn the write away for overload. */
-  void accepted(Attempt write) {
+  /**
+   * The server did not turn the write away for overload. A stall of this client is not its doing.
+   */
+  void accepted(Attempt write, boolean stalled) {
     ended(write);
     rests.reset();
     lastBytesPerNano = bytesPerNano(write.repliedNanos) + write.pacedBytes() / roundNanos();
     answeredNanos = write.repliedNanos;
-    usualNanos += (write.repliedNanos - write.sentNanos - usualNanos) / 8;
+    if (!stalled) {
+      usualNanos += (write.repliedNanos - write.sentNanos - usualNanos) / 8;
+    }
     long weight = write.weightBytes();
     long growth = weight / GROWTH_DIVISOR + weight / 2 * weight / Math.max(weight, limitBytes);
     limitBytes = Math.min(OpenOperations.MAX_WEIGHT_BYTES, limitBytes + growth);

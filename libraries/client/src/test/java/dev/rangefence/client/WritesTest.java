@@ -10,11 +10,13 @@ import dev.rangefence.client.WriteOutcome.Refused;
 import dev.rangefence.client.WriteOutcome.Unknown;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.testkit.SimWorld;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -234,6 +236,74 @@ class WritesTest {
     assertThat(cluster.heard(Request.Write.class))
         .singleElement()
         .matches(w -> w.deadline() == null);
+  }
+
+  private List<CompletableFuture<WriteOutcome>> burst(int count, Duration timeout) {
+    return Stream.generate(() -> client.write(KEY, VALUE, Condition.always(), timeout))
+        .limit(count)
+        .toList();
+  }
+
+  private void assertAllCommit(List<CompletableFuture<WriteOutcome>> outcomes) {
+    assertThat(
+            outcomes.stream()
+                .filter(outcome -> !(world.await(outcome) instanceof Committed))
+                .count())
+        .isZero();
+  }
+
+  @Test
+  void aSurgeThatHasPassedRefusesNoLaterWrite() {
+    cluster.writesTake = ofMillis(1);
+    assertAllCommit(burst(3000, ofSeconds(20)));
+    world.runFor(ofSeconds(2));
+    cluster.writesTake = Duration.ofNanos(10_000);
+
+    assertAllCommit(burst(200, ofMillis(300)));
+  }
+
+  @Test
+  void aBurstThatNeedsMoreThanHalfItsTimeoutIsCommitted() {
+    cluster.writesTake = Duration.ofNanos(250_000);
+
+    assertAllCommit(burst(32_000, ofSeconds(10)));
+  }
+
+  @Test
+  void aPauseOfTheApplicationRefusesNoWriteThatBeginsAfterIt() {
+    cluster.writesTake = Duration.ofNanos(100_000);
+    burst(4, ofSeconds(5));
+    world.runUntil(() -> writesHeard() == 4, ofSeconds(1));
+    cluster.app.pause();
+    world.runFor(ofSeconds(1));
+    cluster.app.resume();
+
+    assertAllCommit(burst(100, ofMillis(50)));
+  }
+
+  @Test
+  void aLargeWriteKeepsNoReadsAtAPausedOwner() {
+    CompletableFuture<?> large =
+        client.write(KEY, Bytes.wrap(new byte[1 << 20]), Condition.always());
+    cluster.writesTake = ofSeconds(1);
+    world.runUntil(() -> writesHeard() == 1, ofSeconds(1));
+    cluster.process("a").pause();
+
+    CompletableFuture<?> listing = client.listAsync(Prefix.of("{t}"));
+    world.runFor(ofMillis(250));
+
+    assertThat(listing).isCompleted();
+    assertThat(large).isNotDone();
+  }
+
+  @Test
+  void anIdleClientFollowsTheMapPastTheDeathOfItsSource() {
+    cluster.process("a").crash();
+    world.runFor(ofSeconds(1));
+    cluster.moveAllTo("c");
+    world.runFor(ofSeconds(1));
+
+    assertThat(client.locate(KEY)).map(Location::name).contains("c");
   }
 
   @Test

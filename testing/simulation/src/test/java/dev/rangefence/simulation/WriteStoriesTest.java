@@ -9,6 +9,7 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.Location;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.client.WriteOutcome.Committed;
@@ -25,6 +26,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -172,5 +174,139 @@ class WriteStoriesTest {
       cluster.process(OWNER).clock().stepWall(ofSeconds(seconds));
       revoke(app);
     }
+  }
+
+  @Test
+  void aRevocationGoesRoundACutLinkAndTheGrantThatWasCaughtInItDoesNotUndoIt() {
+    assertThat(world.await(stalledGrant("app", ofMillis(300)))).isInstanceOf(Unknown.class);
+    cut();
+    CompletableFuture<?> revocation = app.putAsync(ACL, Bytes.utf8("none"));
+    world.runUntil(revocation::isDone, ofMillis(1500));
+    revocation.join();
+
+    assertGrantArrivesInVain();
+    world.runFor(ofSeconds(6));
+    revoke(app);
+  }
+
+  @Test
+  void aGrantThatStallsBehindTheRelayDoesNotUndoTheRevocation() {
+    cut();
+    world.await(app.getAsync(ACL));
+    world.runFor(ofSeconds(1));
+    revoke(app);
+    assertThat(world.await(stalledGrant("cache-*", ofMillis(300)))).isInstanceOf(Unknown.class);
+    revoke(app);
+
+    assertGrantArrivesInVain();
+  }
+
+  @Test
+  void aWriteOnADetourThatIsSilentForAMomentOutlivesTheMendingOfTheDirectLink() {
+    cut();
+    world.await(app.getAsync(ACL));
+    world.runFor(ofSeconds(1));
+    revoke(app);
+    world.wires().holdAt("cache-*", OWNER, Request.Write.class::isInstance);
+    CompletableFuture<WriteOutcome> relayed = app.write(ACL, Bytes.EMPTY, Condition.always());
+    world.runFor(ofMillis(300));
+
+    world.wires().release("app", OWNER);
+    world.wires().release(OWNER, "app");
+    world.runFor(ofMillis(50));
+    revoke(app);
+    world.wires().heal();
+
+    assertThat(world.await(relayed)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void aNewClientFindsTheOneRelayThatReachesTheOwnerAndSendsALargeValueThroughIt() {
+    world.wires().hold("late", OWNER);
+    world.wires().hold("cache-2", OWNER);
+    RangefenceClient late = client("late");
+    cluster.process("other").loop().every(ofMillis(2), () -> other.putAsync(ACL, Bytes.EMPTY));
+    Bytes large = Bytes.wrap(new byte[2 << 20]);
+
+    assertThat(world.await(late.write(ACL, large, Condition.always(), ofSeconds(15))))
+        .isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void anOwnerThatGetsItsWorkOnlyThroughRelaysIsReplaced() {
+    cut();
+    keepBusy("app", app, ofMillis(10));
+
+    world.runUntil(() -> !OWNER.equals(ownerKnownTo(app)), ofSeconds(15));
+
+    revoke(app);
+  }
+
+  @Test
+  void anOwnerThatGetsMostOfItsWorkDirectlyStays() {
+    cut();
+    keepBusy("app", app, ofMillis(20));
+    keepBusy("other", other, ofMillis(10));
+
+    world.runFor(ofSeconds(20));
+
+    assertThat(ownerKnownTo(other)).isEqualTo(OWNER);
+    revoke(app);
+  }
+
+  @Test
+  void aClientThatOnlyWritesLeavesAnOwnerThatIsCutFromTheControllers() {
+    RangefenceClient writer = clientOf(OWNER);
+    revoke(writer);
+    world.wires().hold(OWNER, "controller-*");
+    world.wires().hold("controller-*", OWNER);
+    world.runUntil(() -> !OWNER.equals(ownerKnownTo(other)), ofSeconds(30));
+
+    revoke(writer);
+  }
+
+  @Test
+  void aClientThatOnlyLocatesLeavesASourceThatIsCutFromTheControllers() {
+    RangefenceClient router = clientOf(OWNER);
+    world.await(router.ready());
+    world.wires().hold(OWNER, "controller-*");
+    world.wires().hold("controller-*", OWNER);
+
+    world.runUntil(() -> !OWNER.equals(ownerKnownTo(router)), ofSeconds(30));
+  }
+
+  @Test
+  void aScanIsNotSlowedByAServerThatHasLostItsStorage() {
+    world.wires().hold(OWNER, "storage-*");
+    world.runUntil(() -> !OWNER.equals(ownerKnownTo(app)), ofSeconds(60));
+    world.runFor(ofSeconds(10));
+
+    for (int i = 0; i < 20; i++) {
+      world.runUntil(app.scan(Key.of("after" + i))::isDone, ofMillis(500));
+    }
+  }
+
+  private RangefenceClient clientOf(String seed) {
+    SimProcess process = cluster.newProcess("lone", Role.CLIENT);
+    return RangefenceClient.builder(List.of(SimWorld.addressOf(seed)))
+        .loop(process.loop())
+        .network(process)
+        .build();
+  }
+
+  private static String ownerKnownTo(RangefenceClient client) {
+    return client.locate(ACL).map(Location::name).orElse(OWNER);
+  }
+
+  private void keepBusy(String name, RangefenceClient client, Duration pause) {
+    cluster
+        .process(name)
+        .loop()
+        .every(pause, () -> client.putAsync(ACL, Bytes.EMPTY).thenRun(() -> client.getAsync(ACL)));
+  }
+
+  private void cut() {
+    world.wires().hold("app", OWNER);
+    world.wires().hold(OWNER, "app");
   }
 }

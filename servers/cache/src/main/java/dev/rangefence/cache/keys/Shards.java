@@ -143,7 +143,7 @@ public final class Shards {
       onReply.accept(new Reply.Refused(Refusal.OVERLOADED, shared.ownership().map().epoch()));
       return;
     }
-    shared.ownership().recordLoad(position, WRITE_LOAD + transaction.parts() - 1);
+    shared.ownership().recordLoad(position, loadOf(transaction));
     long startNanos = shared.writeLatencies().start();
     Consumer<Reply> counted =
         reply -> {
@@ -157,6 +157,11 @@ public final class Shards {
     if (!shared.pauses().holds(write.transaction(), Stage.ARRIVED, shard.loop(), accept)) {
       shard.loop().execute(accept);
     }
+  }
+
+  /** What a write counts as in the server's load, in hits. */
+  public static int loadOf(Transaction transaction) {
+    return WRITE_LOAD + transaction.parts() - 1;
   }
 
   /** A reader has asked for a pause at these positions (S7). */

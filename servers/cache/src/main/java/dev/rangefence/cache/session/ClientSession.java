@@ -7,6 +7,7 @@ import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
+import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -38,6 +39,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
   private final Link<CacheMessage> link;
+  private final Network network;
   private final Shared shared;
   private final Shards shards;
   private final MapWatchers watchers;
@@ -53,6 +55,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   private final WriteGate.Sender writer = new WriteGate.Sender();
   private Request.@Nullable AwaitMap awaitedMap;
+  private @Nullable WriteRelay relay;
   private long awaitedMapCall;
   private long overdraftBytes;
   private int openScans;
@@ -66,6 +69,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       MapWatchers watchers,
       StatsGatherer stats) {
     this.link = link;
+    this.network = network;
     this.shared = shared;
     this.shards = shards;
     this.watchers = watchers;
@@ -109,12 +113,17 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   }
 
   private void serve(long call, Request request) {
+    if (relay != null) {
+      relay.pass(call, request);
+      return;
+    }
     switch (request) {
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
           shards.write(write, writer, reply -> link.loop().run(() -> link.send(call, reply)));
       case Request.Reserve(int bytes) -> reserve(call, bytes);
+      case Request.Relay(Address owner) -> relay(call, owner);
       case Request.Ping _ -> pong(call);
       case Request.Recalled(long number) -> holder.completeRecalls(number);
       case Request.Pause pause -> pause(pause, permission.scope());
@@ -154,6 +163,15 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   void complain(Request.@Nullable Complaint complaint) {
     if (complaint != null && permission.isBorneOut(complaint)) {
       shared.ownership().ownerSilent(complaint.position(), Math.max(0, complaint.keys()));
+    }
+  }
+
+  /** Only to a server of the map, or a client could have this one dial anywhere. */
+  private void relay(long call, Address owner) {
+    if (shared.ownership().map().servers().stream().anyMatch(it -> it.address().equals(owner))) {
+      relay = new WriteRelay(link, call, owner, network, shared);
+    } else {
+      refuse(call, Refusal.WRONG_OWNER);
     }
   }
 
@@ -249,7 +267,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     while (link.writable() && !awaitingRoom.isEmpty()) {
       awaitingRoom.remove().resume();
     }
-    link.pauseReads(!awaitingRoom.isEmpty());
+    if (relay == null) {
+      link.pauseReads(!awaitingRoom.isEmpty());
+    }
   }
 
   @Override
@@ -258,6 +278,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
     awaitingRoom.forEach(ReadCall::resume); // Each finds the link closed, and lets its memory go.
     awaitingRoom.clear();
     holder.onClosed();
+    if (relay != null) {
+      relay.close();
+    }
     endPauses();
     watchers.remove(this);
   }

@@ -110,7 +110,7 @@ final class Permission {
       case Request.ListKeys list -> mayRead(list.page().prefix().asKey());
       case Request.Scan _, Request.PauseWithin _ -> mayReadEveryKey();
       case Request.Write write -> link.peer().may(Right.WRITE) && covers(write.transaction());
-      case Request.Reserve _ -> link.peer().may(Right.WRITE);
+      case Request.Reserve _, Request.Relay _ -> link.peer().may(Right.WRITE);
       case Request.Stats _ -> link.peer().mayLook();
       case Request.Ping _,
           Request.Recalled _,
