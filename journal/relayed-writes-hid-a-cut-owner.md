@@ -1,6 +1,6 @@
 # Relayed writes hid an owner that was cut off
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped.** The figures are from the tree of 03daedd8, which was never released.
 
 Evidence: one failure of `verify traps`, the controller's figures in two runs, and a simulated test.
 

@@ -1,6 +1,6 @@
 # Writes round a cut link
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Shipped,** without its counters. The figures are from the tree of 03daedd8, which was never released.
 
 Evidence: the stories of `WriteStoriesTest` with a relay, `PrefixesTest`, and a gateway cut from one owner of a local cluster.
 

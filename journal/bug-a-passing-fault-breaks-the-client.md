@@ -1,0 +1,21 @@
+# A passing fault in the application breaks the client for good
+
+Found by models that tested the client and linked mode inside an application.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| After a full heap, every read failed with `IllegalReferenceCountException` | An error escaped into Netty's read loop, which released the loop's one buffer twice | Nothing escapes from `FramedHandler`, and a released buffer is replaced |
+| After a full heap, a linked server kept its ranges and took no writes | A loop's thread had ended, or the handler that fails the node had no memory | Loops outlive the error (`LastingLoops`). The failure is noted with no allocation, and a thread that is already there stops the server |
+| With no file descriptors for 0.5 s, 47 of 50 calls never ended | `connect` threw, which left the inbox undrained | A link with no socket is simply closed. The drain and the tick go on in a `finally` |
+| A checked exception from a reader made 200 other writes unknown | Only unchecked ones were caught | Everything is caught |
+| A `join()` in a callback stopped the client | It waited on the loop for the loop | The client's futures throw there (`LoopFuture`), and blocking calls time their own waits |
+| A linked `read` outlasted its timeout | Each round had a whole timeout | The rounds share one |
+
+`FullHeapTest` ([how it works](bug-a-full-heap-gives-another-keys-value.md)) found three more after we thought we were done: a link that stayed open in the client's eyes because noting its end needed memory,
+a request that keys went on joining although it would never leave, and a reconnection time that began at 0 on a clock that may be negative.
+The rule that they share: set a flag that says "it is queued" after the queueing, and a flag that says "it is over" before anything else.
+
+Other tests: `CarelessCallersTest` and `OutOfMemoryTest`.
+
+Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its blocking calls time out. A linked server notices, and stops.
+A loop waits for up to 5 s for the memory to set a timer, which holds up whatever shares it.
