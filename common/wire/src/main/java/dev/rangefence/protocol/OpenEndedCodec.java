@@ -1,11 +1,13 @@
 package dev.rangefence.protocol;
 
+import dev.rangefence.core.Key;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.codec.UnknownCaseException;
 import dev.rangefence.core.internal.Limits;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the cache protocol grow within one version, so that applications need not upgrade together
@@ -14,8 +16,9 @@ import io.netty.buffer.ByteBuf;
  * <ul>
  *   <li>Any message may end with optional fields, each a number (one byte), a length and that many
  *       bytes. They come in the order of their numbers, and a reader skips those that it does not
- *       know. Number 1 is a {@link ServerTime}, and 2 a {@link RecallCount}. A field that says
- *       something of each key is a column, in the order of the keys.
+ *       know. Number 1 is a {@link ServerTime}, 2 a {@link RecallCount}, 3 a request's flag, which
+ *       has no bytes, and 4 a key. A field that says something of each key is a column, in the
+ *       order of the keys.
  *   <li>A message of an unknown type, or with an unknown case inside, is read as {@link
  *       Request.Unsupported}. A server refuses that request and keeps the link. A client closes the
  *       link, since the message could be a recall: a server may send a new type of reply only to a
@@ -23,9 +26,38 @@ import io.netty.buffer.ByteBuf;
  * </ul>
  */
 record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> {
+  private static final int FLAG = 3;
+  private static final int KEY_FIELD = 4;
+  private static final Codec<Key> KEY = Codec.of(Key.class);
+
+  static void writeFlag(boolean set, ByteBuf out) {
+    if (set) {
+      out.writeByte(FLAG).writeByte(0);
+    }
+  }
+
+  static boolean readFlag(ByteBuf in) {
+    return enterField(FLAG, 0, in);
+  }
+
+  /** A key's own form is a length and its bytes, as a field's must be. */
+  static void writeOptionalKey(@Nullable Key key, ByteBuf out) {
+    if (key != null) {
+      KEY.write(key, out.writeByte(KEY_FIELD));
+    }
+  }
+
+  static @Nullable Key readOptionalKey(ByteBuf in) {
+    return isNext(KEY_FIELD, in) ? KEY.read(in.skipBytes(1)) : null;
+  }
+
+  private static boolean isNext(int number, ByteBuf in) {
+    return in.isReadable() && in.getByte(in.readerIndex()) == number;
+  }
+
   /** Moves past the head of an optional field of a fixed size, if that field is next. */
   static boolean enterField(int number, int bytes, ByteBuf in) {
-    if (!in.isReadable() || in.getByte(in.readerIndex()) != number) {
+    if (!isNext(number, in)) {
       return false;
     }
     if (in.skipBytes(1).readByte() != bytes) {

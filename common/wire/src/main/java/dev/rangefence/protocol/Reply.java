@@ -197,10 +197,28 @@ public sealed interface Reply extends CacheMessage
   }
 
   /**
-   * @param more whether the interval may hold keys after the last row; if so there is a row
+   * @param more whether the interval may hold keys after the last row; if so there is a row, or
+   *     {@code passed}
+   * @param passed how far an empty page has got, among the marks of deleted keys
    */
   @Tag(72)
-  record Page(List<Row> rows, boolean more) implements Reply {}
+  record Page(List<Row> rows, boolean more, @Nullable Key passed) implements Reply {
+    private static final Codec<List<Row>> ROWS = Codec.listOf(Row.class, Integer.MAX_VALUE);
+
+    /** By hand, for the optional field. */
+    static final Codec<Page> CODEC =
+        Codec.of(
+            (page, out) -> {
+              ROWS.write(page.rows, out);
+              OpenEndedCodec.writeOptionalKey(page.passed, out.writeBoolean(page.more));
+            },
+            in -> new Page(ROWS.read(in), in.readBoolean(), OpenEndedCodec.readOptionalKey(in)));
+
+    /** One that has rows, or is the last. */
+    public Page(List<Row> rows, boolean more) {
+      this(rows, more, null);
+    }
+  }
 
   record Row(Key key, Version version, Bytes value) {}
 

@@ -60,22 +60,31 @@ public sealed interface Request extends CacheMessage {
    * @param mapEpoch the epoch of the map that the client routed by
    * @param deadline from when on the server must not send it to storage (C10). A remaining time
    *     would not do: it would start afresh when a message that was held on the way arrives.
+   * @param lastTry whether the client has no time to send it again, so that it should rather cut a
+   *     reader's pause short than be refused (S5)
    */
   @Tag(2)
-  record Write(long mapEpoch, Transaction transaction, @Nullable ServerTime deadline)
+  record Write(
+      long mapEpoch, Transaction transaction, @Nullable ServerTime deadline, boolean lastTry)
       implements Request {
-    /** By hand, for speed and for the optional field. */
+    /** By hand, for speed and for the optional fields. */
     static final Codec<Write> CODEC =
         Codec.of(
             (write, out) -> {
               write.transaction.writeTo(out.writeLong(write.mapEpoch));
               ServerTime.writeOptional(write.deadline, out);
+              OpenEndedCodec.writeFlag(write.lastTry, out);
             },
-            in -> new Write(in.readLong(), Transaction.readFrom(in), ServerTime.readOptional(in)));
+            in ->
+                new Write(
+                    in.readLong(),
+                    Transaction.readFrom(in),
+                    ServerTime.readOptional(in),
+                    OpenEndedCodec.readFlag(in)));
 
     /** A write with no deadline. */
     public Write(long mapEpoch, Transaction transaction) {
-      this(mapEpoch, transaction, null);
+      this(mapEpoch, transaction, null, false);
     }
   }
 
@@ -108,9 +117,31 @@ public sealed interface Request extends CacheMessage {
    * Key}. Any server answers, and caches none of it. Pages are not one snapshot.
    *
    * @param after the last key of the page before, or null to begin
+   * @param takesEmptyPage whether the client can go on from {@link Reply.Page#passed}
    */
   @Tag(5)
-  record Scan(Interval interval, @Nullable Key after) implements Request {}
+  record Scan(Interval interval, @Nullable Key after, boolean takesEmptyPage) implements Request {
+    private record Fixed(Interval interval, @Nullable Key after) {}
+
+    private static final Codec<Fixed> FIXED = Codec.of(Fixed.class);
+
+    /** By hand, for the optional field. */
+    static final Codec<Scan> CODEC =
+        Codec.of(
+            (scan, out) -> {
+              FIXED.write(new Fixed(scan.interval, scan.after), out);
+              OpenEndedCodec.writeFlag(scan.takesEmptyPage, out);
+            },
+            in -> {
+              Fixed fixed = FIXED.read(in);
+              return new Scan(fixed.interval, fixed.after, OpenEndedCodec.readFlag(in));
+            });
+
+    /** One that takes only pages with rows, but for the last. */
+    public Scan(Interval interval, @Nullable Key after) {
+      this(interval, after, false);
+    }
+  }
 
   /** Gets {@link CacheStats}. */
   @Tag(6)

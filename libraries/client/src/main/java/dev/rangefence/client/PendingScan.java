@@ -47,7 +47,7 @@ final class PendingScan extends Operation<Page> {
 
     @Override
     Request send() {
-      return new Request.Scan(Interval.ALL, after);
+      return new Request.Scan(Interval.ALL, after, true);
     }
 
     @Override
@@ -57,7 +57,8 @@ final class PendingScan extends Operation<Page> {
             page.rows().stream()
                 .map(row -> new Page.Item(row.key(), row.value(), row.version()))
                 .toList();
-        finish(new Page(items, page.more() ? items.get(items.size() - 1).key() : null));
+        Key last = items.isEmpty() ? page.passed() : items.get(items.size() - 1).key();
+        finish(new Page(items, page.more() ? last : null));
         return true;
       }
       Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;

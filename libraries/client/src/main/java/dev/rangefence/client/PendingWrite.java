@@ -52,6 +52,9 @@ final class PendingWrite<T> extends Operation<T> {
   /** The slowest that a value is taken to travel: 4 MB a second. */
   private static final long NANOS_PER_BYTE = 250;
 
+  /** The owner may have to list a checked prefix from storage, at a tenth of a second a page. */
+  private static final long NANOS_PER_LISTED_KEY = 100_000;
+
   private static final Failure BEHIND_ABANDONED =
       new Failure(Reason.UNAVAILABLE, "an earlier write of its key has not been answered");
 
@@ -95,6 +98,9 @@ final class PendingWrite<T> extends Operation<T> {
     this.toResult = toResult;
     this.number = context.abandoned.nextNumber();
     this.attemptNanos = ATTEMPT_NANOS + NANOS_PER_BYTE * weightBytes;
+    for (Transaction.PrefixCheck check : transaction.prefixChecks()) {
+      attemptNanos += NANOS_PER_LISTED_KEY * check.expected().keys();
+    }
     onAbandoned.set(() -> context.abandoned.add(this));
     future.whenAbandoned(onAbandoned);
   }
@@ -249,7 +255,8 @@ final class PendingWrite<T> extends Operation<T> {
       }
       inDoubt = true;
       obstacle = null;
-      return new Request.Write(mapEpoch, transaction, deadline);
+      return new Request.Write(
+          mapEpoch, transaction, deadline, deadlineNanos - sentNanos < 2 * ATTEMPT_NANOS);
     }
 
     @Override

@@ -7,6 +7,8 @@ import dev.rangefence.core.Key;
 import dev.rangefence.protocol.CacheMessage;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.protocol.ServerTime;
+import dev.rangefence.protocol.Transaction;
 import dev.rangefence.testkit.SimClock;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -81,6 +83,22 @@ class WritePausesTest extends Story {
     world.runFor(WritePauses.TERM);
 
     assertThat(held).isCompletedWithValueMatching(Reply.Committed.class::isInstance);
+  }
+
+  @Test
+  void aWriteThatCannotBeSentAgainPassesASlowReaderRatherThanBeRefused() {
+    reader.call(new Request.Pause(1, 1600, new long[] {Key.of("{t}").position()}));
+    settle();
+    ServerTime deadline = ServerTime.now(a.clock()).plusNanos(1_200_000_000);
+    CompletableFuture<CacheMessage> last =
+        client.call(new Request.Write(1, Transaction.of(Key.of("{t}k"), null), deadline, true));
+    CompletableFuture<CacheMessage> patient =
+        client.call(new Request.Write(1, Transaction.of(Key.of("{t}l"), null), deadline, false));
+    world.runFor(WritePauses.TERM.multipliedBy(2));
+    assertThat(last).isNotDone();
+
+    assertThat(await(last)).isInstanceOf(Reply.Committed.class);
+    assertThat(await(patient)).isInstanceOf(Reply.Refused.class);
   }
 
   @Test

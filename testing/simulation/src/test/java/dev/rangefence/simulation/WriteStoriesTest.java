@@ -8,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.client.Batch;
+import dev.rangefence.client.BatchOutcome;
+import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Condition;
+import dev.rangefence.client.Listing;
 import dev.rangefence.client.Location;
+import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.client.WriteOutcome.Committed;
@@ -18,6 +23,7 @@ import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Request;
@@ -74,11 +80,14 @@ class WriteStoriesTest {
   }
 
   private RangefenceClient client(String name) {
+    return builder(name, cluster.caches).build();
+  }
+
+  private ClientBuilder builder(String name, List<String> seeds) {
     SimProcess process = cluster.newProcess(name, Role.CLIENT);
-    return RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+    return RangefenceClient.builder(seeds.stream().map(SimWorld::addressOf).toList())
         .loop(process.loop())
-        .network(process)
-        .build();
+        .network(process);
   }
 
   private CompletableFuture<WriteOutcome> stalledGrant(String from, Duration timeout) {
@@ -286,12 +295,49 @@ class WriteStoriesTest {
     }
   }
 
+  @Test
+  void aCheckOfAListingThatTakesStorageSecondsIsCommitted() {
+    Prefix prefix = Prefix.of("{big}/");
+    fill(prefix, 12, Bytes.EMPTY);
+    Listing listing = world.await(app.listAsync(prefix));
+    while (listing.next().isPresent()) {
+      listing = world.await(app.listAsync(listing.next().get()));
+    }
+    world.wires().delay("cache-*", "storage-*", ofMillis(250));
+
+    Batch batch = new Batch().checkUnchanged(listing).put(Key.of("{big}sum"), Bytes.EMPTY);
+
+    assertThat(world.await(app.write(batch))).isInstanceOf(BatchOutcome.Committed.class);
+  }
+
+  @Test
+  void aScanGetsPastMoreDeletedKeysThanItsTimeoutAllows() {
+    fill(Prefix.of("{gone}/"), 12, null);
+    world.wires().delay("cache-*", "storage-*", ofMillis(250));
+    RangefenceClient hasty = builder("hasty", cluster.caches).readTimeout(ofSeconds(1)).build();
+
+    Page page = world.await(hasty.scan(Key.of("{gone}")));
+    while (page.resumeAfter() != null) {
+      page = world.await(hasty.scan(page.resumeAfter()));
+    }
+
+    assertThat(page.items()).extracting(Page.Item::key).isSubsetOf(ACL);
+  }
+
+  /** Puts or deletes so many thousands of long keys. */
+  private void fill(Prefix prefix, int thousands, Bytes value) {
+    for (int page = 0; page < thousands; page++) {
+      Batch batch = new Batch();
+      for (int i = 0; i < 1000; i++) {
+        Key key = Key.of(prefix.asKey().toUtf8() + page + "/" + i + "x".repeat(900));
+        batch = value == null ? batch.delete(key) : batch.put(key, value);
+      }
+      world.await(app.commitAsync(batch));
+    }
+  }
+
   private RangefenceClient clientOf(String seed) {
-    SimProcess process = cluster.newProcess("lone", Role.CLIENT);
-    return RangefenceClient.builder(List.of(SimWorld.addressOf(seed)))
-        .loop(process.loop())
-        .network(process)
-        .build();
+    return builder("lone", List.of(seed)).build();
   }
 
   private static String ownerKnownTo(RangefenceClient client) {

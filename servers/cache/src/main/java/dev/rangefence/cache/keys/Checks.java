@@ -37,6 +37,9 @@ final class Checks {
     void failed(Key key, Version current);
 
     void undecided(Decline why);
+
+    /** A long check has got further, which is no verdict. It may cancel the checks. */
+    void progressed();
   }
 
   private final Shard shard;
@@ -245,6 +248,7 @@ final class Checks {
         seen = seen.plus(row.key(), row.version());
       }
       if (page.more() && seen.keys() < check.expected().keys()) {
+        listener.progressed();
         shard.loop().execute(() -> readAfter(page.entries().getLast().key()));
       } else if (!page.more() && seen.equals(check.expected())) {
         passOne();

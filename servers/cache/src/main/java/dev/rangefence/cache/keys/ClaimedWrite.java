@@ -118,6 +118,13 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     refuse(why);
   }
 
+  @Override
+  public void progressed() {
+    if (mayGoOn()) {
+      write.noteProgress();
+    }
+  }
+
   /** The check of C1. If it fails, or time is up, the write leaves. */
   private boolean mayGoOn() {
     if (unsent && write.isOverdue()) {
@@ -152,6 +159,10 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
         .pauses()
         .holds(write.transaction(), Stage.READY_FOR_STORAGE, shard.loop(), this::send)) {
       send();
+    } else if (write.isLastTry()) {
+      shard
+          .loop()
+          .schedule(write.nanosToSpare(), this::send); // No answer's truth rests on a pause.
     }
   }
 

@@ -22,12 +22,16 @@ final class PendingWrite {
   /** Longer than a recall can take, and short enough for a refusal to beat clients' timeouts. */
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long MARGIN_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Request.Write request;
   private final Key anyKey;
   private final Consumer<Reply> onReply;
   private final Clock clock;
-  private final long deadlineNanos;
-  private final Timer timer;
+  private final Timeouts timeouts;
+  private final Runnable onTimer;
+  private long deadlineNanos;
+  private Timer timer;
 
   /** Takes the write out of the place where it waits. Null while it is at storage. */
   private @Nullable Runnable withdraw;
@@ -46,7 +50,34 @@ final class PendingWrite {
     this.onReply = onReply;
     this.clock = clock;
     this.deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
-    this.timer = timeouts.schedule(MAX_WAIT_NANOS, () -> timeUp(onTimeUp, onStall));
+    this.timeouts = timeouts;
+    this.onTimer = () -> timeUp(onTimeUp, onStall);
+    this.timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
+  }
+
+  /** Work on its checks is no waiting, so its time starts again if its client has set an end. */
+  void noteProgress() {
+    if (request.deadline() != null && !replied) {
+      timer.cancel();
+      deadlineNanos = clock.nanos() + MAX_WAIT_NANOS;
+      timer = timeouts.schedule(MAX_WAIT_NANOS, onTimer);
+    }
+  }
+
+  /** Whether a refusal would be its end. */
+  boolean isLastTry() {
+    return request.lastTry();
+  }
+
+  /** How long it can still wait, and then reach storage. */
+  long nanosToSpare() {
+    ServerTime deadline = request.deadline();
+    long nowNanos = clock.nanos();
+    long leftNanos =
+        Math.min(
+            deadlineNanos - nowNanos,
+            deadline == null ? MAX_WAIT_NANOS : deadline.nanos() - nowNanos);
+    return Math.max(0, leftNanos - MARGIN_NANOS);
   }
 
   private void timeUp(Consumer<PendingWrite> onTimeUp, Runnable onStall) {

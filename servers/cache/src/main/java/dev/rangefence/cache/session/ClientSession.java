@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 /** Serves one client's link, on that link's loop. */
 public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   private static final int MAX_OPEN_SCANS = 4;
+
+  /** A scan that has met only deleted keys for this long says how far it has got. */
+  private static final long MAX_EMPTY_SCAN_NANOS = 200_000_000;
+
   private static final int MAX_READ_BYTES = Limits.MAX_KEYS_PER_READ * (Limits.MAX_KEY_BYTES + 64);
   private static final long MAX_OVERDRAFT_BYTES = 4 << 20;
 
@@ -223,11 +227,12 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       scanFrom(
           call,
           scan,
-          after != null && interval.contains(after.position()) ? whole.past(after) : whole);
+          after != null && interval.contains(after.position()) ? whole.past(after) : whole,
+          link.loop().clock().nanos());
     }
   }
 
-  private void scanFrom(long call, Request.Scan scan, Cursor cursor) {
+  private void scanFrom(long call, Request.Scan scan, Cursor cursor, long startNanos) {
     openScans++;
     Futures.whenDone(
         shards.storeOf(link.loop()).scan(cursor),
@@ -240,7 +245,13 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
           } else if (!permission.allows(scan)) {
             forbid(call, scan);
           } else if (page.entries().isEmpty() && next != null) {
-            scanFrom(call, scan, next);
+            if (scan.takesEmptyPage()
+                && next.after() != null
+                && link.loop().clock().nanos() - startNanos > MAX_EMPTY_SCAN_NANOS) {
+              link.send(call, new Reply.Page(List.of(), true, next.after()));
+            } else {
+              scanFrom(call, scan, next, startNanos);
+            }
           } else if (!link.hasRoomFor(page.bytes())) {
             shed(call);
           } else {
