@@ -42,6 +42,10 @@ final class GatedStores implements Store.Opener {
   final Gate writes = new Gate();
   int writeRepliesToLose;
   int valuesRead;
+
+  /** If set, every page of a scan is empty, and ends here. */
+  Key passedTombstone;
+
   private final Store.Opener storage;
 
   GatedStores(Store.Opener storage) {
@@ -89,7 +93,11 @@ final class GatedStores implements Store.Opener {
 
       @Override
       public CompletableFuture<Page> scan(Cursor cursor) {
-        return scans.pass(store.scan(cursor));
+        return scans.pass(
+            passedTombstone == null
+                ? store.scan(cursor)
+                : CompletableFuture.completedFuture(
+                    new Page(List.of(), cursor.past(passedTombstone))));
       }
 
       @Override

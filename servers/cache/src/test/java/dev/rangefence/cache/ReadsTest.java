@@ -26,6 +26,20 @@ import org.junit.jupiter.api.Test;
 
 final class ReadsTest extends Story {
   @Test
+  void aScanThatMeetsOnlyDeletedKeysSaysHowFarItHasGot() {
+    Key deleted = Key.of("deleted");
+    a.stores().passedTombstone = deleted;
+    Runnable letPageReturn = a.stores().scans.shut();
+    CompletableFuture<CacheMessage> page = client.call(new Request.Scan(Interval.ALL, null, true));
+    world.runFor(Duration.ofMillis(300));
+    a.stores().passedTombstone = null;
+
+    letPageReturn.run();
+
+    assertThat(await(page)).isEqualTo(new Reply.Page(List.of(), true, deleted));
+  }
+
+  @Test
   void missesShareOneReadAndNotFoundIsCachedToo() {
     seed("k", "v");
     List<CompletableFuture<String>> first = client.getAll("k", "k", "none", "none");

@@ -14,7 +14,6 @@ import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Location;
-import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.client.WriteOutcome.Committed;
@@ -287,6 +286,7 @@ class WriteStoriesTest {
   @Test
   void aScanIsNotSlowedByAServerThatHasLostItsStorage() {
     world.wires().hold(OWNER, "storage-*");
+    keepBusy("other", other, ofMillis(100));
     world.runUntil(() -> !OWNER.equals(ownerKnownTo(app)), ofSeconds(60));
     world.runFor(ofSeconds(10));
 
@@ -298,7 +298,7 @@ class WriteStoriesTest {
   @Test
   void aCheckOfAListingThatTakesStorageSecondsIsCommitted() {
     Prefix prefix = Prefix.of("{big}/");
-    fill(prefix, 12, Bytes.EMPTY);
+    fill(prefix, 12);
     Listing listing = world.await(app.listAsync(prefix));
     while (listing.next().isPresent()) {
       listing = world.await(app.listAsync(listing.next().get()));
@@ -310,27 +310,13 @@ class WriteStoriesTest {
     assertThat(world.await(app.write(batch))).isInstanceOf(BatchOutcome.Committed.class);
   }
 
-  @Test
-  void aScanGetsPastMoreDeletedKeysThanItsTimeoutAllows() {
-    fill(Prefix.of("{gone}/"), 12, null);
-    world.wires().delay("cache-*", "storage-*", ofMillis(250));
-    RangefenceClient hasty = builder("hasty", cluster.caches).readTimeout(ofSeconds(1)).build();
-
-    Page page = world.await(hasty.scan(Key.of("{gone}")));
-    while (page.resumeAfter() != null) {
-      page = world.await(hasty.scan(page.resumeAfter()));
-    }
-
-    assertThat(page.items()).extracting(Page.Item::key).isSubsetOf(ACL);
-  }
-
-  /** Puts or deletes so many thousands of long keys. */
-  private void fill(Prefix prefix, int thousands, Bytes value) {
+  /** Puts so many thousands of long keys. */
+  private void fill(Prefix prefix, int thousands) {
     for (int page = 0; page < thousands; page++) {
       Batch batch = new Batch();
       for (int i = 0; i < 1000; i++) {
         Key key = Key.of(prefix.asKey().toUtf8() + page + "/" + i + "x".repeat(900));
-        batch = value == null ? batch.delete(key) : batch.put(key, value);
+        batch.put(key, Bytes.EMPTY);
       }
       world.await(app.commitAsync(batch));
     }
