@@ -97,6 +97,9 @@ public interface Replica<C, R> {
    */
   CompletableFuture<Boolean> remove(String name);
 
+  /** Whether this replica leads, and most of the voters other than {@code name} answer it. */
+  CompletableFuture<Boolean> canDoWithout(String name);
+
   /** Asks the voter {@code name} to take over. The result says whether it was seen to. */
   CompletableFuture<Boolean> transferLeadership(String name);
 

@@ -300,6 +300,11 @@ public final class Controller {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
     } else if (request instanceof SetController change) {
       return voterChanges.carryOut(change);
+    } else if (request instanceof AdminMessage.TakeFloor
+        && leader != null
+        && !leading.hasOutlastedEarlierLeases()) {
+      // A tablet that needs a floor has lost the trace of any owner that was forgotten here.
+      return completedFuture(new NotYet("this controller has only just begun to lead", false));
     } else if (leader != null) {
       return leader.handle(request);
     }
@@ -366,6 +371,11 @@ public final class Controller {
       if (leader != null) {
         leader.cutAround(positions);
       }
+    }
+
+    @Override
+    public boolean serversReachStorage() {
+      return leader != null && leader.serversReachStorage();
     }
 
     @Override

@@ -17,6 +17,10 @@ import java.util.function.Supplier;
 
 /** Adds and removes controllers for an operator. On the leading controller's loop. */
 final class VoterChanges {
+  private static final String TOO_FEW_REMAIN =
+      "most of the controllers that would remain must be running: start or remove the silent ones"
+          + " first";
+
   private final Replica<?, ?> replica;
   private volatile Supplier<Membership> placementMembers;
 
@@ -34,18 +38,27 @@ final class VoterChanges {
   CompletableFuture<AdminMessage> carryOut(SetController change) {
     Optional<Member> known = replica.membership().at(change.address());
     Member member = known.orElse(Controller.memberAt(change.address()));
-    CompletableFuture<Boolean> changed;
     if (change.member()) {
       if (known.isEmpty() && replica.membership().hasVoter(member.name())) {
         return completedFuture(
             new Refused("a controller that has moved is still named after that address"));
       }
-      changed = replica.add(member);
+      return outcome(replica.add(member), change);
     } else if (voters().equals(List.of(member))) {
       return completedFuture(new Refused("the last controller cannot be removed"));
-    } else {
-      changed = known.isPresent() ? replica.remove(member.name()) : replica.barrier();
+    } else if (known.isEmpty()) {
+      return outcome(replica.barrier(), change);
     }
+    return replica
+        .canDoWithout(member.name())
+        .thenCompose(safe ->
+            safe
+                ? outcome(replica.remove(member.name()), change)
+                : completedFuture(new NotYet(TOO_FEW_REMAIN, false)));
+  }
+
+  private CompletableFuture<AdminMessage> outcome(
+      CompletableFuture<Boolean> changed, SetController change) {
     String waiting = "waiting for the controller at " + change.address();
     return changed.thenApply(
         done -> done && placementHasFollowed() ? new Done() : new NotYet(waiting, true));

@@ -2,6 +2,7 @@ package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.RangeInfo;
@@ -116,5 +117,18 @@ class OperatorOrdersTest extends Story {
 
     assertThat(cluster.status().servers()).noneMatch(server -> server.name().equals("twin"));
     assertThat(twin.trouble().orElseThrow()).contains("another server advertises");
+  }
+
+  @Test
+  void aControllerIsNotRemovedIfThatEndsTheMajority() {
+    List<String> followers =
+        cluster.controllers.keySet().stream().filter(n -> !n.equals(cluster.leader())).toList();
+    cluster.crashController(followers.getFirst());
+
+    CompletableFuture<Void> removal =
+        cluster.admin.removeController(SimWorld.addressOf(followers.getLast()));
+
+    assertThatThrownBy(() -> cluster.await(removal)).hasMessageContaining("that would remain");
+    assertThat(cluster.status().controllers()).hasSize(3);
   }
 }

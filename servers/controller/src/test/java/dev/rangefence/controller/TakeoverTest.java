@@ -121,4 +121,26 @@ class TakeoverTest extends Story {
     assertThat(cluster.status().expiredLeases()).isZero();
     assertThat(a.events).isEmpty();
   }
+
+  @Test
+  void aLeaderThatAloneIsCutOffFromStorageGivesWay() {
+    String cutOff = cluster.leader();
+    cluster.wires.get(cutOff).cut = true;
+
+    cluster.runFor(seconds(12));
+
+    assertThat(cluster.leader()).isNotEqualTo(cutOff);
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  @Test
+  void aLeaderStaysWhileStorageAnswersNobody() {
+    String leader = cluster.leader();
+    cluster.wires.values().forEach(wire -> wire.cut = true);
+
+    for (int second = 0; second < 60; second++) {
+      cluster.runFor(seconds(1));
+      assertThat(cluster.leader()).isEqualTo(leader);
+    }
+  }
 }

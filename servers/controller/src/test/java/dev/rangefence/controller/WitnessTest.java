@@ -351,4 +351,20 @@ class WitnessTest extends Story {
   private SoleFounder soleFounder(CompletableFuture<StorageSurvey.Finding> finding) {
     return new SoleFounder(_ -> finding, a.process.loop());
   }
+
+  @Test
+  void restoredControllersGiveNoFloorWhileAForgottenOwnerMayStillServe() {
+    long copy = cluster.group().end().index();
+    cluster.world.wires().holdAt("controller-*", a.name(), LeaseMessage.Assigned.class::isInstance);
+    cluster.await(cluster.admin.move(POSITION, b.name()));
+    cutFromControllers(b);
+    List.of(a, c).forEach(owner -> owner.process.crash());
+    cluster.wires.get(b.name()).cut = true;
+    cluster.tablets.highest.clear();
+    restore(copy);
+
+    cluster.await(cluster.admin.takeFloor());
+
+    assertThat(b.serves(POSITION)).isFalse();
+  }
 }

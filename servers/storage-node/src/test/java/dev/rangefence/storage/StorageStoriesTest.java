@@ -148,6 +148,17 @@ final class StorageStoriesTest {
   }
 
   @Test
+  void aTabletThatHasLostItsFloorStillShowsRestoredControllersTheTokensOfItsRecords() {
+    Token token = storage.up().own();
+    storage.write(KEY, Version.of(token, 1), OPEN);
+    storage.floorsAvailable = false;
+
+    world.await(storage.admin.dropGuards(true));
+
+    assertThat(storage.<Token>await(Store::highestToken)).isEqualTo(token);
+  }
+
+  @Test
   void aDeployedNodeDoesNotDropItsGuards() {
     storage.faultTesting = false;
     Token token = storage.up().own();

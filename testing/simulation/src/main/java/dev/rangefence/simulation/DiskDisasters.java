@@ -88,6 +88,16 @@ public final class DiskDisasters {
     return failureOf(seed, DiskDisasters::restoreWithSilentGroups);
   }
 
+  /** For a cluster that is created anew with new cache servers, beside an old one that is cut off. */
+  public static @Nullable String failureWithNewServers(long seed) {
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
+  }
+
+  /** For a cluster that is created anew with a shorter term, which its founding cannot outwait. */
+  public static @Nullable String failureWithAShorterTerm(long seed) {
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(false));
+  }
+
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
     try (FileSystem disk = Jimfs.newFileSystem(Configuration.unix())) {
       DiskDisasters run = new DiskDisasters(new SimWorld(seed), disk.getPath("/raft"));
@@ -191,6 +201,27 @@ public final class DiskDisasters {
     }
     cluster.silenceGroupsOf(null);
     run(random.nextInt(4000));
+    world.wires().heal();
+    awaitService();
+  }
+
+  private void recreateBesideAnOldServer(boolean newServers) {
+    awaitService();
+    String former = pick(cluster.caches);
+    world.wires().hold(former, "controller-*");
+    world.wires().hold("controller-*", former);
+    cluster.controllers.forEach(cluster::kill);
+    recreate();
+    if (newServers) {
+      List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
+      others.forEach(cluster::kill);
+      others.forEach(cluster::start);
+    } else {
+      cluster.useShortestLeaseTerm();
+    }
+    cluster.controllers.forEach(cluster::start);
+    cluster.controllers.forEach(this::setClock);
+    run(12_000);
     world.wires().heal();
     awaitService();
   }

@@ -67,7 +67,7 @@ final class SimCluster {
 
   private final Path disk;
   private final Tally tally;
-  private final ControllerSettings controllerSettings;
+  private ControllerSettings controllerSettings;
   private final CacheSettings cacheSettings;
   private final double echoChance;
   private final Map<String, SimProcess> processes = new LinkedHashMap<>();
@@ -163,6 +163,11 @@ final class SimCluster {
     if (!caches.contains(name)) {
       raft.crash(name);
     }
+  }
+
+  /** For the controllers that start from now on. */
+  void useShortestLeaseTerm() {
+    controllerSettings = controllerSettings.withLeaseTerm(Duration.ofSeconds(2));
   }
 
   /** No controller hears the tokens of the groups that have positions in {@code interval}. */

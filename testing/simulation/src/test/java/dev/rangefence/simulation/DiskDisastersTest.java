@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -121,10 +122,34 @@ class DiskDisastersTest {
   void withNoWaitBeforeFollowingASuccessorAPeerThatIsCutOffGoesOnServing() {
     ClassDesc duration = describe(Duration.class);
     assertCaught(
+        "failureWithAShorterTerm",
         "SINGLE_OWNER",
         "cache.ClusterMember",
         "patience",
         code -> code.getstatic(duration, "ZERO", duration).areturn());
+  }
+
+  @Test
+  void aClusterThatIsCreatedAnewOutwaitsAnOldServerThatIsCutOff() {
+    assertThat(
+            LongStream.rangeClosed(1, SEEDS / 4)
+                .parallel()
+                .boxed()
+                .flatMap(seed ->
+                    Stream.of(
+                        DiskDisasters.failureWithNewServers(seed),
+                        DiskDisasters.failureWithAShorterTerm(seed))))
+        .containsOnlyNulls();
+  }
+
+  @Test
+  void withNoWaitAtAFoundingAnOldServerServesBesideTheNewOnes() {
+    assertCaught(
+        "failureWithNewServers",
+        "SINGLE_OWNER",
+        "controller.witness.StorageWitness",
+        "hasOutlastedEarlierLeases",
+        code -> code.iconst_1().ireturn());
   }
 
   @Test

@@ -109,6 +109,17 @@ final class Changes {
     return change(voters -> voters.removePeer(Library.peer(name)));
   }
 
+  boolean canDoWithout(String name) {
+    List<String> rest = votersOf(node).stream().filter(voter -> !voter.equals(name)).toList();
+    long present =
+        rest.stream()
+            .filter(voter ->
+                voter.equals(roster.self().name())
+                    || gossip.stateOf(voter).filter(ReplicaState::admitted).isPresent())
+            .count();
+    return node.isLeader(false) && 2 * present > rest.size();
+  }
+
   CompletableFuture<Boolean> transfer(String name) {
     if (name.equals(roster.self().name())) {
       return CompletableFuture.completedFuture(node.isLeader(false));

@@ -1,6 +1,7 @@
 package dev.rangefence.raft.jraft;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.Connection;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -217,10 +218,14 @@ final class Gate {
 
   /**
    * JRaft ignores a candidate that its own log does not name, which an empty or old log may never
-   * do unless that candidate wins. Such a log is below the floor, and the candidate's is not.
+   * do unless that candidate wins. Such a log is below the floor, or has missed the candidate's
+   * addition. The vote itself still compares the logs.
    */
   private Message preVote(RequestVoteRequest vote) {
-    return admission.mayStand() || node.getLeaderId() != null || vote.getTerm() < vitals.term()
+    boolean newcomer =
+        !node.getCurrentConf().contains(PeerId.parsePeer(vote.getServerId()))
+            && vote.getLastLogIndex() > node.getLastCommittedIndex();
+    return (admission.mayStand() && !newcomer) || node.getLeaderId() != null || vote.getTerm() < vitals.term()
         ? node.handlePreVoteRequest(vote)
         : RequestVoteResponse.newBuilder().setTerm(vitals.term()).setGranted(true).build();
   }

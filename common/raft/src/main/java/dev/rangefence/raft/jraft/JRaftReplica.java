@@ -113,6 +113,11 @@ final class JRaftReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public CompletableFuture<Boolean> canDoWithout(String name) {
+    return change(changes -> CompletableFuture.completedFuture(changes.canDoWithout(name)));
+  }
+
+  @Override
   public CompletableFuture<Boolean> transferLeadership(String name) {
     return change(changes -> changes.transfer(name));
   }

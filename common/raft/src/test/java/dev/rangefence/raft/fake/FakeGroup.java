@@ -234,6 +234,11 @@ public final class FakeGroup {
     leader = null;
   }
 
+  boolean canDoWithout(String name) {
+    return 2 * liveVoters().stream().filter(voter -> !voter.equals(name)).count()
+        > voters.size() - 1;
+  }
+
   private boolean leaderHasMajority() {
     List<String> live = liveVoters();
     return leader != null

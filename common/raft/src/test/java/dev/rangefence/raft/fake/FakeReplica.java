@@ -161,6 +161,11 @@ final class FakeReplica<C, R> implements Replica<C, R> {
   }
 
   @Override
+  public CompletableFuture<Boolean> canDoWithout(String name) {
+    return asLeader(() -> group.canDoWithout(name));
+  }
+
+  @Override
   public CompletableFuture<Boolean> transferLeadership(String name) {
     return asLeader(() -> group.transfer(name));
   }

@@ -299,6 +299,46 @@ class ReplicationTest {
   }
 
   @Test
+  void aVoterThatMissedTheAdditionOfTwoOthersVotesForThem() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      List<TestNode> founders = List.copyOf(group.nodes);
+      TestNode lagging = group.others(group.leader()).getFirst();
+      group.cutOff.add(lagging.name);
+      for (int i = 0; i < 2; i++) {
+        TestNode joining = group.newNode();
+        joining.open(List.of());
+        group.await("the addition", () -> group.leader().on(it -> it.add(joining.member)).join());
+      }
+      group.write(5, 10);
+      group.awaitAgreement();
+
+      founders.stream().filter(node -> !node.equals(lagging)).forEach(TestNode::kill);
+      group.cutOff.clear();
+
+      group.write(5, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void withOneOfThreeDeadOnlyThatOneCanBeDoneWithout() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode leader = group.leader();
+      List<TestNode> followers = group.others(leader);
+      TestNode live = followers.getLast();
+      followers.getFirst().kill();
+
+      group.await(
+          "the leader to miss it",
+          () ->
+              leader.on(it -> it.canDoWithout(followers.getFirst().name)).join()
+                  && !leader.on(it -> it.canDoWithout(live.name)).join());
+
+      assertThat(leader.on(it -> it.canDoWithout(leader.name)).join()).isFalse();
+    }
+  }
+
+  @Test
   void aSilentNodeIsNotAdded() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       TestNode silent = group.newNode();

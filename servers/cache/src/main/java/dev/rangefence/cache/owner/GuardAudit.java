@@ -57,8 +57,10 @@ final class GuardAudit {
       asking = true;
       store
           .isGuardedFor(holder.get(), share)
-          .whenComplete((stand, _) -> {
-            if (Boolean.FALSE.equals(stand)) {
+          .whenComplete((stand, failure) -> {
+            if (failure != null) {
+              holdings.unanswered(share.getFirst().first());
+            } else if (Boolean.FALSE.equals(stand)) {
               share.stream().flatMap(holdings::guardedIn).distinct().forEach(suspects::add);
             }
             askSuspects();

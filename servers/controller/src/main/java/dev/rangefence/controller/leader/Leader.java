@@ -219,6 +219,14 @@ public final class Leader {
     return leases.isDeaf() && !leases.all().isEmpty();
   }
 
+  /** Whether most owners are heard, and report no trouble with storage, which each keeps asking. */
+  public boolean serversReachStorage() {
+    List<ServerRecord> owners =
+        leases.all().stream().filter(it -> !state.ranges().ownedBy(it.id()).isEmpty()).toList();
+    return 2 * owners.stream().filter(it -> leases.isPresent(it) && it.storageTroubleAt == null).count()
+        > owners.size();
+  }
+
   /** Asks some other controller to take over. */
   public void abdicate(String why) {
     leaderTerm.abdicate(why);

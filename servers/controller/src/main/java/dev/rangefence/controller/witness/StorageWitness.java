@@ -2,6 +2,7 @@ package dev.rangefence.controller.witness;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.LeaderTerm;
 import dev.rangefence.controller.state.Command;
@@ -56,6 +57,9 @@ public final class StorageWitness {
   /** Longer than an election in storage. The next leader may have a better link to it. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+  /** Longer than the cache servers take to notice and report an outage of storage. */
+  private static final Duration PATIENCE_ONCE_VOUCHED = Duration.ofSeconds(7);
+
   /**
    * A new cluster starts at a random token, so that a version from an earlier cluster matches one
    * of this cluster's with odds below 1 in 10^11 (I2). That leaves three quarters of all tokens.
@@ -75,6 +79,9 @@ public final class StorageWitness {
 
     /** Some storage groups have now missed two looks in a row, while others answer. */
     void onSilent(List<Interval> positions);
+
+    /** Whether most of the cache servers that own ranges say that storage answers them. */
+    boolean serversReachStorage();
 
     /** Whether some voter has yet to answer this leader, or was away for long before it did. */
     boolean missedAVoter();
@@ -99,6 +106,7 @@ public final class StorageWitness {
   private boolean vouched;
   private boolean looking;
   private boolean sawAll;
+  private final long ledSinceNanos;
   private long lookedNanos;
   private long waitingSinceNanos;
   private int failedLooks;
@@ -121,7 +129,8 @@ public final class StorageWitness {
     this.survey = survey;
     this.store = store;
     this.listener = listener;
-    this.waitingSinceNanos = leaderTerm.nanos();
+    this.ledSinceNanos = leaderTerm.nanos();
+    this.waitingSinceNanos = ledSinceNanos;
     leaderTerm.every(TICK, this::tick);
     leaderTerm.soon(this::tick);
   }
@@ -152,6 +161,14 @@ public final class StorageWitness {
         : Objects.requireNonNullElse(waitingFor, "starting");
   }
 
+  /**
+   * Whether a lease that controllers in this one's place granted, and of which neither the state
+   * nor storage has a trace, has run out (I3, G6).
+   */
+  public boolean hasOutlastedEarlierLeases() {
+    return leaderTerm.passed(settings.leaseTerm().plus(LeaseMessage.FENCE_GRACE), ledSinceNanos);
+  }
+
   public void close() {
     leaderTerm.end();
     if (recovery != null) {
@@ -165,11 +182,23 @@ public final class StorageWitness {
         && (!settled || !afterNextLook.isEmpty() || leaderTerm.passed(LOOK_PAUSE, lookedNanos))) {
       look();
     }
-    if (settled || recoveryWanted || state.witnessState().cluster() == null || !state.hasBegun()) {
+    if (vouched && failedLooks > 1) {
+      giveWayIfCutOff();
+    } else if (settled || recoveryWanted || state.witnessState().cluster() == null || !state.hasBegun()) {
       waitingSinceNanos = leaderTerm.nanos();
     } else if (leaderTerm.passed(PATIENCE, waitingSinceNanos)) {
       waitingSinceNanos = leaderTerm.nanos();
       leaderTerm.abdicate("storage does not answer this controller");
+    }
+  }
+
+  /** When storage answers nobody, the next leader would do no better, and could not even act. */
+  private void giveWayIfCutOff() {
+    if (!listener.serversReachStorage()) {
+      waitingSinceNanos = leaderTerm.nanos();
+    } else if (leaderTerm.passed(PATIENCE_ONCE_VOUCHED, waitingSinceNanos)) {
+      waitingSinceNanos = leaderTerm.nanos();
+      leaderTerm.abdicate("storage answers the cache servers, but not this controller");
     }
   }
 
@@ -268,6 +297,10 @@ public final class StorageWitness {
       Token highest = found.highest().max(state.lastToken());
       return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
     } else if (!state.hasBegun()) {
+      if (!hasOutlastedEarlierLeases()) {
+        waitingFor = "waiting out the leases of any cluster that was here before";
+        return completedFuture(null);
+      }
       return commit(new Command.Reset(settings.ranges(), settings.sharder(), firstToken()));
     }
     return doubt(found.silent()).thenCompose(_ -> vouched ? completedFuture(null) : vouch());

@@ -127,14 +127,17 @@ final class QuorumReads {
                   .filter(tablet ->
                       tablet.phase().isOwned() && tablet.bounds().intersection(window) != null)
                   .toList();
-          // A tablet that has lost its floor knows no token. It must answer all the same, since
-          // it gets a floor only from controllers that storage has vouched for.
-          Reply reply =
+          List<Interval> bounds = owned.stream().map(Tablet::bounds).toList();
+          Token known = owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max);
+          // A tablet that has lost its floor knows no token but those of its records. It must
+          // answer, since it gets a floor only from controllers that storage has vouched for.
+          List<Interval> floorless =
+              owned.stream().filter(Tablet::isFloorLost).map(Tablet::bounds).toList();
+          return records ->
               new Highest(
                   new HighestToken(
-                      owned.stream().map(Tablet::highestToken).reduce(Token.NONE, Token::max),
-                      owned.stream().map(Tablet::bounds).toList()));
-          return _ -> reply;
+                      floorless.stream().map(records::highestToken).reduce(known, Token::max),
+                      bounds));
         });
   }
 

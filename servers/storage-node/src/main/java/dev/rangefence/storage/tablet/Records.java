@@ -129,6 +129,19 @@ public final class Records implements AutoCloseable {
     return slice.records;
   }
 
+  /** The highest token of any record or tombstone in {@code interval}. It reads them all. */
+  public Token highestToken(Interval interval) {
+    Token[] highest = {Token.NONE};
+    heads(
+        Rows.HEAD,
+        Cursor.over(interval),
+        (_, head) -> {
+          highest[0] = highest[0].max(head.version().token());
+          return true;
+        });
+    return highest[0];
+  }
+
   /** The next records and tombstones. */
   public Slice records(Cursor cursor) {
     return slice(Rows.HEAD, cursor, true);
