@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Moves that the controllers leave unfinished (M6, M7). */
 class FallbackTest extends Story {
@@ -273,6 +274,39 @@ class FallbackTest extends Story {
     cluster.runFor(seconds(4));
 
     assertThat(a.writes(Long.MAX_VALUE)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("with no controller, a range takes no write once its token's versions are used up")
+  void aRangeTakesAnyNumberOfWritesWithNoController() {
+    killControllers();
+    Tenure tenure = a.agent.tenureAt(POSITION);
+
+    for (int sent = 0; sent <= Version.MAX_SEQUENCE; sent++) {
+      a.agent.nextVersion(tenure, POSITION);
+      if (sent % 100_000 == 0) {
+        cluster.runFor(seconds(0.01));
+      }
+    }
+    cluster.runFor(seconds(4));
+
+    assertThat(a.writes(POSITION)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("if only a third server heard of a move's commit, its map names one that is out")
+  void everyMapLeadsToTheServerThatAnUnfinishedMoveFallsBackTo() {
+    var wires = cluster.world.wires();
+    wires.onNext(
+        LeaseMessage.Installed.class::isInstance,
+        () -> List.of(a, b).forEach(owner -> wires.hold("controller-*", owner.name())));
+    cluster.admin.move(POSITION, b.name());
+    cluster.runUntil(() -> b.agent.self().equals(c.agent.map().ownerAt(POSITION)), seconds(1));
+    killControllers();
+
+    cluster.runFor(seconds(4));
+
+    assertThat(c.agent.map().ownerAt(POSITION)).isEqualTo(cluster.ownerAt(POSITION).agent.self());
   }
 
   private void moveUntil(Class<?> lost) {

@@ -94,6 +94,34 @@ class FitTargetTest extends Story {
     assertThat(cluster.statusOf(a).ranges()).isGreaterThan(15);
   }
 
+  @Test
+  void aServerWhoseLinksAreSlowLosesItsRanges() {
+    cluster.wires.get(a.name()).latencies.put(0, seconds(0.4));
+
+    answerSlowly(List.of(a), 25);
+
+    assertThat(cluster.statusOf(a).ranges()).isZero();
+    assertThat(cluster.status().expiredLeases()).isZero();
+  }
+
+  @Test
+  void nothingMovesIfEveryServersLinksAreSlow() {
+    cluster.wires.values().forEach(wire -> wire.latencies.put(0, seconds(0.4)));
+
+    answerSlowly(List.of(a, b, c), 25);
+
+    assertThat(cluster.status().moves()).isZero();
+  }
+
+  private void answerSlowly(List<Owner> servers, int forSeconds) {
+    for (int i = 0; i < forSeconds / 0.7; i++) {
+      servers.forEach(server -> cluster.world.wires().hold("controller-*", server.name()));
+      cluster.runFor(seconds(0.7));
+      cluster.world.wires().heal();
+      cluster.runFor(seconds(0.02));
+    }
+  }
+
   /** Clients complain of every range that {@code server} has. Returns the most that it had. */
   private long shun(Owner server, int forSeconds) {
     long most = 0;

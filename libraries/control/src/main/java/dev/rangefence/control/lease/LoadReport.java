@@ -21,6 +21,9 @@ public record LoadReport(
 
   public record PositionLoad(long position, float load) {}
 
-  /** Reads that came here because their clients could not reach {@code server} (L8). */
+  /**
+   * Reads that came here because their clients could not reach {@code server} (L8). A server whose
+   * links are slow names itself, with more than all of its load.
+   */
   public record Complaint(long server, float load) {}
 }

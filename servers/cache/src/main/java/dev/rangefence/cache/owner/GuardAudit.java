@@ -1,6 +1,7 @@
 package dev.rangefence.cache.owner;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
 import java.util.ArrayDeque;
@@ -26,13 +27,17 @@ final class GuardAudit {
   private final Store store;
   private final Supplier<HolderId> holder;
   private final Holdings holdings;
+  private final Clock clock;
+  private final SlowLinks links;
   private final Queue<List<Interval>> shares = new ArrayDeque<>();
   private final Queue<HeldRange> suspects = new ArrayDeque<>();
   private final Set<HeldRange> denied = new LinkedHashSet<>();
   private long nextPosition = Long.MIN_VALUE;
   private boolean asking;
 
-  GuardAudit(Store store, Supplier<HolderId> holder, Holdings holdings) {
+  GuardAudit(Store store, Supplier<HolderId> holder, Holdings holdings, Clock clock, SlowLinks links) {
+    this.clock = clock;
+    this.links = links;
     this.store = store;
     this.holder = holder;
     this.holdings = holdings;
@@ -55,9 +60,11 @@ final class GuardAudit {
     List<Interval> share = Suspensions.without(shares.isEmpty() ? List.of() : shares.remove(), denied());
     if (!share.isEmpty()) {
       asking = true;
+      long askedNanos = clock.nanos();
       store
           .isGuardedFor(holder.get(), share)
           .whenComplete((stand, failure) -> {
+            links.onRead(clock.nanos() - askedNanos);
             if (failure != null) {
               holdings.unanswered(share.getFirst().first());
             } else if (Boolean.FALSE.equals(stand)) {

@@ -77,7 +77,7 @@ final class LeaseKeeper {
     void beforeRenewal();
 
     /** The controllers have granted another term. */
-    void onRenewed();
+    void onRenewed(long roundTripNanos);
 
     void onLeaseEnded();
   }
@@ -356,12 +356,13 @@ final class LeaseKeeper {
         storageRenewals.afterRenewal(lease, vouched);
         term = granted;
         lastWarning = "";
+        long roundTripNanos = loop.clock().nanos() - asked.nanos();
         asked = null;
         backoff.reset();
         dropScout();
         finder.known().replace(controllers);
         noteValidity();
-        listener.onRenewed();
+        listener.onRenewed(roundTripNanos);
       }
     }
 

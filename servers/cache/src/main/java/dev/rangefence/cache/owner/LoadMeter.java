@@ -50,8 +50,13 @@ final class LoadMeter {
     complaints.add(position, keys);
   }
 
-  /** Returns the report of the period that has just ended, or null if it has not. */
-  @Nullable LoadReport poll(LongFunction<@Nullable Interval> rangeAt, RangeMap map) {
+  /**
+   * Returns the report of the period that has just ended, or null if it has not.
+   *
+   * @param slow this server, if its own links are slow, when its word on others counts for little
+   */
+  @Nullable LoadReport poll(
+      LongFunction<@Nullable Interval> rangeAt, RangeMap map, @Nullable CacheServer slow) {
     long elapsedNanos = clock.nanos() - periodStartNanos;
     if (elapsedNanos < PERIOD_NANOS) {
       return null;
@@ -61,11 +66,14 @@ final class LoadMeter {
     Samples samples = work.take();
     float total = samples.operations() / seconds;
     long[] positions = samples.positions();
+    Collection<Complaint> heard = byOwner(complaints.take(), seconds, map);
     return new LoadReport(
         total,
         largest(byRange(positions, total, rangeAt), RangeLoad::load, LoadReport.MAX_RANGES),
         largest(byPosition(positions, total), PositionLoad::load, LoadReport.MAX_HOT),
-        largest(byOwner(complaints.take(), seconds, map), Complaint::load, LoadReport.MAX_HOT));
+        slow == null
+            ? largest(heard, Complaint::load, LoadReport.MAX_HOT)
+            : List.of(new Complaint(slow.id(), total + 1)));
   }
 
   private static List<RangeLoad> byRange(

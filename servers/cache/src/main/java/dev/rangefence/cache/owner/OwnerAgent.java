@@ -56,6 +56,7 @@ public final class OwnerAgent implements Ownership {
   private final Tenures tenures = new Tenures();
   private final Holdings holdings;
   private final GuardAudit audit;
+  private final SlowLinks links = new SlowLinks();
   private final @Nullable HistoryFollower history;
   private final CompletableFuture<Void> left = new CompletableFuture<>();
   private volatile @Nullable DataPath dataPath;
@@ -104,7 +105,7 @@ public final class OwnerAgent implements Ownership {
             storageWatch,
             tenures,
             fallbacks);
-    this.audit = new GuardAudit(store, keeper::holder, holdings);
+    this.audit = new GuardAudit(store, keeper::holder, holdings, loop.clock(), links);
     this.offers =
         new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
     this.history =
@@ -334,7 +335,7 @@ public final class OwnerAgent implements Ownership {
           warmth != null && warmth.isWarming(),
           leaving,
           storageWatch.troubleAt(),
-          load.poll(holdings::rangeAt, map));
+          load.poll(holdings::rangeAt, map, links.areSlow() ? keeper.self() : null));
     }
 
     @Override
@@ -417,7 +418,8 @@ public final class OwnerAgent implements Ownership {
     }
 
     @Override
-    public void onRenewed() {
+    public void onRenewed(long roundTripNanos) {
+      links.onRenewal(roundTripNanos);
       holdings.serveAwaitingTerm();
       if (departure != null) {
         departure.onRenewed();
