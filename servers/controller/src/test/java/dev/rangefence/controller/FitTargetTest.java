@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.control.admin.RangeInfo;
 import dev.rangefence.core.Interval;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -116,7 +117,7 @@ class FitTargetTest extends Story {
   private void answerSlowly(List<Owner> servers, int forSeconds) {
     for (int i = 0; i < forSeconds / 0.7; i++) {
       servers.forEach(server -> cluster.world.wires().hold("controller-*", server.name()));
-      cluster.runFor(seconds(0.7));
+      cluster.runFor(Duration.ofMillis(680)); // A whole number of ticks, with the next step.
       cluster.world.wires().heal();
       cluster.runFor(seconds(0.02));
     }
