@@ -76,8 +76,7 @@ class OperatorOrdersTest extends Story {
     cluster.world.wires().hold("controller-*", a.name());
     cluster.await(cluster.admin.merge(boundary));
     cluster.await(cluster.admin.split(boundary));
-    restore(cluster.group().end().index());
-    cluster.runFor(seconds(0.5));
+    cluster.world.wires().reset("controller-*", a.name());
     cluster.world.wires().heal();
     cluster.runFor(seconds(3));
 
