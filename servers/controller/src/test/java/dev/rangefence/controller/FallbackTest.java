@@ -277,7 +277,8 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("with no controller, a range takes no write once its token's versions are used up")
+  @ExpectedToFail(
+      "with no controller, a range takes no write once its token's versions are used up")
   void aRangeTakesAnyNumberOfWritesWithNoController() {
     killControllers();
     Tenure tenure = a.agent.tenureAt(POSITION);

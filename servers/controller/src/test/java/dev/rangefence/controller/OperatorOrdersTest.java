@@ -1,8 +1,8 @@
 package dev.rangefence.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.rangefence.cache.owner.OwnerAgent;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.RangeInfo;

@@ -88,7 +88,9 @@ public final class DiskDisasters {
     return failureOf(seed, DiskDisasters::restoreWithSilentGroups);
   }
 
-  /** For a cluster that is created anew with new cache servers, beside an old one that is cut off. */
+  /**
+   * For a cluster that is created anew with new cache servers, beside an old one that is cut off.
+   */
   public static @Nullable String failureWithNewServers(long seed) {
     return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
   }

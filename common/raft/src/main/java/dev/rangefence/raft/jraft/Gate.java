@@ -225,7 +225,9 @@ final class Gate {
     boolean newcomer =
         !node.getCurrentConf().contains(PeerId.parsePeer(vote.getServerId()))
             && vote.getLastLogIndex() > node.getLastCommittedIndex();
-    return (admission.mayStand() && !newcomer) || node.getLeaderId() != null || vote.getTerm() < vitals.term()
+    return (admission.mayStand() && !newcomer)
+            || node.getLeaderId() != null
+            || vote.getTerm() < vitals.term()
         ? node.handlePreVoteRequest(vote)
         : RequestVoteResponse.newBuilder().setTerm(vitals.term()).setGranted(true).build();
   }

@@ -35,7 +35,8 @@ final class GuardAudit {
   private long nextPosition = Long.MIN_VALUE;
   private boolean asking;
 
-  GuardAudit(Store store, Supplier<HolderId> holder, Holdings holdings, Clock clock, SlowLinks links) {
+  GuardAudit(
+      Store store, Supplier<HolderId> holder, Holdings holdings, Clock clock, SlowLinks links) {
     this.clock = clock;
     this.links = links;
     this.store = store;
@@ -57,7 +58,8 @@ final class GuardAudit {
     if (shares.isEmpty()) {
       beginPass();
     }
-    List<Interval> share = Suspensions.without(shares.isEmpty() ? List.of() : shares.remove(), denied());
+    List<Interval> share =
+        Suspensions.without(shares.isEmpty() ? List.of() : shares.remove(), denied());
     if (!share.isEmpty()) {
       asking = true;
       long askedNanos = clock.nanos();

@@ -338,7 +338,9 @@ final class LeaseKeeper {
         case NameTaken taken -> {
           warnOnce(
               taken.holder().equals(self.address())
-                  ? "waiting for the address " + taken.holder() + ", which another server advertises"
+                  ? "waiting for the address "
+                      + taken.holder()
+                      + ", which another server advertises"
                   : "waiting for the name " + self.name() + ", held at " + taken.holder());
           hangUp();
         }

@@ -91,7 +91,12 @@ public final class OwnerAgent implements Ownership {
     this.fallbacks = new Fallbacks(loop, store, tenures, this::dataPath);
     this.renewals =
         new StorageRenewals(
-            loop.clock(), store, tenures, fallbacks, new Suspensions(tenures, this::dataPath), this::denied);
+            loop.clock(),
+            store,
+            tenures,
+            fallbacks,
+            new Suspensions(tenures, this::dataPath),
+            this::denied);
     this.keeper = new LeaseKeeper(self, controllers, network, loop, renewals, new Dispatcher());
     Confirmations confirmations = new Confirmations(loop, keeper::send);
     this.holdings =

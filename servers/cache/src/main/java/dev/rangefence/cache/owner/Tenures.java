@@ -24,7 +24,10 @@ final class Tenures {
   /** Null after a change. It is asked for ten times a second while the controllers are late. */
   private @Nullable List<Interval> unbroken;
 
-  /** Set after a slice's positions have begun to serve, and cleared before any stops or is suspended. */
+  /**
+   * Set after a slice's positions have begun to serve, and cleared before any stops or is
+   * suspended.
+   */
   private final AtomicLongArray servingBySlice = new AtomicLongArray(Slices.COUNT);
 
   /**

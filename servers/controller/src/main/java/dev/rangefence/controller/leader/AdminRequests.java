@@ -14,7 +14,6 @@ import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
 import dev.rangefence.core.Token;
-import dev.rangefence.protocol.map.CacheServer;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -17,8 +17,8 @@ import java.util.TreeMap;
  *
  * <p>A server is cut off from storage if it says so while the leader's own probes of the same
  * position succeed. It is cut off from its clients if those that have not heard it for a second
- * send more reads to its backups than it gets itself, or if it says that its links are slow. If either seems true of most
- * servers, the fault is elsewhere, and nothing is done.
+ * send more reads to its backups than it gets itself, or if it says that its links are slow. If
+ * either seems true of most servers, the fault is elsewhere, and nothing is done.
  *
  * <p>A server that is cut off from storage stays unfit until it has reached storage. Only owning
  * ranges shows whether its clients are back, so that one goes on trial: it gets a few ranges, and
@@ -123,7 +123,11 @@ final class Fitness {
     if (against.complaintChecks >= (server.isOnTrial() ? 1 : COMPLAINTS_TO_CONVICT)) {
       server.allowance = Math.max(1, evenShare() / FIRST_TRIAL_DIVISOR);
       long factor = 1L << Math.min(against.clientBans++, MAX_BAN_DOUBLINGS);
-      ban(server, against, FIRST_CLIENT_BAN.multipliedBy(factor), "its clients cannot reach it, or its links are slow");
+      ban(
+          server,
+          against,
+          FIRST_CLIENT_BAN.multipliedBy(factor),
+          "its clients cannot reach it, or its links are slow");
     }
   }
 

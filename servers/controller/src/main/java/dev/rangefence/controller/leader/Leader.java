@@ -223,7 +223,10 @@ public final class Leader {
   public boolean serversReachStorage() {
     List<ServerRecord> owners =
         leases.all().stream().filter(it -> !state.ranges().ownedBy(it.id()).isEmpty()).toList();
-    return 2 * owners.stream().filter(it -> leases.isPresent(it) && it.storageTroubleAt == null).count()
+    return 2
+            * owners.stream()
+                .filter(it -> leases.isPresent(it) && it.storageTroubleAt == null)
+                .count()
         > owners.size();
   }
 

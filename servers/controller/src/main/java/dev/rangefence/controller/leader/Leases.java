@@ -35,8 +35,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Expiring late is always safe. When no server at all is heard, the fault is more likely here,
  * and nobody could take the ranges anyway. So nothing expires until one is heard again, and the
  * others then get a term to follow it: a controller outage does not empty the cache (L4). For the
- * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off
- * an expiry.
+ * same reason all times here are by an {@link AttentiveClock}, and {@link Patience} may put off an
+ * expiry.
  */
 final class Leases {
   private static final Logger LOG = System.getLogger(Leases.class.getName());

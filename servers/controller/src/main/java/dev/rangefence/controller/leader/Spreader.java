@@ -191,8 +191,7 @@ final class Spreader {
       for (Range range : vacant) {
         if (grants.size() == GRANTS_PER_PLAN) {
           break;
-        } else if (leader.mover.isIdle(range)
-            && !leader.state.doubts().touch(range.interval())) {
+        } else if (leader.mover.isIdle(range) && !leader.state.doubts().touch(range.interval())) {
           long heir = heirOf(range).server.id();
           grants.add(new Handover(range.claim(), heir));
           adjust(heir, range.interval().share());

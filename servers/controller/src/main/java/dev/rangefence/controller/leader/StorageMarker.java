@@ -24,9 +24,9 @@ import java.util.Set;
  * voters, halts at its next look.
  *
  * <p>The token guards a single position of each group, once that is not in doubt (I7). So a copy
- * finds it in whichever group answers. The guard names that position's owner, which would
- * otherwise find that its guards no longer stand (L10). Should a key hash to it, or its
- * range be moved, the owner takes a fresh token.
+ * finds it in whichever group answers. The guard names that position's owner, which would otherwise
+ * find that its guards no longer stand (L10). Should a key hash to it, or its range be moved, the
+ * owner takes a fresh token.
  */
 final class StorageMarker implements GuardInstaller.Listener {
   private static final Duration CHECK_PAUSE = Duration.ofMillis(200);

@@ -78,7 +78,7 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Override
   public SnapshotWriter snapshot() {
     Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
-    Stored stored = 
+    Stored stored =
         state.doubts().isEmpty() && state.drainedProcesses().isEmpty()
             ? rest
             : new Version3(rest, state.doubts().image(), state.drainedProcesses());
@@ -99,7 +99,8 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
 
   private static ControllerState restored(
       Version2 stored, Doubts.Image doubts, List<DrainedProcess> drained) {
-    return new ControllerState(stored.image(), stored.database(), stored.witnessState(), doubts, drained);
+    return new ControllerState(
+        stored.image(), stored.database(), stored.witnessState(), doubts, drained);
   }
 
   @Override

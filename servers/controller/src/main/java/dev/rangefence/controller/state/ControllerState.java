@@ -81,7 +81,12 @@ public final class ControllerState {
     this(image, Instance.NONE, WitnessState.NONE, Doubts.Image.NONE, List.of());
   }
 
-  ControllerState(Image image, Instance database, WitnessState witnessState, Doubts.Image doubts, List<DrainedProcess> drained) {
+  ControllerState(
+      Image image,
+      Instance database,
+      WitnessState witnessState,
+      Doubts.Image doubts,
+      List<DrainedProcess> drained) {
     drainedProcesses.addAll(drained);
     this.doubts = new Doubts(doubts);
     this.witnessState = witnessState;

@@ -184,7 +184,10 @@ public final class StorageWitness {
     }
     if (vouched && failedLooks > 1) {
       giveWayIfCutOff();
-    } else if (settled || recoveryWanted || state.witnessState().cluster() == null || !state.hasBegun()) {
+    } else if (settled
+        || recoveryWanted
+        || state.witnessState().cluster() == null
+        || !state.hasBegun()) {
       waitingSinceNanos = leaderTerm.nanos();
     } else if (leaderTerm.passed(PATIENCE, waitingSinceNanos)) {
       waitingSinceNanos = leaderTerm.nanos();

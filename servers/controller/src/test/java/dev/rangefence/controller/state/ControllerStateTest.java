@@ -32,7 +32,8 @@ class ControllerStateTest {
       claims.add(ledger.ranges().at(anyOf(POSITIONS, random)).claim());
       Command command = anyCommand(random, claims, ledger.image().lastLease());
       Image before = ledger.image();
-      ControllerState restored = new ControllerState(
+      ControllerState restored =
+          new ControllerState(
               IMAGES.decode(IMAGES.encode(before)),
               ledger.database(),
               ledger.witnessState(),
