@@ -32,7 +32,7 @@ A tablet that arrived under an older release has no such row, and then the gener
 
 ## Tests
 
-`LostDisksStoriesTest`: a log that ends before the move, in the middle of it in both directions, and before a split.
+`LostDisksStoriesTest`: a log that ends before the move, in the middle of it in both directions, and before a split. `model/lost-disks.pml` searches every log end in three moves (15,000 states), and finds the tie when generations decide.
 
 ## Cost, and what is left
 

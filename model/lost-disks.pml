@@ -1,0 +1,89 @@
+/*
+ * One tablet that moves between two groups, of which one then goes on from an older log, while the
+ * directory is rebuilt: rules G7 and G15 of docs/protocol.md.
+ *
+ * Each step is one entry of one group's log. The tablet's content is the number of its last write.
+ *
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
+ */
+
+#define MOVES 3
+#define WRITES 2
+
+mtype = { None, Serving, Copying, HandedOver, Incoming };
+
+typedef Copy {
+  mtype phase;
+  byte generation, arrival, content;
+  byte forward                /* the generation at which it was last sent away */
+}
+Copy at[2];
+Copy older;                   /* of group `unlucky` */
+byte unlucky, moves, writes;
+bool lost;
+bool mustKeep;                /* the group that had the tablet lost nothing */
+
+#define owns(g) (at[g].phase == Serving || at[g].phase == Copying)
+#define arriving(g) (at[1 - g].phase == Incoming && at[1 - g].generation == at[g].generation)
+#define moving(g) (at[g].phase == Copying || at[g].phase == HandedOver && arriving(g))
+
+#ifdef BUG_GENERATION_DECIDES
+#define newer(g) (at[g].generation > at[1 - g].generation || \
+    at[g].generation == at[1 - g].generation && g == 1)
+#else
+#define newer(g) (at[g].arrival > at[1 - g].arrival)
+#endif
+
+inline copy(from, to) {
+  to.phase = from.phase; to.generation = from.generation; to.arrival = from.arrival;
+  to.content = from.content; to.forward = from.forward
+}
+
+active [2] proctype Group() {
+  byte g = _pid;
+end:
+  do
+  :: d_step { !lost && owns(g) && writes < WRITES -> writes++; at[g].content = writes }
+  :: d_step { !lost && at[g].phase == Serving && moves < MOVES ->
+       moves++; at[g].phase = Copying; at[g].generation++ }
+  :: d_step { !lost && at[g].phase == Copying && !owns(1 - g) && !arriving(g) ->
+       at[1 - g].phase = Incoming; at[1 - g].generation = at[g].generation }
+  :: d_step { !lost && at[g].phase == Copying && arriving(g) ->
+       at[1 - g].content = at[g].content; at[g].phase = HandedOver;
+       at[g].forward = at[g].generation + 1 }
+  /* A leader takes these three steps by itself, also after the loss. */
+  :: d_step { at[g].phase == Copying -> at[g].phase = Serving; at[g].generation++ }
+  :: d_step { at[g].phase == HandedOver && arriving(g) ->
+       at[1 - g].phase = Serving; at[1 - g].generation++;
+       at[1 - g].arrival = at[1 - g].generation }
+  :: d_step { at[g].phase == HandedOver &&
+         (at[1 - g].phase != None && at[1 - g].generation > at[g].generation ||
+          at[1 - g].forward > at[g].generation) -> at[g].phase = None }
+  od
+}
+
+active proctype Disaster() {
+  d_step { at[0].phase = Serving; at[0].generation = 1; at[0].arrival = 1 };
+  select (unlucky : 0 .. 1);
+  d_step { copy(at[unlucky], older) };
+  d_step { lost = true; mustKeep = owns(1 - unlucky); copy(older, at[unlucky]) };
+
+  /* Placement, and an operator who agrees to whatever is asked. */
+  d_step {
+    !moving(0) && !moving(1) ->
+#ifndef BUG_OLD_COPY_STAYS
+    if
+    :: owns(0) && owns(1) -> at[(newer(0) -> 1 : 0)].phase = None
+    :: else
+    fi;
+#endif
+#ifndef BUG_GAP_STAYS
+    if
+    :: !owns(0) && !owns(1) -> at[(at[1].phase == HandedOver -> 1 : 0)].phase = Serving
+    :: else
+    fi;
+#endif
+    assert(owns(0) != owns(1));                                     /* exactly one owner */
+    assert(!mustKeep || at[(owns(0) -> 0 : 1)].content == writes)   /* only lost writes are lost */
+  }
+}
