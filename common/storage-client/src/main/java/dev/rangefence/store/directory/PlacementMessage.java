@@ -103,6 +103,13 @@ public sealed interface PlacementMessage {
   @Tag(17)
   record Reconciling(Reconciliation state) implements PlacementMessage {}
 
+  /**
+   * Tells a controller that has turned a witness away where that process knew storage to be. One
+   * with no cluster yet founds none until those nodes have reported (I2).
+   */
+  @Tag(18)
+  record Remembered(List<Address> storageNodes) implements PlacementMessage {}
+
   /** Asks any replica where a group's members listen. It is answered with {@link Routes}. */
   @Tag(20)
   record FindGroup(int group) implements PlacementMessage {}

@@ -183,7 +183,12 @@ public final class ClusterTracker implements AutoCloseable {
 
   private String strangers(ClusterId theirs, ClusterId ours) {
     return "this process belongs to cluster %s, but its addresses lead to cluster %s. Correct them, or %s to join that one"
-        .formatted(ours, theirs, affiliation.isFixed() ? "wipe its data" : "restart it");
+        .formatted(
+            ours,
+            theirs,
+            affiliation.isFixed()
+                ? "restart it (a node must first wipe its data, so be sure that its keys can go)"
+                : "restart it");
   }
 
   private void report(@Nullable String problem) {

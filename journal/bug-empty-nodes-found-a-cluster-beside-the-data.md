@@ -1,0 +1,27 @@
+# Empty storage nodes founded a new cluster beside the data
+
+A model that reviewed storage suspected it, and one that tested the operator's procedures showed it. The controller lost its disk, and three empty spares came up 15 s before the nodes with data.
+The running cache server followed the new cluster, and 100 of 100 keys read as absent. The nodes with the only copies advised wiping them.
+
+## Cause
+
+Empty controllers and `initial-storage` empty nodes are how every cluster begins. The controllers heeded nobody else.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Found only on an explicit command | The only complete cure. It breaks every deployment's first start, and a script would run the command each time |
+| Never found while a process of an earlier cluster is heard | The manual promises that cache servers follow a cluster that is created anew |
+| Halt when a node with another cluster's data reports | One forgotten machine would stop production |
+| **Wait for the storage nodes that a running cache server remembers** | Chosen. A cluster that is created anew on the same nodes starts as before |
+
+A cache server that is turned away tells every controller the addresses in its last page of routes. The advice on a stranger's disk now warns before it says to wipe.
+`WitnessTest.emptyNodesFoundNoClusterWhileACacheServerRemembersOthers` shows it.
+
+## Cost, and what is left
+
+To create a cluster anew on other or fewer nodes, the cache servers must be restarted. The controller's health says so.
+
+If no cache server survived either, nothing that runs knows of the data, and the two cases cannot be told apart. The old disks are not touched, so emptying the controllers and the spares brings the keys back.
+The runbook now gives the order in which to start.
