@@ -1,7 +1,5 @@
 # A moving tablet is frozen for 2 s at most
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
 Evidence: one tag of 180 MB that takes 400 writes of 20 KB a second, moved between storage nodes 100 ms apart; `BusyTabletStoriesTest`.
 
 ## The problem

@@ -1,7 +1,5 @@
 # A leader with slow links makes way
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
-
 Evidence: `SlowLinksTest`, with round trips of 300, 600 and 1,300 ms, and a local cluster with `fault delay`.
 
 ## The problem

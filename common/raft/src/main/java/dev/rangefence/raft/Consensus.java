@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 public interface Consensus extends AutoCloseable {
   Member self();
 
+  /** How much the disk can take before it counts as full. It is negative once it does. */
+  long spareBytes();
+
   /** The groups that have a replica on this node's disk, open or not, in order of name. */
   List<String> storedGroups();
 

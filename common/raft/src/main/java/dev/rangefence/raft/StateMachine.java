@@ -82,6 +82,11 @@ public interface StateMachine<C, R> {
    */
   void restore(Path folder) throws IOException;
 
+  /** Whether its reads hang, so that another replica should lead. Any thread may ask. */
+  default boolean readsHang() {
+    return false;
+  }
+
   /**
    * This replica now leads. Every command that was submitted to an earlier leader has been applied
    * here, or never will be (L3).

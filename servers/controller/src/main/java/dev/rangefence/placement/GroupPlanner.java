@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class GroupPlanner {
   private static final int FIRST_TABLETS_PER_GROUP = 8;
 
+  /** A copy's files are larger than its data. A move that is not needed must not fill a disk. */
+  private static final double ROOM_FOR_A_REPAIR = 1.25;
+
+  private static final double ROOM_FOR_A_MOVE = 2;
+
   private final NodeReports reports;
   private final Plan plan;
   private final Set<Integer> busy;
@@ -34,6 +40,9 @@ final class GroupPlanner {
 
   /** How many replicas each node that stays will have, once all that is planned has happened. */
   private final Map<String, Integer> load = new TreeMap<>();
+
+  /** The bytes that are on their way to each node. */
+  private final Map<String, Long> arriving = new TreeMap<>();
 
   private GroupPlanner(NodeReports reports, Set<Integer> busy) {
     this.reports = reports;
@@ -43,6 +52,12 @@ final class GroupPlanner {
     for (GroupPlan group : plan.groups.values()) {
       if (group.stage() != Stage.RETIRING) {
         group.staying().forEach(node -> load.computeIfPresent(node, (_, n) -> n + 1));
+      }
+      Lead lead = reports.lead(group);
+      if (lead != null) {
+        group.staying().stream()
+            .filter(node -> !lead.report().voterNames().contains(node))
+            .forEach(node -> arriving.merge(node, lead.bytes(), Long::sum));
       }
     }
   }
@@ -85,7 +100,10 @@ final class GroupPlanner {
 
   private boolean resize() {
     long groups = plan.groups.values().stream().filter(g -> g.stage() != Stage.RETIRING).count();
-    if (groups < load.size() && allUp() && knowsEveryGroup()) {
+    if (groups < load.size()
+        && allUp()
+        && load.keySet().stream().allMatch(reports::isReachable)
+        && knowsEveryGroup()) {
       create(Collections.nCopies(load.size() - (int) groups, List.of()));
     } else if (groups > Math.max(load.size(), GroupPlan.COPIES)) {
       idleGroups().stream()
@@ -110,7 +128,13 @@ final class GroupPlanner {
     for (List<Interval> seed : seeds) {
       List<String> members = new ArrayList<>();
       while (members.size() < Math.min(GroupPlan.COPIES, load.size())) {
-        members.add(recruit(members, null).orElseThrow());
+        // An empty replica fits anywhere, though it can take no tablet while its disk is full.
+        String member =
+            bestFor(members, null, node -> reports.hasRoom(node, 0))
+                .or(() -> bestFor(members, null, _ -> true))
+                .orElseThrow();
+        load.merge(member, 1, Integer::sum);
+        members.add(member);
       }
       // The first member tends to win the first election.
       Collections.rotate(members, -groups.size());
@@ -125,7 +149,7 @@ final class GroupPlanner {
     if (group.stage() == Stage.FORMING) {
       form(group, lead);
     } else if (lead != null && !retire(group, lead) && !followPlan(group, lead)) {
-      repair(group);
+      repair(group, lead);
     }
   }
 
@@ -158,7 +182,7 @@ final class GroupPlanner {
     }
     for (String node : group.staying()) {
       if (!voters.contains(node)) {
-        if (!reports.stays(node)) {
+        if (!reports.stays(node) || !reports.hasRoom(node, 0)) {
           decide(group.without(node));
         } else if (reports.replica(node, group.id()).isPresent()) {
           steps.add(new Send(group.id(), new Order.AddReplica(node, plan.addressOf(node))));
@@ -184,15 +208,15 @@ final class GroupPlanner {
           .findFirst()
           .ifPresent(node -> steps.add(new Send(group.id(), new Order.TransferLead(node))));
     } else if (reports.isGone(leaving)
-        || staying.stream().allMatch(node -> reports.isHealthyVoter(node, group, lead))) {
+        || staying.stream().allMatch(node -> reports.isSoundVoter(node, group, lead))) {
       steps.add(
           new Send(
               group.id(), new Order.RemoveReplica(leaving), PutGroups.of(group.without(leaving))));
     }
   }
 
-  /** Replaces a member that is gone or draining. A retiring group keeps one that still works. */
-  private void repair(GroupPlan group) {
+  /** Replaces a member that is gone, draining or full. A retiring group keeps one that works. */
+  private void repair(GroupPlan group, Lead lead) {
     Optional<String> unwanted =
         group.members().stream()
             .filter(reports::isGone)
@@ -207,9 +231,42 @@ final class GroupPlanner {
       String leaving = unwanted.orElse(group.members().getFirst());
       decide(new GroupPlan(group.id(), group.stage(), group.members(), leaving, List.of()));
     } else if (unwanted.isPresent() || group.members().size() < GroupPlan.COPIES) {
-      recruit(group.members(), unwanted.orElse(null))
-          .ifPresent(node -> decide(group.with(node, unwanted.orElse(null))));
+      bestFor(group.members(), unwanted.orElse(null), hasRoomFor(group, ROOM_FOR_A_REPAIR))
+          .ifPresent(node -> replace(group, unwanted.orElse(null), node));
+    } else if (group.stage() == Stage.ACTIVE && group.members().stream().allMatch(reports::isUp)) {
+      relieve(group, lead);
     }
+  }
+
+  /** Takes the replica that has fallen behind, or else that of the full node with the most. */
+  private void relieve(GroupPlan group, Lead lead) {
+    group.members().stream()
+        .filter(reports::isFull)
+        .max(
+            Comparator.<String, Boolean>comparing(node -> !reports.isSoundVoter(node, group, lead))
+                .thenComparingInt(this::loadOf))
+        .ifPresent(full ->
+            bestFor(group.members(), full, hasRoomFor(group, ROOM_FOR_A_MOVE))
+                .ifPresent(node -> replace(group, full, node)));
+  }
+
+  private void replace(GroupPlan group, @Nullable String leaving, String recruit) {
+    if (leaving != null) {
+      load.computeIfPresent(leaving, (_, replicas) -> replicas - 1);
+    }
+    load.merge(recruit, 1, Integer::sum);
+    arriving.merge(recruit, bytesOf(group), Long::sum);
+    decide(group.with(recruit, leaving));
+  }
+
+  private Predicate<String> hasRoomFor(GroupPlan group, double margin) {
+    return node ->
+        reports.hasRoom(node, (long) (margin * (bytesOf(group) + arriving.getOrDefault(node, 0L))));
+  }
+
+  private long bytesOf(GroupPlan group) {
+    Lead lead = reports.lead(group);
+    return lead == null ? 0 : lead.bytes();
   }
 
   /** Moves replicas to further zones, or to nodes with few, but never while anything is amiss. */
@@ -221,25 +278,22 @@ final class GroupPlanner {
       if (group.stage() == Stage.ACTIVE && reports.isWhole(group)) {
         group.members().stream()
             .sorted(Comparator.comparingInt(this::loadOf).reversed())
-            .filter(member -> isBetterElsewhere(member, group.members()))
+            .filter(member -> betterPlace(member, group).isPresent())
             .findFirst()
-            .ifPresent(leaving -> {
-              String recruit = recruit(group.members(), leaving).orElseThrow();
-              load.merge(leaving, -1, Integer::sum);
-              decide(group.with(recruit, leaving));
-            });
+            .ifPresent(
+                leaving -> replace(group, leaving, betterPlace(leaving, group).orElseThrow()));
       }
     }
   }
 
-  private boolean isBetterElsewhere(String member, List<String> members) {
-    return bestFor(members, member)
+  private Optional<String> betterPlace(String member, GroupPlan group) {
+    List<String> members = group.members();
+    return bestFor(members, member, hasRoomFor(group, ROOM_FOR_A_MOVE))
         .filter(node -> {
           long now = neighbours(member, members, member);
           long then = neighbours(node, members, member);
           return then < now || (then == now && loadOf(node) + 1 < loadOf(member));
-        })
-        .isPresent();
+        });
   }
 
   private void forgetNodes() {
@@ -250,16 +304,11 @@ final class GroupPlanner {
     }
   }
 
-  private Optional<String> recruit(List<String> members, @Nullable String leaving) {
-    Optional<String> recruit = bestFor(members, leaving);
-    recruit.ifPresent(node -> load.merge(node, 1, Integer::sum));
-    return recruit;
-  }
-
   /** The emptiest node among those whose zone has the fewest of the members that stay. */
-  private Optional<String> bestFor(List<String> members, @Nullable String leaving) {
+  private Optional<String> bestFor(
+      List<String> members, @Nullable String leaving, Predicate<String> fit) {
     return load.keySet().stream()
-        .filter(node -> !members.contains(node) && reports.isUp(node))
+        .filter(node -> !members.contains(node) && reports.isUp(node) && fit.test(node))
         .min(
             Comparator.<String>comparingLong(node -> neighbours(node, members, leaving))
                 .thenComparingInt(this::loadOf));

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,8 @@ final class NodeReports {
   private final Clock clock;
   private final Duration goneAfter;
   private final Map<String, Heard> heard = new TreeMap<>();
+  private final Map<String, Long> room = new TreeMap<>();
+  private final Set<String> outOfReach = new TreeSet<>();
   private long nowNanos;
   private long anyHeardNanos;
   private long hearingSinceNanos;
@@ -123,7 +127,32 @@ final class NodeReports {
         .map(NodeReport::address);
   }
 
+  void noteRoom(String node, long bytes) {
+    room.put(node, bytes);
+    outOfReach.remove(node);
+  }
+
+  void noteOutOfReach(String node) {
+    room.remove(node);
+    outOfReach.add(node);
+  }
+
+  boolean isReachable(String node) {
+    return !outOfReach.contains(node);
+  }
+
+  boolean isFull(String node) {
+    return !hasRoom(node, 0) && isReachable(node);
+  }
+
+  /** A node that has not been asked yet is taken to have room. */
+  boolean hasRoom(String node, long bytes) {
+    return isReachable(node) && room.getOrDefault(node, Long.MAX_VALUE) >= bytes;
+  }
+
   void forget(String node) {
+    room.remove(node);
+    outOfReach.remove(node);
     heard.remove(node);
   }
 
@@ -274,9 +303,19 @@ final class NodeReports {
 
   /** Whether the node votes, has no trouble, and is less than a second behind the leader. */
   boolean isHealthyVoter(String node, GroupPlan group, Lead lead) {
+    return isLevelVoter(node, group, lead)
+        && replica(node, group.id()).filter(ReplicaReport::healthy).isPresent();
+  }
+
+  /** Like {@link #isHealthyVoter}, but its disk may be full: its copy is as good as any. */
+  boolean isSoundVoter(String node, GroupPlan group, Lead lead) {
+    return isFull(node) ? isLevelVoter(node, group, lead) : isHealthyVoter(node, group, lead);
+  }
+
+  private boolean isLevelVoter(String node, GroupPlan group, Lead lead) {
     return lead.report().voterNames().contains(node)
         && replica(node, group.id())
-            .filter(own -> own.healthy() && own.appliedIndex() >= lead.earlierIndex())
+            .filter(own -> own.appliedIndex() >= lead.earlierIndex())
             .isPresent();
   }
 

@@ -149,6 +149,8 @@ public final class Placement implements AutoCloseable {
     PlacementLeader leader = this.leader;
     if (request instanceof ControllerLog remembered && caller.role() == Role.STORAGE) {
       return completedFuture(gate.exchange(remembered));
+    } else if (request instanceof PlacementMessage.Remembered) {
+      return completedFuture(notLeader());
     } else if (request instanceof Lookup(long position)) {
       return completedFuture(routesFrom(position));
     } else if (request instanceof FindGroup(int group)) {
@@ -179,6 +181,13 @@ public final class Placement implements AutoCloseable {
           new Failed(
               StorageAdminException.Kind.REFUSED,
               "the process at " + rival.get() + " has this node's name: stop one of the two"));
+    }
+    if (!leader.mayJoin(report)) {
+      return completedFuture(
+          new Failed(
+              StorageAdminException.Kind.UNAVAILABLE,
+              "the controllers have not reached this node at %s: check the firewall, and its 'advertise'"
+                  .formatted(report.address())));
     }
     leader.hear(report);
     CompletableFuture<Boolean> leads =

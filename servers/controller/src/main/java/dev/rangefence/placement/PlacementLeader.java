@@ -65,6 +65,7 @@ final class PlacementLeader {
   private final int initialNodes;
   private final PlacementGate gate;
   private final TransferBrake brake;
+  private final NodeProbes probes;
   private final Timer ticker;
   private final Timer surveyor;
   private final Set<Integer> busy = new TreeSet<>();
@@ -98,6 +99,7 @@ final class PlacementLeader {
                     ? completedFuture(false)
                     : replica.submit(decision).thenApply(Outcome.Applied.class::isInstance));
     this.reconciler = new Reconciler(this, initialNodes);
+    this.probes = new NodeProbes(network, loop, reports);
     this.brake = new TransferBrake(loop.clock());
     this.ticker = loop.every(TICK, this::tick);
     // By the first look every live node has reported to this leader.
@@ -110,6 +112,12 @@ final class PlacementLeader {
     ticker.cancel();
     surveyor.cancel();
     nodes.close();
+    probes.close();
+  }
+
+  /** A new node counts only once it has been dialled, or its groups would wait for it in vain. */
+  boolean mayJoin(NodeReport report) {
+    return probes.probe(report) || plan.nodes.containsKey(report.name());
   }
 
   void hear(NodeReport report) {

@@ -83,6 +83,47 @@ final class PlannersTest {
   }
 
   @Test
+  void aNodeThatIsFullOrOutOfReachIsNotRecruited() {
+    threeGroups();
+    nodes.remove("c");
+    runs(3, "abc", THIRDS.get(2));
+    pass(GONE_AFTER.plusSeconds(1));
+    enrol("def");
+    reports.noteOutOfReach("d");
+    reports.noteRoom("e", -1);
+
+    groupSteps().forEach(step -> decide(((Decide) step).decision()));
+
+    assertThat(plan.groups.values()).hasSize(3).allMatch(group -> group.members().contains("f"));
+  }
+
+  @Test
+  void aRecruitThatProvesOutOfReachIsGivenUp() {
+    threeGroups();
+    enrol("d");
+    decide(PutGroups.of(group(1, "abc").with("d", "c")));
+    reports.noteOutOfReach("d");
+
+    assertThat(groupSteps()).containsExactly(new Decide(PutGroups.of(group(1, "abc"))));
+  }
+
+  @Test
+  void fullNodesGiveReplicasToOneWithRoom() {
+    threeGroups();
+    enrol("d");
+    decide(PutGroups.of(group(4, "dab")));
+    names("abc").forEach(node -> reports.noteRoom(node, -1));
+    nodes
+        .values()
+        .forEach(
+            held -> held.replaceAll((id, it) -> new ReplicaReport(id, 1, 10, false, it.leader())));
+
+    groupSteps().forEach(step -> decide(((Decide) step).decision()));
+
+    assertThat(plan.groups.values()).allMatch(group -> group.members().contains("d"));
+  }
+
+  @Test
   void aNodeThatLeadsTwoGroupsGivesOneToTheNodeThatLeadsNone() {
     threeGroups();
     runs(3, "abc", THIRDS.get(2));

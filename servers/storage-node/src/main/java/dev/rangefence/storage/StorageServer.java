@@ -55,6 +55,7 @@ public final class StorageServer {
   public record Threads(List<Loop> links, List<Loop> groups) {}
 
   private final Member self;
+  private final Consensus consensus;
   private final Loop loop;
   private final Groups groups;
   private final RequestCounts counts;
@@ -65,7 +66,8 @@ public final class StorageServer {
 
   private StorageServer(
       GroupContext context, Threads threads, List<Address> controllers, MeterRegistry meters) {
-    self = context.consensus().self();
+    consensus = context.consensus();
+    self = consensus.self();
     loop = threads.links().getFirst();
     placement = new PlacementCaller(context.network(), loop, controllers);
     Witness witness = new Witness();
@@ -161,6 +163,8 @@ public final class StorageServer {
       case NodeMessage.ToGroup(int id, Order order) ->
           ask(groups.get(id), group -> group.obey(order).thenApply(NodeMessage.Done::new));
       case NodeMessage.GetVoters(int id) -> ask(groups.get(id), it -> completedFuture(it.voters()));
+      case NodeMessage.GetRoom _ ->
+          completedFuture(new NodeMessage.Room(self.name(), consensus.spareBytes()));
       case NodeMessage.GetHoldings(int id) -> ask(groups.get(id), Group::holdings);
       default -> completedFuture(new NodeMessage.Failed(Kind.REFUSED, "not a request"));
     };

@@ -24,6 +24,11 @@ record WatchedConsensus(Consensus real, Oracle oracle) implements Consensus {
   }
 
   @Override
+  public long spareBytes() {
+    return real.spareBytes();
+  }
+
+  @Override
   public List<String> storedGroups() {
     return real.storedGroups();
   }

@@ -218,7 +218,7 @@ final class Applicant {
     if (occasion == null) {
       retry(Obstacles.tooFewVoters(roll), PAUSE);
     } else if (forked && !replica.state().last().reaches(roll.longestLog())) {
-      retry(Obstacles.FORKED, PAUSE);
+      retry(Obstacles.forked(roll), PAUSE);
     } else if (roster.lineage() == 0 && !roll.firstVoter().equals(roster.self().name())) {
       retry(Obstacles.founder(roll.firstVoter()), PAUSE);
     } else if (claimedTerm == roll.highestTerm() && claimedTerm != 0 && !roster.isSuperseded()) {

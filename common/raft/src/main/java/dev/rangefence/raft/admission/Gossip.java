@@ -13,11 +13,26 @@ import java.util.TreeMap;
 public final class Gossip {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** An answer that takes longer, or never comes, is late. */
+  private static final long QUICK_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** So many answers in a row, all quick or all late, tell how a link is. */
+  private static final int STEADY_ANSWERS = 8;
+
+  private static final int ROUNDS_UNDIALLED = 16;
+
   private final Loop loop;
   private final Roster roster;
   private final LocalReplica replica;
   private final Inquirer inquirer;
   private final Map<String, ReplicaState> states = new TreeMap<>();
+
+  /** How many of each peer's last answers were quick, or as a negative number, late. */
+  private final Map<String, Integer> streaks = new TreeMap<>();
+
+  private final Map<String, Long> ownIndexWhenAsked = new TreeMap<>();
+
+  private int roundsUndialled;
   private Timer timer = Timer.NONE;
 
   public Gossip(Loop loop, Roster roster, LocalReplica replica, Peers peers) {
@@ -35,9 +50,37 @@ public final class Gossip {
     timer.cancel();
   }
 
+  /** Says that some peer has reached this replica over a connection that the peer dialled. */
+  public void noteDialled() {
+    roundsUndialled = 0;
+  }
+
+  /** Whether peers answer this replica, but their own gossip has not got through for seconds. */
+  public boolean cannotBeDialled() {
+    return roundsUndialled >= ROUNDS_UNDIALLED;
+  }
+
   /** How {@code peer} was when last asked, if it answered. */
   public Optional<ReplicaState> stateOf(String peer) {
     return Optional.ofNullable(states.get(peer));
+  }
+
+  /** Whether {@code peer} answers, and lacked an entry that this replica had when it last asked. */
+  public boolean lacks(String peer, long index) {
+    ReplicaState state = states.get(peer);
+    return state != null
+        && state.last().index() < index
+        && index <= ownIndexWhenAsked.getOrDefault(peer, 0L);
+  }
+
+  /** Whether all of {@code peer}'s answers have been quick for a while. */
+  public boolean isNear(String peer) {
+    return streaks.getOrDefault(peer, 0) >= STEADY_ANSWERS;
+  }
+
+  /** Whether none of {@code peer}'s answers has been quick for a while. */
+  public boolean isFar(String peer) {
+    return streaks.getOrDefault(peer, 0) <= -STEADY_ANSWERS;
   }
 
   /** Counts {@code peer} as silent until it next answers. */
@@ -54,8 +97,13 @@ public final class Gossip {
     if (own.fit()) {
       roster.addresses().forgetAllBut(own.voters());
       states.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
+      ownIndexWhenAsked.keySet().retainAll(states.keySet());
+      streaks.keySet().removeIf(name -> roster.addresses().find(name).isEmpty());
     }
     roster.save();
+    boolean expected = states.values().stream().anyMatch(ReplicaState::admitted);
+    roundsUndialled = expected ? Math.min(roundsUndialled + 1, ROUNDS_UNDIALLED) : 0;
+    long askedNanos = loop.clock().nanos();
     for (Member peer : roster.addresses().members()) {
       inquirer
           .ask(peer.address(), new Look(), true)
@@ -63,8 +111,24 @@ public final class Gossip {
             states.remove(peer.name());
             answer
                 .filter(it -> it.name().equals(peer.name()) && it.lineage() == roster.lineage())
-                .ifPresent(it -> states.put(peer.name(), it.state()));
+                .ifPresent(it -> {
+                  states.put(peer.name(), it.state());
+                  ownIndexWhenAsked.put(peer.name(), own.last().index());
+                });
+            noteAnswer(
+                peer.name(),
+                states.containsKey(peer.name()) && loop.clock().nanos() - askedNanos < QUICK_NANOS);
           });
     }
+  }
+
+  private void noteAnswer(String peer, boolean quick) {
+
+    int streak = streaks.getOrDefault(peer, 0);
+    streaks.put(
+        peer,
+        quick
+            ? Math.clamp(streak + 1L, 1, STEADY_ANSWERS)
+            : Math.clamp(streak - 1L, -STEADY_ANSWERS, -1));
   }
 }

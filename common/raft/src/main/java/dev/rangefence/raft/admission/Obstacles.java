@@ -11,8 +11,7 @@ final class Obstacles {
   static final String CATCHING_UP = "catching up";
   static final String DISPLACED =
       "waiting because another process has replaced this one: stop this one, unless that is gone";
-  static final String FORKED =
-      "waiting to replace entries that the group gave up: start the group's other voters";
+
   static final String NOT_LED =
       "waiting for a leader to bring this replica up to date: start the group's voters, or add it";
   static final String NOT_STORED = "waiting to store this start: check the disk";
@@ -30,6 +29,14 @@ final class Obstacles {
   static String leader(String name) {
     return "waiting for the leader, %s, to admit this replica: check that it can be reached"
         .formatted(name);
+  }
+
+  static String forked(RollCall roll) {
+    return "waiting to replace entries that the group gave up: "
+        + (roll.silentVoters().isEmpty()
+            ? "most disks have them, so stop this node, delete the group's folder here, and see"
+                  + " \"Lost disks\" in deployment.md"
+            : "start the group's other voters");
   }
 
   static String founder(String name) {

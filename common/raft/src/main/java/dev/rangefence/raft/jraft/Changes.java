@@ -39,6 +39,7 @@ final class Changes {
   private final VoterProgress progress;
   private final Supplier<Optional<String>> followed;
   private @Nullable Member learner;
+  private boolean dismissed;
   private volatile List<String> voterNames = List.of();
   private volatile Membership membership = new Membership(List.of(), List.of());
 
@@ -92,20 +93,47 @@ final class Changes {
     learner = member;
     BooleanSupplier ready =
         () ->
-            node.getCurrentConf().contains(peer)
+            dismissed
+                || node.getCurrentConf().contains(peer)
                 || gossip.stateOf(member.name()).filter(ReplicaState::admitted).isPresent();
     return await(ready, JOIN_PATIENCE)
         .thenCompose(admitted ->
-            admitted
+            admitted && !dismissed
                 ? change(voters -> include(voters, peer))
                 : CompletableFuture.completedFuture(false))
         .whenComplete((added, failure) -> {
           learner = null;
+          dismissed = false;
           refresh();
         });
   }
 
+  /** Whether {@code peer} must be sent nothing. That alone ends JRaft's wait for a learner. */
+  boolean isDismissed(String peer) {
+    return dismissed
+        && learner != null
+        && learner.name().equals(peer)
+        && !votersOf(node).contains(peer);
+  }
+
+  /** Hands the lead to a fit voter, if the others are a majority without this one. */
+  void makeWay() {
+    List<String> fit = voterNames.stream().filter(this::canLead).toList();
+    long admitted =
+        voterNames.stream()
+            .flatMap(name -> gossip.stateOf(name).stream())
+            .filter(ReplicaState::admitted)
+            .count();
+    if (!fit.isEmpty() && 2 * admitted > voterNames.size()) {
+      transfer(fit.getFirst());
+    }
+  }
+
   CompletableFuture<Boolean> remove(String name) {
+    if (learner != null && learner.name().equals(name)) {
+      dismissed = true;
+      return CompletableFuture.completedFuture(false);
+    }
     return change(voters -> voters.removePeer(Library.peer(name)));
   }
 
@@ -138,8 +166,10 @@ final class Changes {
         .allMatch(name -> gossip.stateOf(name).filter(test).isPresent());
   }
 
+  /** A voter that is far while another is near would only make way again. */
   boolean canLead(String name) {
-    return gossip.stateOf(name).filter(ReplicaState::fit).isPresent();
+    return gossip.stateOf(name).filter(ReplicaState::fit).isPresent()
+        && !(gossip.isFar(name) && votersOf(node).stream().anyMatch(gossip::isNear));
   }
 
   private List<Member> locate(Stream<String> names) {

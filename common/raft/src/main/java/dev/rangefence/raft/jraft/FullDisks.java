@@ -17,6 +17,7 @@ import java.util.Optional;
  */
 final class FullDisks {
   private static final long NUDGE_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long ROOMY_NUDGE_PAUSE_NANOS = Duration.ofSeconds(20).toNanos();
 
   private final DiskSpace disk;
   private final Gossip gossip;
@@ -45,6 +46,15 @@ final class FullDisks {
     return needsRoom && !majorityHasRoom ? Optional.of(Reason.DISK_FULL) : Optional.empty();
   }
 
+  /**
+   * Whether a follower with no room must take the entries from {@code first} on all the same. The
+   * leader logged them before it heard that a majority was full, so they are few, and every delete
+   * waits behind them.
+   */
+  boolean isNeededFor(long first, long committed) {
+    return !peersHaveRoom && first > committed;
+  }
+
   /** Call it on the peer loop, on followers too, so that a new leader knows at once. */
   void tick(boolean leading) {
     List<String> voters = changes.membership().voters().stream().map(Member::name).toList();
@@ -56,14 +66,14 @@ final class FullDisks {
     peersHaveRoom = 2 * (peers.size() - full) > voters.size();
     if (leading && disk.low() && peersHaveRoom && !successors.isEmpty()) {
       changes.transfer(successors.getFirst());
-    } else if (leading && (disk.tight() || full > 0)) {
-      allowSnapshots();
+    } else if (leading) {
+      allowSnapshots(disk.tight() || full > 0 ? NUDGE_PAUSE_NANOS : ROOMY_NUDGE_PAUSE_NANOS);
     }
   }
 
   /** A snapshot keeps dead files on the disk, and only a new entry allows the next snapshot. */
-  private void allowSnapshots() {
-    if (clock.nanos() - nudgedNanos >= NUDGE_PAUSE_NANOS && !disk.brimful()) {
+  private void allowSnapshots(long pauseNanos) {
+    if (clock.nanos() - nudgedNanos >= pauseNanos && !disk.brimful()) {
       nudgedNanos = clock.nanos();
       nudge.run();
     }

@@ -50,6 +50,8 @@ final class Gate {
   private final ForkCheck forks;
   private final VoterProgress progress;
   private final ReadAhead readAhead;
+  private final Changes changes;
+  private final FullDisks fullDisks;
   private final NodeContext context;
   private final Set<Response> open = new HashSet<>();
   private boolean closed;
@@ -64,6 +66,8 @@ final class Gate {
       ForkCheck forks,
       VoterProgress progress,
       ReadAhead readAhead,
+      Changes changes,
+      FullDisks fullDisks,
       NodeContext context) {
     this.group = group;
     this.node = node;
@@ -74,6 +78,8 @@ final class Gate {
     this.forks = forks;
     this.progress = progress;
     this.readAhead = readAhead;
+    this.changes = changes;
+    this.fullDisks = fullDisks;
     this.context = context;
   }
 
@@ -92,7 +98,7 @@ final class Gate {
           Optional<Member> peer = roster.addresses().find(to);
           Packet packet = new Packet(request);
           admission.noteTerm(packet.term());
-          if (peer.isEmpty() || !maySend(request)) {
+          if (peer.isEmpty() || changes.isDismissed(to) || !maySend(request)) {
             callback.complete(null, new RemotingException("it was held back"));
             return;
           }
@@ -163,9 +169,10 @@ final class Gate {
     return admission.mayFollow()
         && switch (request) {
           case AppendEntriesRequest _, InstallSnapshotRequest _ ->
-              admission.mayStand() && vitals.responsive();
+              admission.mayStand() && vitals.responsive() && !vitals.makingWay;
           case RequestVoteRequest vote ->
               admission.mayStand()
+                  && !vitals.makingWay
                   && maySupport(vote)
                   && (!vote.getPreVote() || pacer.precedence.mayAskForPreVotes());
           case TimeoutNowRequest _ -> true;
@@ -178,7 +185,8 @@ final class Gate {
       case AppendEntriesRequest append ->
           !context.disk().exhausted()
               || append.getData().size() <= SMALL_APPEND_BYTES
-              || !Commands.needRoom(append);
+              || !Commands.needRoom(append)
+              || fullDisks.isNeededFor(append.getPrevLogIndex() + 1, append.getCommittedIndex());
       case InstallSnapshotRequest _ -> true;
       case RequestVoteRequest vote -> maySupport(vote);
       case TimeoutNowRequest _ -> admission.mayStand() && vitals.responsive();

@@ -97,6 +97,7 @@ public final class JRaftConsensus implements Consensus {
                 Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
+            new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
             new Throttle(settings.snapshotBytesPerSecond()),
             disk);
     JRaftConsensus consensus = new JRaftConsensus(folder, stored, context);
@@ -107,6 +108,11 @@ public final class JRaftConsensus implements Consensus {
   @Override
   public Member self() {
     return context.self();
+  }
+
+  @Override
+  public long spareBytes() {
+    return context.disk().freeBytes() - context.disk().reserveBytes();
   }
 
   @Override
@@ -156,6 +162,7 @@ public final class JRaftConsensus implements Consensus {
     diskCheck.cancel();
     context.peers().close();
     context.snapshotPeers().close();
+    context.successors().close();
   }
 
   private CompletableFuture<Void> folderFree(String name) {

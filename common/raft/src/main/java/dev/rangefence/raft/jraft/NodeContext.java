@@ -28,6 +28,7 @@ record NodeContext(
     Executor workers,
     Caller<RaftMessage> peers,
     Caller<SnapshotMessage> snapshotPeers,
+    Caller<SuccessionMessage> successors,
     Throttle throttle,
     DiskSpace disk) {
 

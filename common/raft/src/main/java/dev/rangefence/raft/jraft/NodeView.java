@@ -76,6 +76,7 @@ final class NodeView implements LocalReplica {
         admission.mayStand()
             && vitals.catchUp.done()
             && vitals.responsive()
+            && vitals.handicap == null
             && !context.disk().low(),
         context.disk().low());
   }

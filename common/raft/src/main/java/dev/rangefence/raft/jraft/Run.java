@@ -7,6 +7,8 @@ import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome.Reason;
 import dev.rangefence.raft.admission.Admission;
 import dev.rangefence.raft.admission.Gossip;
+import dev.rangefence.raft.admission.Inquiry;
+import dev.rangefence.raft.admission.Report;
 import dev.rangefence.raft.admission.Roster;
 import dev.rangefence.raft.log.SegmentLog;
 import dev.rangefence.raft.snapshot.Manifest;
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Run<C, R> {
   private static final Logger LOG = System.getLogger(Run.class.getName());
   private static final Duration TICK = Duration.ofMillis(50);
+  private static final int TICKS_PER_REVIEW = 10;
   private static final String SHORT_LOG =
       "waiting for a peer with more of the log, which ends here before the data does: start the"
           + " group's voters";
@@ -42,6 +45,7 @@ final class Run<C, R> {
   final Admission admission;
   final Changes changes;
   final VoterProgress progress;
+  final SlowLinks slowLinks;
 
   private final Group<C, R> group;
   private final NodeContext context;
@@ -61,6 +65,7 @@ final class Run<C, R> {
   private final boolean rebuilt;
   private Timer ticker = Timer.NONE;
   private boolean machineOpen;
+  private long ticks;
   private String reported = "";
   private volatile @Nullable String obstacle = "starting";
 
@@ -115,6 +120,8 @@ final class Run<C, R> {
             this::onFork);
     changes =
         new Changes(node, context.loop(), roster, gossip, logStorage, progress, driver::followed);
+    fullDisks =
+        new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
     gate =
         new Gate(
             group.name(),
@@ -126,13 +133,22 @@ final class Run<C, R> {
             forks,
             progress,
             new ReadAhead(logStorage, context.loop(), context.workers()),
+            changes,
+            fullDisks,
             context);
-    snapshots = new SnapshotPolicy(group, node, shelf, log, driver, vitals.logLimit);
+    snapshots =
+        new SnapshotPolicy(
+            group,
+            node,
+            shelf,
+            log,
+            driver,
+            vitals.logLimit,
+            new Stragglers(gossip, changes, progress, context.loop().clock()));
     scrubber =
         new Scrubber(
             shelf, context.settings().scrubPause(), context.loop(), context.workers(), faults);
-    fullDisks =
-        new FullDisks(context.disk(), gossip, changes, context.loop().clock(), replica::prove);
+    slowLinks = new SlowLinks(group.name(), gossip, changes, replica, vitals, context);
     options = Library.options(gate, roster.founders(), context.settings());
     options.setFsm(driver);
   }
@@ -176,10 +192,16 @@ final class Run<C, R> {
 
   /** Why a command would be refused now. */
   Optional<Reason> refusal(boolean needsRoom) {
-    if (!leaderTerm.leading()) {
+    if (!leaderTerm.leading() || vitals.makingWay) {
       return Optional.of(Reason.NOT_LEADER);
     }
     return vitals.responsive() ? fullDisks.refusal(needsRoom) : Optional.of(Reason.BUSY);
+  }
+
+  /** Call it on the peer loop. */
+  CompletableFuture<Optional<Report>> answer(Inquiry inquiry) {
+    gossip.noteDialled();
+    return admission.answer(inquiry);
   }
 
   /** Call it on the peer loop. */
@@ -194,7 +216,11 @@ final class Run<C, R> {
       return "the disk is full";
     }
     if (!vitals.responsive()) {
-      return "the disk has stalled";
+      return vitals.diskKeepsUp() ? "a thread of the node hangs" : "the disk has stalled";
+    }
+    String handicap = vitals.handicap;
+    if (handicap != null) {
+      return handicap;
     }
     return obstacle != null ? obstacle : snapshots.trouble();
   }
@@ -216,7 +242,29 @@ final class Run<C, R> {
     if (admission.mayFollow()) {
       pacer.tick();
     }
+    slowLinks.tick(leaderTerm.leading(), driver.followed().isPresent());
     fullDisks.tick(leaderTerm.leading());
+    if (++ticks % TICKS_PER_REVIEW == 0) {
+      review();
+    }
+  }
+
+  /** Raft keeps any leader that sends heartbeats, so the replica judges itself by its work. */
+  private void review() {
+    if (!vitals.probing.isRunning()) {
+      vitals.probing.start();
+      group.loop().execute(vitals.probing::stop);
+    }
+    if (gossip.cannotBeDialled()) {
+      vitals.handicap =
+          "its peers cannot reach it at %s: check the firewall, and its 'advertise'"
+              .formatted(context.self().address());
+    } else {
+      vitals.handicap = group.machine().readsHang() ? "reads from the disk hang" : null;
+    }
+    if (vitals.handicap != null && leaderTerm.leading()) {
+      changes.makeWay();
+    }
   }
 
   private void onFork(long term) {
@@ -237,7 +285,7 @@ final class Run<C, R> {
 
   /** Logs each change of state that an operator would want to trace. */
   private void report() {
-    String state = trouble();
+    String state = vitals.makingWay ? "making way, as its links to its peers are slow" : trouble();
     if (state == null) {
       state =
           leaderTerm.leading()

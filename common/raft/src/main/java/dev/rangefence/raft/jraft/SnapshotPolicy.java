@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A large state wants a long log, since copying all of it is a dear way back for a peer. It
  * wants a recent snapshot too, since a restart reads all the log after it, and since a snapshot
  * keeps the machine's dead files on the disk. So most of its snapshots leave the log alone.
+ *
+ * <p>A cut drops the log up to the cut before. It is put off while a peer that is catching up has
+ * not passed that point, or the peer would need another copy, and be as far behind after it.
  */
 final class SnapshotPolicy {
   /** Ends a snapshot that is stored. Told that it failed, JRaft does not cut the log. */
@@ -36,8 +39,14 @@ final class SnapshotPolicy {
   /** A snapshot costs a link for each file, so those of a very large state come less often. */
   private static final int STATE_BYTES_PER_REPLAYED_BYTE = 256;
 
-  /** How much longer the log may grow while a peer copies the snapshot that it follows on from. */
-  private static final int PATIENCE_WHILE_LENT = 16;
+  /** How much longer the log may grow while a peer copies a snapshot, or the log after it. */
+  private static final int PATIENCE_WHILE_NEEDED = 16;
+
+  /** The log for a voter that is away may grow to half the state, in two cuts. */
+  private static final int STATE_BYTES_PER_BYTE_KEPT_FOR_ABSENTEE = 4;
+
+  /** A snapshot is replaced once a quarter of it is dead files, if that is this much or more. */
+  private static final long LEAST_DEAD_BYTES = 64 << 20;
 
   private final String group;
   private final Node node;
@@ -46,13 +55,16 @@ final class SnapshotPolicy {
   private final NodeContext context;
   private final SegmentLog log;
   private final LogLimit limit;
+  private final Stragglers stragglers;
   private final long slackBytes;
+  private long indexAtCut;
   private long takenBytesAtCut;
   private long allowedBytes;
   private int failures;
   private volatile @Nullable String trouble;
   private long logBytesAtSnapshot;
   private long logBytesAtCut;
+  private long keptBytesAtCut;
   private long weighedNanos;
   private long unsharedBytes;
   private double stretch = 1;
@@ -64,11 +76,14 @@ final class SnapshotPolicy {
       Shelf shelf,
       SegmentLog log,
       MachineDriver<?, ?> driver,
-      LogLimit limit) {
+      LogLimit limit,
+      Stragglers stragglers) {
     this.group = group.name();
     this.slackBytes = group.machine().logBytesPerSnapshot();
     this.log = log;
     this.limit = limit;
+    this.stragglers = stragglers;
+    this.indexAtCut = shelf.latest().map(Manifest::index).orElse(0L);
     this.node = node;
     this.shelf = shelf;
     this.driver = driver;
@@ -95,14 +110,14 @@ final class SnapshotPolicy {
     }
     long replayBytes =
         Math.max(context.settings().replayBytes(), stateBytes / STATE_BYTES_PER_REPLAYED_BYTE);
-    if (overdue || total - logBytesAtCut >= cutAfterBytes(stateBytes)) {
+    if (overdue || total - logBytesAtCut >= cutAfterBytes(stateBytes) || keepsTooMuch(stateBytes)) {
       take(true);
     } else if (total - logBytesAtSnapshot >= stretch * replayBytes) {
       take(false);
     } else if (context.disk().tight() && isWeighingDue(HURRIED_WEIGHING_PAUSE)) {
       takeIfItFrees(SHORTEST_LOG_BYTES);
     } else if (isWeighingDue(WEIGHING_PAUSE)) {
-      takeIfItFrees(replayBytes);
+      takeIfItFrees(Math.min(replayBytes, Math.max(LEAST_DEAD_BYTES, stateBytes / 4)));
     }
   }
 
@@ -122,6 +137,11 @@ final class SnapshotPolicy {
     return limit.isReached() && limit.takenBytes() - takenBytesAtCut >= allowedBytes;
   }
 
+  /** Whether the last cut left a log that suits a far larger state, as after many deletes. */
+  private boolean keepsTooMuch(long stateBytes) {
+    return keptBytesAtCut > LEAST_DEAD_BYTES + 2 * cutAfterBytes(stateBytes);
+  }
+
   private boolean isWeighingDue(Duration pause) {
     return context.loop().clock().nanos() - weighedNanos > pause.toNanos();
   }
@@ -132,9 +152,16 @@ final class SnapshotPolicy {
     if (context.disk().low()) {
       return Math.min(usual / 8, forSmall);
     }
-    return stretch
-        * (shelf.anyLent() ? PATIENCE_WHILE_LENT : 1)
-        * Math.max(Math.min(usual, forSmall), stateBytes / LARGE_STATE_BYTES_PER_LOG_BYTE);
+    long bytes = Math.max(Math.min(usual, forSmall), stateBytes / LARGE_STATE_BYTES_PER_LOG_BYTE);
+    boolean roomy = !context.disk().tight();
+    // A peer's last entry must stay too: an append names the term of the entry before it.
+    boolean needed = stragglers.anyLacks(Math.max(indexAtCut + 1, log.firstIndex()));
+    if (shelf.anyLent() || (roomy && needed)) {
+      return stretch * PATIENCE_WHILE_NEEDED * bytes;
+    } else if (roomy && stragglers.anyIsAway()) {
+      return stretch * Math.max(bytes, stateBytes / STATE_BYTES_PER_BYTE_KEPT_FOR_ABSENTEE);
+    }
+    return stretch * bytes;
   }
 
   /**
@@ -170,6 +197,8 @@ final class SnapshotPolicy {
 
   private void finished(Status status, long total, long taken) {
     if (status.isOk()) {
+      indexAtCut = shelf.latest().map(Manifest::index).orElse(0L);
+      keptBytesAtCut = total - logBytesAtCut;
       logBytesAtCut = total;
       takenBytesAtCut = taken;
       allowedBytes = 0;

@@ -16,6 +16,10 @@ final class Stopwatch {
     running = false;
   }
 
+  boolean isRunning() {
+    return running;
+  }
+
   boolean exceeds(Duration limit) {
     return running && System.nanoTime() - startNanos > limit.toNanos();
   }

@@ -32,6 +32,17 @@ final class Switchboard {
   void serveOn(Server server) {
     server.serve(RaftMessage.PROTOCOL, List.of(context.loop()), this::accept);
     server.answer(SnapshotMessage.PROTOCOL, context.loop(), (peer, message) -> upload(message));
+    server.answer(SuccessionMessage.PROTOCOL, context.loop(), this::answerSlowLeader);
+  }
+
+  private CompletableFuture<SuccessionMessage> answerSlowLeader(
+      Peer leader, SuccessionMessage message) {
+    return CompletableFuture.completedFuture(
+        new SuccessionMessage.Answer(
+            message instanceof SuccessionMessage.CouldYouLead(String group)
+                && runOf(group)
+                    .filter(run -> run.slowLinks.couldSucceed(leader.name()))
+                    .isPresent()));
   }
 
   private Receiver<RaftMessage> accept(Link<RaftMessage> link) {
@@ -61,8 +72,7 @@ final class Switchboard {
             switch (request) {
               case Call call -> run.gate.receive(peer.name(), call);
               case Inquire inquire ->
-                  run.admission
-                      .answer(inquire.inquiry())
+                  run.answer(inquire.inquiry())
                       .thenApply(answer -> answer.<RaftMessage>map(Reported::new).orElse(NOBODY));
             })
         .orElseGet(() -> CompletableFuture.completedFuture(NOBODY));

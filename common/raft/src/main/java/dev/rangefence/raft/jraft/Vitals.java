@@ -2,6 +2,7 @@ package dev.rangefence.raft.jraft;
 
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Whether a replica's disk and machine are keeping up. Any thread may ask. */
 final class Vitals {
@@ -10,6 +11,15 @@ final class Vitals {
 
   final LogLimit logLimit = new LogLimit();
   final FirstCatchUp catchUp;
+
+  /** Runs while the machine's loop has yet to run a task that does nothing. */
+  final Stopwatch probing = new Stopwatch();
+
+  /** While it is set, the replica neither acts as leader nor stands. See {@link SlowLinks}. */
+  volatile boolean makingWay;
+
+  /** Why the replica would lead badly, though it can follow and vote. */
+  volatile @Nullable String handicap;
 
   private final VoteFile votes;
   private final Duration stallLimit;
@@ -27,6 +37,10 @@ final class Vitals {
    * so would go on renewing leases that it cannot end.
    */
   boolean responsive() {
+    return diskKeepsUp() && !probing.exceeds(stallLimit);
+  }
+
+  boolean diskKeepsUp() {
     return !writing.exceeds(stallLimit)
         && !applying.exceeds(stallLimit)
         && !logLimit.isReachedFor(stallLimit)

@@ -53,6 +53,11 @@ final class VoterProgress {
     }
   }
 
+  /** The last index that {@code follower} has told this leader it has, or 0. */
+  synchronized long storedBy(String follower) {
+    return stored.getOrDefault(follower, LogPosition.START).index();
+  }
+
   private synchronized void note(String voter, LogPosition position) {
     stored.merge(voter, position, LogPosition::max);
     check();

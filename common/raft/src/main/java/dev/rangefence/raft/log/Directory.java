@@ -1,5 +1,7 @@
 package dev.rangefence.raft.log;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +10,11 @@ import org.jspecify.annotations.Nullable;
 final class Directory {
   record Place(Segment segment, int offset, int size, long term, boolean control) {}
 
-  private final List<Place> places = new ArrayList<>();
+  private final List<@Nullable Place> places = new ArrayList<>();
+
+  /** How many of the first places are empty. Shifting the rest at each drop would be quadratic. */
+  private int dropped;
+
   private long firstIndex = 1;
 
   synchronized long firstIndex() {
@@ -16,22 +22,22 @@ final class Directory {
   }
 
   synchronized long lastIndex() {
-    return firstIndex + places.size() - 1;
+    return firstIndex + places.size() - dropped - 1;
   }
 
   synchronized boolean isEmpty() {
-    return places.isEmpty();
+    return places.size() == dropped;
   }
 
   synchronized @Nullable Place find(long index) {
     return index < firstIndex || index > lastIndex()
         ? null
-        : places.get((int) (index - firstIndex));
+        : places.get(dropped + (int) (index - firstIndex));
   }
 
   /** Puts {@code record} in the place of its index and all that came after. It leaves no gap. */
   synchronized void put(LogRecord record, Segment segment, int offset) {
-    if (places.isEmpty() || record.index() < firstIndex) {
+    if (isEmpty() || record.index() < firstIndex) {
       restartAt(record.index());
     }
     dropAfter(record.index() - 1);
@@ -39,21 +45,25 @@ final class Directory {
   }
 
   synchronized void dropAfter(long index) {
-    places.subList(Math.clamp(index + 1 - firstIndex, 0, places.size()), places.size()).clear();
+    int end = Math.clamp(dropped + index + 1 - firstIndex, dropped, places.size());
+    places.subList(end, places.size()).clear();
   }
 
   /** Forgets the entries of {@code oldest}, which is the first segment. */
   synchronized void drop(Segment oldest) {
-    int count = 0;
-    while (count < places.size() && places.get(count).segment().equals(oldest)) {
-      count++;
+    while (!isEmpty() && requireNonNull(places.get(dropped)).segment().equals(oldest)) {
+      places.set(dropped++, null);
+      firstIndex++;
     }
-    places.subList(0, count).clear();
-    firstIndex += count;
+    if (dropped > places.size() / 2) {
+      places.subList(0, dropped).clear();
+      dropped = 0;
+    }
   }
 
   synchronized void restartAt(long index) {
     places.clear();
+    dropped = 0;
     firstIndex = index;
   }
 }

@@ -36,6 +36,11 @@ final class FakeNode implements Consensus {
   }
 
   @Override
+  public long spareBytes() {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public List<String> storedGroups() {
     return List.copyOf(stored);
   }

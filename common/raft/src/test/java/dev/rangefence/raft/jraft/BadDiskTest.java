@@ -3,12 +3,15 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -251,6 +254,47 @@ class BadDiskTest {
       group.await(
           "every copy",
           () -> group.nodes.stream().allMatch(it -> it.diary.lines.contains("delete")));
+    }
+  }
+
+  @Test
+  void aPutThatWasLoggedAsTheSecondDiskFilledHoldsUpNoDelete() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode leader = group.leader();
+      AtomicInteger held = new AtomicInteger();
+      group.losing =
+          (_, message) ->
+              message instanceof RaftMessage.Call call
+                  && call.request().message() instanceof AppendEntriesRequest append
+                  && append.getData().size() > 5000
+                  && held.incrementAndGet() > 0;
+      leader.submit("put", 10_000);
+      group.await("the put to be sent", () -> held.get() > 0);
+      group.others(leader).forEach(node -> node.freeBytes = group.settings.reserveBytes() / 4);
+      group.await(
+          "notice", () -> group.others(leader).stream().allMatch(it -> it.trouble() != null));
+      group.losing = (_, _) -> false;
+
+      group.await(
+          "a delete", () -> group.leader().submit("delete", 10).join() instanceof Outcome.Applied);
+    }
+  }
+
+  @Test
+  void aLearnerThatCannotCatchUpCanBeRemoved() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(300, 2000);
+      TestNode small = group.newNode();
+      small.freeBytes = 0;
+      small.open(List.of());
+      TestNode leader = group.leader();
+      CompletableFuture<Boolean> added = leader.on(it -> it.add(small.member));
+      group.await("it to follow", () -> small.replica.leader().isPresent());
+
+      group.await("its removal", () -> group.leader().on(it -> it.remove(small.name)).join());
+
+      assertThat(added.join()).isFalse();
+      assertThat(group.leader().replica.membership().learners()).isEmpty();
     }
   }
 

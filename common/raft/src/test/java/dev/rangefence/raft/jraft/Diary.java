@@ -28,6 +28,8 @@ class Diary implements StateMachine<Diary.Line, Integer> {
   volatile CompletableFuture<Void> disk = CompletableFuture.completedFuture(null);
 
   volatile boolean failing;
+
+  volatile boolean readsHang;
   final AtomicInteger failures = new AtomicInteger();
 
   @Override
@@ -71,6 +73,11 @@ class Diary implements StateMachine<Diary.Line, Integer> {
     lines.clear();
     lines.addAll(Files.readAllLines(folder.resolve("lines")));
     restores.incrementAndGet();
+  }
+
+  @Override
+  public boolean readsHang() {
+    return readsHang;
   }
 
   @Override

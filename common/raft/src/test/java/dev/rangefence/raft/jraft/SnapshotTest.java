@@ -2,9 +2,11 @@ package dev.rangefence.raft.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import dev.rangefence.raft.Entry;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.admission.Report;
 import dev.rangefence.raft.disk.DamagedException;
 import dev.rangefence.raft.disk.FileCheck;
 import dev.rangefence.raft.snapshot.SnapshotMessage;
@@ -327,6 +329,44 @@ class SnapshotTest {
       }
       group.write(3, 10);
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aPeerThatIsCatchingUpIsKeptTheLogThatItLacksByTheNextLeaderToo() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      outrunTheLog(group);
+      group.awaitAgreement();
+      int copies = late.diary.restores.get();
+      AtomicInteger reports = new AtomicInteger();
+      group.losing =
+          (_, message) ->
+              message instanceof RaftMessage.Call call
+                  ? call.to().equals(late.name)
+                      && call.request().message() instanceof AppendEntriesRequest append
+                      && append.getEntriesCount() > 0
+                  : message instanceof RaftMessage.Reported(Report report)
+                      && report.from().name().equals(late.name)
+                      && reports.incrementAndGet() < 0;
+
+      // Five times the usual distance between cuts, in steps too short to hold two of them.
+      for (int step = 0; step < 8; step++) {
+        group.write(7, 20_000);
+        int heard = reports.get();
+        group.await("word from the peer", () -> reports.get() >= heard + 4);
+      }
+      TestNode heir =
+          group.others(group.leader()).stream()
+              .filter(it -> !it.equals(late))
+              .findFirst()
+              .orElseThrow();
+      group.await(
+          "the handover", () -> group.leader().on(it -> it.transferLeadership(heir.name)).join());
+      group.losing = (_, _) -> false;
+
+      group.awaitAgreement();
+      assertThat(late.diary.restores).hasValue(copies);
     }
   }
 

@@ -89,8 +89,17 @@ final class TestGroup implements AutoCloseable {
 
   boolean loses(TestNode caller, Address to, Object message) {
     return isCutOff(caller)
-        || nodes.stream().anyMatch(it -> it.member.address().equals(to) && isCutOff(it))
+        || nodes.stream()
+            .anyMatch(it -> it.member.address().equals(to) && (isCutOff(it) || it.firewalled))
         || losing.test(caller, message);
+  }
+
+  Duration delay(TestNode caller, Address to) {
+    return nodes.stream()
+        .filter(it -> it.equals(caller) || it.member.address().equals(to))
+        .map(it -> it.delay)
+        .max(Duration::compareTo)
+        .orElse(Duration.ZERO);
   }
 
   TestNode leader() {

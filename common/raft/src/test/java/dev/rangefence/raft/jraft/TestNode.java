@@ -19,6 +19,7 @@ import dev.rangefence.raft.disk.DiskSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,12 @@ final class TestNode {
   /** Cuts off this process, and not another of its name. */
   volatile boolean frozen;
 
+  /** Is added to each round trip to or from this node. */
+  volatile Duration delay = Duration.ZERO;
+
+  /** Loses what others send on connections that they dialled. */
+  volatile boolean firewalled;
+
   private final TestGroup group;
   private Loops loops;
   private NettyServer server;
@@ -65,7 +72,8 @@ final class TestNode {
     Wires wires =
         new Wires(
             new NettyNetwork(identity, Security.none()),
-            (to, message) -> group.loses(this, to, message));
+            (to, message) -> group.loses(this, to, message),
+            to -> group.delay(this, to));
     consensus =
         JRaftConsensus.start(
             member,
@@ -135,6 +143,11 @@ final class TestNode {
 
   Path file(String path) {
     return folder.resolve(GROUP).resolve(path);
+  }
+
+  /** Keeps the machine's loop waiting until {@code end}. */
+  void hangUntil(CompletableFuture<?> end) {
+    loops.list().get(1).execute(end::join);
   }
 
   String trouble() {

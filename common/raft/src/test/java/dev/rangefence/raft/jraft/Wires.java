@@ -9,17 +9,21 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Receiver;
 import dev.rangefence.core.time.Loop;
+import java.time.Duration;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
-/** One node's real network, less the messages that a test wants lost. */
+/** One node's real network, less the messages that a test wants lost or late. */
 final class Wires implements Network {
   private final Network real;
   private final BiPredicate<Address, Object> lost;
+  private final Function<Address, Duration> delay;
 
   /** {@code lost} is asked of each request to an address, and of each reply from it. */
-  Wires(Network real, BiPredicate<Address, Object> lost) {
+  Wires(Network real, BiPredicate<Address, Object> lost, Function<Address, Duration> delay) {
     this.real = real;
     this.lost = lost;
+    this.delay = delay;
   }
 
   @Override
@@ -58,10 +62,17 @@ final class Wires implements Network {
               }
             });
     return new Link<>() {
+
       @Override
       public void send(long call, M request) {
-        if (!lost.test(to, request)) {
+        if (lost.test(to, request)) {
+          return;
+        }
+        Duration late = delay.apply(to);
+        if (late.isZero()) {
           link.send(call, request);
+        } else {
+          loop.schedule(late, () -> link.send(call, request));
         }
       }
 

@@ -41,4 +41,12 @@ public sealed interface NodeMessage {
 
   @Tag(8)
   record Voters(List<String> names) implements NodeMessage {}
+
+  /** It also shows that the node can be dialled at the address that it reports. */
+  @Tag(9)
+  record GetRoom() implements NodeMessage {}
+
+  /** How much the disk of {@code node} can take before it is full. */
+  @Tag(10)
+  record Room(String node, long bytes) implements NodeMessage {}
 }

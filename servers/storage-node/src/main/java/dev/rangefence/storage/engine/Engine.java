@@ -19,6 +19,11 @@ public interface Engine extends AutoCloseable {
   interface Opener {
     Engine open(Path folder) throws IOException;
 
+    /** Whether a read of any of its engines has long been waiting for the disk. Any thread. */
+    default boolean readsHang() {
+      return false;
+    }
+
     /** For the files of its engines' checkpoints. */
     default FileCheck fileCheck() {
       return FileCheck.NONE;
@@ -50,6 +55,9 @@ public interface Engine extends AutoCloseable {
 
   /** Makes the edits in order, and atomically. */
   void write(List<Edit> edits);
+
+  /** Says how many bytes of keys and values are alive, which shows how much room could be won. */
+  void noteLiveBytes(long bytes);
 
   /** {@link #restore} and {@link #close} wait until every view is closed. */
   View view();

@@ -18,4 +18,5 @@ record EngineContext(
     ScheduledExecutorService janitor,
     DiskSpace disk,
     BackgroundPace pace,
+    ReadWatch reads,
     Set<RocksEngine> open) {}

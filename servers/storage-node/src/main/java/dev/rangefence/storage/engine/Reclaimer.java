@@ -4,6 +4,7 @@ import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.storage.engine.Engine.DeleteRange;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.MutableColumnFamilyOptions;
@@ -41,11 +42,25 @@ final class Reclaimer {
   /** A compaction goes through several levels, and a snapshot keeps its input for a while. */
   private static final int FREE_BYTES_PER_STEP_BYTE = 8;
 
+  /** So a compaction for deletes rewrites at most seven bytes for each that was deleted. */
+  private static final double MAX_SHRUNK_SHARE = 0.15;
+
+  private static final long LEAST_SHRUNK_BYTES = 1 << 20;
+
+  /** A record has two rows, each with its key, a position and a few bytes more. */
+  private static final int TABLE_BYTES_PER_LIVE_BYTE = 4;
+
+  private static final long UNKNOWN = Long.MAX_VALUE / TABLE_BYTES_PER_LIVE_BYTE;
+
   private final RocksDB db;
   private final DiskSpace disk;
   private final Queue<DeleteRange> deleted = new ConcurrentLinkedQueue<>();
   private boolean collecting;
   private boolean makingRoom;
+  private volatile long liveBytes = UNKNOWN;
+
+  /** The most that was alive since the last compaction for deletes. */
+  private final AtomicLong highestLiveBytes = new AtomicLong();
 
   /** Whether there may be dead values that no compaction has met yet. */
   private volatile boolean garbageHidden = true;
@@ -65,7 +80,17 @@ final class Reclaimer {
     deleted.add(range);
   }
 
+  /** Any thread may call it. */
+  void noteLiveBytes(long bytes) {
+    liveBytes = bytes;
+    highestLiveBytes.accumulateAndGet(bytes, Math::max);
+  }
+
   void run() throws RocksDBException {
+    if (hasShrunk()) {
+      highestLiveBytes.set(liveBytes);
+      compactAll();
+    }
     // Until a compaction meets them, RocksDB does not know that a range's values are garbage.
     for (DeleteRange range = deleted.poll(); range != null; range = deleted.poll()) {
       try (CompactRangeOptions beside =
@@ -84,6 +109,21 @@ final class Reclaimer {
     }
   }
 
+  /**
+   * Deletes are too small to cause the compaction in which RocksDB would learn of their garbage.
+   */
+  private boolean hasShrunk() throws RocksDBException {
+    long highest = highestLiveBytes.get();
+    return highest - liveBytes > Math.max(LEAST_SHRUNK_BYTES, MAX_SHRUNK_SHARE * highest)
+        && disk.freeBytes() - compactedBytes() > disk.reserveBytes();
+  }
+
+  /** The most that a compaction of all tables writes at one level. It drops what is dead. */
+  private long compactedBytes() throws RocksDBException {
+    return Math.min(
+        db.getLongProperty("rocksdb.live-sst-files-size"), TABLE_BYTES_PER_LIVE_BYTE * liveBytes);
+  }
+
   private void makeRoom() throws RocksDBException {
     if (collecting) {
       collecting = false;
@@ -92,7 +132,7 @@ final class Reclaimer {
     long roomBytes =
         disk.freeBytes()
             - db.getLongProperty("rocksdb.cur-size-all-mem-tables")
-            - 2 * db.getLongProperty("rocksdb.live-sst-files-size");
+            - 2 * compactedBytes();
     if (roomBytes > 0 && garbageHidden) {
       garbageHidden = false;
       compactAll();

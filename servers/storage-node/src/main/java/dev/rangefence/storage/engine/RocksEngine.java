@@ -91,6 +91,11 @@ final class RocksEngine implements Engine {
   }
 
   @Override
+  public void noteLiveBytes(long bytes) {
+    reclaimer.noteLiveBytes(bytes);
+  }
+
+  @Override
   public View view() {
     return new RocksView();
   }
@@ -283,7 +288,7 @@ final class RocksEngine implements Engine {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      try {
+      try (var _ = context.reads().begin()) {
         return db.get(reads, key);
       } catch (RocksDBException e) {
         throw fault(e);
@@ -292,11 +297,13 @@ final class RocksEngine implements Engine {
 
     @Override
     public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
-      try (Slice end = new Slice(to);
+      try (ReadWatch.Read read = context.reads().begin();
+          Slice end = new Slice(to);
           ReadOptions bounded = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(end);
           RocksIterator rows = db.newIterator(bounded.setFillCache(false))) {
         rows.seek(from);
         while (rows.isValid() && visitor.test(rows.key(), rows.value())) {
+          read.advance();
           rows.next();
         }
         rows.status(); // An iterator that meets a damaged block just ends, unless it is asked.

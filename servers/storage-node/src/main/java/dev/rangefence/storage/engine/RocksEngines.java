@@ -58,6 +58,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
           Thread.ofPlatform().name("engine-watcher").daemon().factory());
   private final BackgroundPace pace = new BackgroundPace();
   private final Set<RocksEngine> open = ConcurrentHashMap.newKeySet();
+  private final ReadWatch reads = new ReadWatch();
   private final DiskSpace disk;
 
   /** The engines' folders must be on {@code disk}. */
@@ -96,6 +97,7 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
                     .setBlockCache(blocks)
                     .setCacheIndexAndFilterBlocks(true)
                     .setFilterPolicy(bloom));
+    watch(() -> reads.look(WATCH_PAUSE));
     watch(() -> pace.adjust(WATCH_PAUSE, open.stream().anyMatch(RocksEngine::isBehind)));
   }
 
@@ -109,9 +111,15 @@ public final class RocksEngines implements Engine.Opener, AutoCloseable {
   @Override
   public Engine open(Path folder) throws IOException {
     RocksEngine engine =
-        new RocksEngine(folder, new EngineContext(options, writes, janitor, disk, pace, open));
+        new RocksEngine(
+            folder, new EngineContext(options, writes, janitor, disk, pace, reads, open));
     open.add(engine);
     return engine;
+  }
+
+  @Override
+  public boolean readsHang() {
+    return reads.isHanging();
   }
 
   @Override

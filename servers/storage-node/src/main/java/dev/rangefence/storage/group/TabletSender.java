@@ -19,9 +19,7 @@ import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,23 +30,29 @@ import org.jspecify.annotations.Nullable;
  * <p>Which keys changed during the copy is known only here, so no other term may finish the copy:
  * {@link TabletMaintenance} aborts a move that it finds unattended before the hand-over, and
  * completes one that it finds after it.
+ *
+ * <p>The tablet is frozen only once its {@link Backlog} fits in {@link #LONGEST_FREEZE}. If it
+ * takes longer all the same, the move fails. That alone thaws nothing: writes resume when an Abort
+ * is applied, which the log orders against the HandOver, and only a HandOver allows the activation.
  */
 final class TabletSender {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  /** While writes wait, it is better to give up soon. */
+  private static final Duration LONGEST_FREEZE = Duration.ofSeconds(2);
+
+  /** The rest of the freeze is left for the writes that commit before it does. */
+  private static final Duration PLANNED_FREEZE = Duration.ofMillis(1500);
+
+  /** While writes wait for the activation, it is better to try another member soon. */
   private static final Duration HASTE = Duration.ofMillis(1500);
 
   /** Pages under way at once. One alone waits for a disk, a network and a commit in turn. */
   private static final int STREAMS = 3;
 
-  private static final int FEW_KEYS = 64;
-  private static final int MAX_CATCH_UPS = 8;
-
   private final LeaderTerm term;
   private final GroupRoute destination;
   private final TransferCaller courier;
-  private Set<Key> changed = new LinkedHashSet<>();
+  private final Backlog backlog = new Backlog(STREAMS);
   private boolean streamFailed;
 
   TabletSender(LeaderTerm term, Caller<TransferMessage> caller, GroupRoute destination) {
@@ -62,14 +66,15 @@ final class TabletSender {
         .thenCompose(_ -> {
           TabletRoute route = tablet.route();
           TabletRoute arriving = arriving(tablet);
-          // From before the first read, so that each change is in the copy or in this set.
-          tablet.watch(key -> changed.add(key));
+          // From before the first read, so that each change is in the copy or in the backlog.
+          tablet.watch(backlog::add);
           return courier
               .deliver(new Open(arriving), PATIENCE)
               .thenCompose(_ -> copyAll(arriving))
-              .thenCompose(_ -> catchUp(arriving, MAX_CATCH_UPS))
+              .thenCompose(_ -> catchUp(arriving))
               .thenCompose(_ -> term.commit(new Freeze(route)))
-              .thenCompose(_ -> copyChanged(arriving, takeChanged(), HASTE))
+              .thenCompose(
+                  _ -> copyRest(arriving, term.loop.clock().nanos() + LONGEST_FREEZE.toNanos()))
               .thenCompose(_ -> term.commit(new HandOver(route)))
               .thenCompose(_ -> finish(tablet));
         });
@@ -107,17 +112,36 @@ final class TabletSender {
                 .thenCompose(_ -> copy(arriving, slice.next())));
   }
 
-  private CompletableFuture<Void> catchUp(TabletRoute arriving, int rounds) {
-    return rounds == 0 || changed.size() <= FEW_KEYS
-        ? completedFuture(null)
-        : copyChanged(arriving, takeChanged(), PATIENCE)
-            .thenCompose(_ -> catchUp(arriving, rounds - 1));
+  private CompletableFuture<Void> catchUp(TabletRoute arriving) {
+    if (backlog.fitsIn(PLANNED_FREEZE)) {
+      return completedFuture(null);
+    } else if (backlog.isOutrun()) {
+      return LeaderTerm.unavailable("the tablet changes faster than it can be copied");
+    }
+    long startNanos = term.loop.clock().nanos();
+    return copyWave(arriving, PATIENCE)
+        .thenCompose(_ -> {
+          backlog.noteArrived(term.loop.clock().nanos() - startNanos);
+          return catchUp(arriving);
+        });
   }
 
-  private Iterator<Key> takeChanged() {
-    Set<Key> keys = changed;
-    changed = new LinkedHashSet<>();
-    return keys.iterator();
+  private CompletableFuture<Void> copyRest(TabletRoute arriving, long deadlineNanos) {
+    long leftNanos = deadlineNanos - term.loop.clock().nanos();
+    if (backlog.isEmpty()) {
+      return completedFuture(null);
+    } else if (leftNanos <= 0) {
+      return LeaderTerm.unavailable("the tablet's last changes took too long to copy");
+    }
+    return copyWave(arriving, Duration.ofNanos(leftNanos))
+        .thenCompose(_ -> copyRest(arriving, deadlineNanos));
+  }
+
+  private CompletableFuture<Void> copyWave(TabletRoute arriving, Duration patience) {
+    return CompletableFuture.allOf(
+        backlog.takeWave().stream()
+            .map(page -> copyChanged(arriving, page.iterator(), patience))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<Void> copyChanged(

@@ -82,7 +82,7 @@ final class Rules {
     }
     for (Change change : write.changes()) {
       tablets.grow(tablet, edits.put(change.key(), version, change.value()));
-      tablet.noteChange(change.key());
+      tablet.noteChange(change);
     }
     return new Written(new WriteResult.Applied());
   }

@@ -1,9 +1,9 @@
 package dev.rangefence.storage.tablet;
 
 import dev.rangefence.core.Interval;
-import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Change;
 import dev.rangefence.store.directory.GroupRoute;
 import dev.rangefence.store.directory.Holding;
 import dev.rangefence.store.directory.TabletInfo;
@@ -31,7 +31,7 @@ public final class Tablet {
   long arrival;
 
   /** Not replicated: lets the leader note which keys change while it copies the tablet. */
-  private Consumer<Key> watcher = _ -> {};
+  private Consumer<Change> watcher = _ -> {};
 
   /** Not replicated: how many records this process has seen written here. */
   private long changes;
@@ -89,8 +89,8 @@ public final class Tablet {
     return phase == TabletPhase.SERVING && guards.at(position).isAbove(tombstone.token());
   }
 
-  public void watch(Consumer<Key> changedKeys) {
-    watcher = changedKeys;
+  public void watch(Consumer<Change> onChange) {
+    watcher = onChange;
   }
 
   public TabletInfo info() {
@@ -118,9 +118,9 @@ public final class Tablet {
     return (phase == TabletPhase.SERVING || phase == TabletPhase.COPYING) && !guards.isFloorLost();
   }
 
-  void noteChange(Key key) {
+  void noteChange(Change change) {
     changes++;
-    watcher.accept(key);
+    watcher.accept(change);
   }
 
   /** The tablet's route at its next generation, in {@code group}. */

@@ -114,12 +114,18 @@ public final class TabletMachine implements StateMachine<Command, Result> {
         edits.commit();
       }
     }
+    engine().noteLiveBytes(tablets.bytes());
     return results;
   }
 
   @Override
   public SnapshotWriter snapshot() {
     return engine()::checkpoint;
+  }
+
+  @Override
+  public boolean readsHang() {
+    return engines.readsHang();
   }
 
   @Override
@@ -159,6 +165,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     openEdits = new Edits(engine());
     try (Engine.View view = engine().view()) {
       tablets = Tablets.load(view);
+      engine().noteLiveBytes(tablets.bytes());
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

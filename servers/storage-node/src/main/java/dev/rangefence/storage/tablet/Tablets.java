@@ -69,6 +69,7 @@ public final class Tablets {
   private final Set<Long> changed = new TreeSet<>();
   private final Set<Long> resized = new TreeSet<>();
   private boolean forwardsChanged;
+  private long bytes;
 
   /** Refuses state that has lost any tablet's row, and with it that tablet's guards (G6). */
   static Tablets load(Engine.View view) throws IOException {
@@ -106,6 +107,7 @@ public final class Tablets {
       throw new IOException(
           "the guards of " + (header.tablets() - tablets.byFirst.size()) + " tablets are missing");
     }
+    tablets.countBytes();
     if (outdated) {
       // The next atomic write, which stores the header in the new format, converts every row too.
       tablets.changed.addAll(tablets.byFirst.keySet());
@@ -234,6 +236,15 @@ public final class Tablets {
     return count() < MAX_TABLETS;
   }
 
+  /** The size of all keys and values, as of the last {@link #store}. */
+  long bytes() {
+    return Math.max(0, bytes);
+  }
+
+  private void countBytes() {
+    bytes = byFirst.values().stream().mapToLong(Tablet::bytes).sum();
+  }
+
   int count() {
     return byFirst.size();
   }
@@ -269,6 +280,7 @@ public final class Tablets {
 
   void grow(Tablet tablet, long bytes) {
     tablet.bytes += bytes;
+    this.bytes += bytes;
     resized.add(tablet.bounds().first());
   }
 
@@ -296,6 +308,7 @@ public final class Tablets {
         Rows.HEADER,
         HEADER.encode(new Header(FORMAT_VERSION, life, appliedIndex, floorLostAt, count())));
     if (!changed.isEmpty()) {
+      countBytes();
       store(
           new TreeSet<>(changed),
           Rows.ARRIVAL,

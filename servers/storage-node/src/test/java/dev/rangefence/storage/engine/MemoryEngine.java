@@ -44,6 +44,9 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public void noteLiveBytes(long bytes) {}
+
+  @Override
   public View view() {
     NavigableMap<byte[], byte[]> seen = rows;
     openViews++;

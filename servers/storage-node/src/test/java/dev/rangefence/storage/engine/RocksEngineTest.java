@@ -209,6 +209,44 @@ final class RocksEngineTest {
   }
 
   @Test
+  @Timeout(60)
+  void theSpaceOfDeletedRowsComesBackWithNoFurtherWrites() throws Exception {
+    for (int i = 0; i < KEYS; i++) {
+      write(i);
+    }
+    checkpoint();
+    engine.noteLiveBytes((long) KEYS * VALUE_BYTES);
+    for (int i = 0; i < KEYS; i++) {
+      engine.write(List.of(new Engine.Delete(key(i))));
+    }
+    engine.noteLiveBytes(0);
+
+    while (blobBytes() > 0) {
+      Thread.sleep(50);
+    }
+    assertThat(engine.get(COUNT)).isNotNull();
+  }
+
+  @Test
+  @Timeout(60)
+  void onAFullDiskTheSpaceOfSmallValuesComesBackThoughTheirTablesWouldNotFitTwice()
+      throws Exception {
+    List<byte[]> keys =
+        IntStream.range(0, 4000).mapToObj(i -> ByteBuffer.allocate(4).putInt(i).array()).toList();
+    keys.forEach(key -> engine.write(List.of(new Engine.Put(key, new byte[1500]))));
+    checkpoint();
+    freeBytes = 5 << 20;
+    disk.measure();
+    keys.subList(1, keys.size()).forEach(key -> engine.write(List.of(new Engine.Delete(key))));
+    engine.noteLiveBytes(1504);
+
+    while (files(".sst").stream().mapToLong(File::length).sum() > 1 << 20) {
+      Thread.sleep(50);
+    }
+    assertThat(engine.get(keys.getFirst())).hasSize(1500);
+  }
+
+  @Test
   void backgroundWorkIsHurriedOnceItFallsBehind() {
     RocksEngine rocks = (RocksEngine) engine;
     write(1);
@@ -275,12 +313,16 @@ final class RocksEngineTest {
   }
 
   private List<File> blobs() {
+    return files(".blob");
+  }
+
+  private List<File> files(String ending) {
     return List.of(
         folder
             .resolve("live")
             .resolve(RocksEngine.FOLDER)
             .toFile()
-            .listFiles((_, name) -> name.endsWith(".blob")));
+            .listFiles((_, name) -> name.endsWith(ending)));
   }
 
   private long blobBytes() {

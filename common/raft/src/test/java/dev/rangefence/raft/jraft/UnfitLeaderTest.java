@@ -1,0 +1,67 @@
+package dev.rangefence.raft.jraft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** A leader that still sends heartbeats, and cannot do its job. */
+@Execution(ExecutionMode.CONCURRENT)
+class UnfitLeaderTest {
+  @TempDir Path root;
+
+  @Test
+  void oneThatCannotBeDialledHandsOverAndSaysWhy() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode unfit = group.leader();
+      unfit.firewalled = true;
+
+      awaitSuccessorOf(unfit, group);
+      group.await("the reason", () -> String.valueOf(unfit.trouble()).contains("cannot reach it"));
+      unfit.firewalled = false;
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void oneWhoseReadsHangHandsOverAndIsNotGivenTheLeadBack() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode unfit = group.leader();
+      unfit.diary.readsHang = true;
+
+      awaitSuccessorOf(unfit, group);
+      assertThat(unfit.trouble()).contains("reads");
+      group.await(
+          "a refusal", () -> !group.leader().on(it -> it.transferLeadership(unfit.name)).join());
+      unfit.diary.readsHang = false;
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void oneWhoseLoopHangsFallsSilent() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      TestNode unfit = group.leader();
+      CompletableFuture<Void> end = new CompletableFuture<>();
+      unfit.hangUntil(end);
+      try {
+        group.await(
+            "a successor", () -> group.others(unfit).stream().anyMatch(it -> it.replica.leading()));
+        assertThat(unfit.trouble()).contains("hangs");
+      } finally {
+        end.complete(null);
+      }
+      group.awaitAgreement();
+    }
+  }
+
+  private static void awaitSuccessorOf(TestNode unfit, TestGroup group) {
+    group.await("a successor", () -> !group.leader().equals(unfit));
+    group.write(3, 10);
+  }
+}
