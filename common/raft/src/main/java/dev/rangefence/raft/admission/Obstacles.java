@@ -35,7 +35,7 @@ final class Obstacles {
     return "waiting to replace entries that the group gave up: "
         + (roll.silentVoters().isEmpty()
             ? "most disks have them, so stop this node, delete the group's folder here, and see"
-                  + " \"Lost disks\" in deployment.md"
+                + " \"Lost disks\" in deployment.md"
             : "start the group's other voters");
   }
 
