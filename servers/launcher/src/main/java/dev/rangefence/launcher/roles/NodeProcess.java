@@ -40,6 +40,7 @@ final class NodeProcess {
   private final Monitoring monitoring;
   private final NodeHost host;
   private final HttpEndpoint http;
+  private final LogQueue log = new LogQueue(System.err);
 
   /** Kept only so that the collector does not close them, and with that release their locks. */
   private final List<DataFolder> folders = new ArrayList<>();
@@ -92,6 +93,8 @@ final class NodeProcess {
                   .map(end -> "it runs out at " + end + ": run 'rangefence certs' again"));
     }
     RunningNode node = role.start(this);
+    System.setErr(log.lines());
+    host.addHealthNote("log", log::problem);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(node), "stop"));
     host.markStarted();
     ThreadPriorities.keep(kind);
@@ -101,6 +104,7 @@ final class NodeProcess {
         "%s of cluster %s listens on %s, with health and metrics on %s"
             .formatted(host.name(), host.clusterName(), host.listenAddress(), httpAddress));
     int exitCode = Failures.report(host.failure().join());
+    log.drain();
     Runtime.getRuntime().halt(exitCode);
     return exitCode;
   }
@@ -111,6 +115,7 @@ final class NodeProcess {
     await("drain", node.drain(), DRAIN_SECONDS);
     await("close", CompletableFuture.runAsync(node::close), CLOSE_SECONDS);
     LOG.log(Level.INFO, "stopped");
+    log.drain();
     // Otherwise the JVM would exit with the signal's code, which supervisors take for a failure.
     Runtime.getRuntime().halt(Exit.DONE);
   }

@@ -1,0 +1,21 @@
+# What the fixes after 7c8a25b4 cost in speed
+
+    bin/rangefence bench catalog --runs 1 --objects 40000 --duration 15s --warm-up 25s --rate 16000
+
+The release and fcca89f3 ran in turn, three times each, on a virtual machine of 32 cores that ran nothing else. No read was stale, and nothing failed. Each cell has the runs in order.
+
+| | 7c8a25b4 | fcca89f3 |
+|---|---|---|
+| Queries/s per core, at that rate | 6,030; 6,060; 5,870 | 5,970; 5,380; 6,010 |
+| Query p50, ms | 0.233; 0.232; 0.255 | 0.248; 0.311; 0.236 |
+| Query p99, ms | 1.96; 2.16; 4.19 | 4.61; 3.73; 2.59 |
+| Write p50, ms | 2.10; 2.13; 2.27 | 2.13; 2.75; 2.16 |
+| Write p99, ms | 6.75; 6.40; 9.92 | 8.58; 9.54; 7.42 |
+| Storage's CPU per write, ms | 1.92; 1.87; 1.98 | 1.90; 2.24; 1.97 |
+| Move p50, ms | 8.9; 8.3; 9.3 | 14.4; 17.3; 14.3 |
+| Move p99, ms | 18.3; 22.1; 18.3 | 26.4; 30.8; 33.0 |
+
+A move takes about 5 ms longer, and its p99 is now over the aim of 20 ms. It has one more commit of the controllers, since [the reserved token is gone](no-reserved-token.md), and one more read of storage.
+Every other row overlaps, though the medians of both tails are worse. We tuned nothing.
+
+The fixes were timed together and not one by one. The gateway, linked mode and PostgreSQL were not timed, and their paths changed too.
