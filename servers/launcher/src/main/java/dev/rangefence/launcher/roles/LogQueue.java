@@ -14,8 +14,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Passes a node's log on from a thread of its own. Loops log too, and must go on when whatever reads
- * the log has stopped. What finds no room is dropped, and counted. For any thread.
+ * Passes a node's log on from a thread of its own. Loops log too, and must go on when whatever
+ * reads the log has stopped. What finds no room is dropped, and counted. For any thread.
  */
 final class LogQueue extends OutputStream {
   static final int MAX_BYTES = 4 << 20;
