@@ -18,6 +18,6 @@ Idle servers had nothing to report, so the audit of guards now counts as a reque
 
 `TakeoverTest.aLeaderThatAloneIsCutOffFromStorageGivesWay` and `aLeaderStaysWhileStorageAnswersNobody`.
 
-## What is left
+## A restart within those seconds
 
-If the database restarts within those seconds, the servers report trouble too, since they wait for this leader's ruling. It then stays until its link is back or it is restarted.
+The servers then report trouble too, since they wait for this leader's ruling. They say so by `AwaitsAdmission`, and the leader gives way on that.

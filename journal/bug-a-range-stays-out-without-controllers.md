@@ -28,6 +28,7 @@ The first four are fixed.
 ## Tests
 
 `FallbackTest` has a story for each but the third, which is `WritesTest.aReleasedRangesDoubtfulWriteIsSeenThroughWithNoLease`. The last two are marked as expected to fail.
+`fallback.pml` has the fresh token, with a planted bug that does not install it.
 The real second case can no longer be staged as it was, since a target that hears nothing from storage is not given the range.
 
 ## What is left

@@ -29,3 +29,5 @@ With all controllers down, a slow voter sets the pace of its group's writes.
 
 The gate does not hold reads. So a write that is committed on two disks but never acknowledged can be read, and then lost by the same three faults.
 Holding every read behind the gate would end all of that group's misses in such an outage, for the sake of the few writes that entered its log.
+Holding only the reads of those keys means that a read waits for a commit, which C5 exists to avoid. It would also miss the entries of an earlier leader.
+`aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord` is marked as expected to fail.

@@ -9,7 +9,7 @@
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
-#define FIRST 1                /* A's token */
+#define FIRST 1                /* A's first token */
 #define TOKENS 6
 #define WRITES 2
 
@@ -20,7 +20,8 @@ byte guard = FIRST, stored;
 byte writes;
 
 /* ---- Controllers ---- */
-byte last = FIRST, token = FIRST;  /* the range is A's while its token is FIRST, and then B's */
+byte last = FIRST, token = FIRST;
+byte own = FIRST;              /* the range is A's while it has this token, and then B's */
 bool fenced = true, showsA = true;
 bool asked, heard, failedOver;
 bool windowOpen, trusted;
@@ -100,17 +101,17 @@ inline grantAnew() { last++; token = last; fenced = false }
 active proctype Controllers() {
 end:
   do
-  :: d_step { token == FIRST && !asked -> asked = true; windowOpen = true }
+  :: d_step { token == own && !asked -> asked = true; windowOpen = true }
   :: d_step { windowOpen -> windowOpen = false }
-  :: d_step { release != 0 && token == FIRST ->
+  :: d_step { release != 0 && token == own ->
        heard = true; trusted = (release == Prompted); release = 0 }
-  :: d_step { token == FIRST && heard -> grantAnew() }                        /* L6 */
+  :: d_step { token == own && heard -> grantAnew() }                        /* L6 */
   :: d_step { !fenced && guard < token -> guard = token }                      /* L7 */
   :: d_step { !fenced && guard == token &&                                     /* L10 */
        (isPrompt || (!word || fallback == token) && !wordB) -> fenced = true; showsA = false }
   :: d_step { forsaken == token && last < TOKENS ->
        trusted = (trusted && !fenced); grantAnew() }
-  :: d_step { token > FIRST && last < TOKENS -> last++; token = last }         /* a fresh token */
+  :: d_step { token > own && last < TOKENS -> last++; token = last }         /* a fresh token */
   :: d_step { !failedOver ->
        failedOver = true; asked = false; heard = false; windowOpen = false; trusted = false;
        release = 0; promiseCoversWindow = false }
@@ -120,10 +121,13 @@ end:
 active proctype OldOwner() {
 end:
   do
+  :: d_step { stage == Held && token == FIRST ->          /* A fresh token, which is not in yet. */
+       last++; token = last; own = last; fallback = last }
+  :: d_step { stage == Held && guard < own -> guard = own }
   :: d_step { stage == Held && asked ->
        stage = Released; release = Prompted; promiseCoversWindow = true }
-  :: d_step { stage == Held && fallback > FIRST -> stage = Released; release = Unprompted }
-  :: d_step { stage == Released && failedOver && release == 0 && !heard && token == FIRST -> release = repeated }
+  :: d_step { stage == Held && fallback > own -> stage = Released; release = Unprompted }
+  :: d_step { stage == Released && failedOver && release == 0 && !heard && token == own -> release = repeated }
   :: d_step { stage != Held && !(promiseCoversWindow && windowOpen) -> promiseOver = true }
   :: d_step { inTerm -> inTerm = false }
   :: d_step { !inTerm && !mapNamesB -> inTerm = true;
@@ -131,21 +135,26 @@ end:
        stage = (stage == Resumed -> Released : stage)
 #endif
      }
-  :: d_step { token > FIRST && fenced && !mapNamesB ->
+  :: d_step { token > own && fenced && !mapNamesB ->
        mapNamesB = true; stage = Released;
        cachedA = 0; inTerm = false; word = false; promiseOver = true; release = 0 }
   :: d_step { stage != Resumed && offered > fallback && !mapNamesB && offeredFromA ->  /* M7 */
        fallback = offered }
   :: d_step { isRecorded && isUntaken && offeredFromA && back == 0 -> back = offered }
   :: d_step { stage == Released && mayFallBack && guard <= fallback && !mapNamesB ->  /* M6 */
-       guard = fallback; stage = Resumed; word = true; cachedA = stored }
+#ifdef BUG_FRESH_TOKEN_NOT_INSTALLED
+       guard = (fallback == own -> guard : fallback);
+#else
+       guard = fallback;
+#endif
+       stage = Resumed; word = true; cachedA = stored }
   :: d_step { stage == Resumed && guard == fallback -> word = true }
   :: d_step { word -> word = false }
   :: d_step { stage == Resumed && guard != fallback -> stage = Released; cachedA = 0 }
-  :: d_step { servesA && writes < WRITES && guard == (stage == Held -> FIRST : fallback) ->
+  :: d_step { servesA && writes < WRITES && guard == (stage == Held -> own : fallback) ->
        write(cachedA) }
   :: d_step { servesA && abandoned == 0 ->                        /* It ends with a write out. */
-       abandoned = (stage == Held -> FIRST : fallback);
+       abandoned = (stage == Held -> (guard < own -> FIRST : own) : fallback);
        release = (stage == Held -> Unprompted : release); stage = Released; cachedA = 0 }
   :: d_step { abandoned == guard && writes < WRITES -> writes++; stored = writes }
   :: d_step { abandoned > 0 -> abandoned = 0 }                    /* A resend is answered. */
@@ -156,16 +165,16 @@ end:
 active proctype Target() {
 end:
   do
-  :: d_step { token > FIRST && token > held ->                    /* It hears of a grant. */
+  :: d_step { token > own && token > held ->                    /* It hears of a grant. */
        held = token; heldFromA = showsA; guardIn = false; cachedB = 0; recorded = fenced;
        if
        :: mustForsake -> forsaken = held
        :: else -> wary = false
        fi }
   :: d_step { held == token && fenced && held != forsaken -> recorded = true }
-  :: d_step { held > FIRST && held >= guard && !guardIn && held != forsaken ->
+  :: d_step { held > own && held >= guard && !guardIn && held != forsaken ->
        guard = held; guardIn = true; cachedB = stored }
-  :: d_step { held > FIRST && !recorded && held != forsaken ->                  /* M7 */
+  :: d_step { held > own && !recorded && held != forsaken ->                  /* M7 */
        guardIn = false; cachedB = 0; forsaken = held; offer(held, heldFromA) }
   :: d_step { back > 0 && guard <= back && !wordB ->
        assert(fallback != back); guard = back; wordB = true; cachedBack = stored }

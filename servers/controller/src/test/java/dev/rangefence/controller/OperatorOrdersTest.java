@@ -13,6 +13,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator has asked for holds, and does nothing else. */
 class OperatorOrdersTest extends Story {
@@ -99,18 +100,7 @@ class OperatorOrdersTest extends Story {
 
   @Test
   void aServerThatAdvertisesTheAddressOfAnotherGetsNoLease() {
-    SimProcess process = cluster.world.process("twin", Role.CACHE);
-    OwnerAgent twin =
-        new OwnerAgent(
-            "twin",
-            a.process.address(),
-            "",
-            List.of(SimWorld.addressOf("controller-1")),
-            process,
-            process,
-            process.loop(),
-            cluster.storage.open(process.loop()));
-    twin.start(c);
+    OwnerAgent twin = startTwinOfA();
 
     cluster.runFor(seconds(10));
 
@@ -129,5 +119,34 @@ class OperatorOrdersTest extends Story {
 
     assertThatThrownBy(() -> cluster.await(removal)).hasMessageContaining("that would remain");
     assertThat(cluster.status().controllers()).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail("a server with another's address takes its place while that one restarts")
+  void aServerThatRestartsIsNotKeptOutByOneThatAdvertisesItsAddress() {
+    startTwinOfA();
+    a.process.crash();
+    cluster.runFor(seconds(5));
+
+    Owner restarted = cluster.startOwner(a.name());
+    cluster.runFor(seconds(30));
+
+    assertThat(restarted.agent.trouble()).isEmpty();
+  }
+
+  private OwnerAgent startTwinOfA() {
+    SimProcess process = cluster.world.process("twin", Role.CACHE);
+    OwnerAgent twin =
+        new OwnerAgent(
+            "twin",
+            a.process.address(),
+            "",
+            List.of(SimWorld.addressOf("controller-1")),
+            process,
+            process,
+            process.loop(),
+            cluster.storage.open(process.loop()));
+    twin.start(c);
+    return twin;
   }
 }

@@ -7,6 +7,7 @@ import dev.rangefence.protocol.map.RangeMap;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * With the usual term: what storage's word keeps going (L10), and when the leader hurries (L11).
@@ -142,5 +143,16 @@ class TakeoverTest extends Story {
       cluster.runFor(seconds(1));
       assertThat(cluster.leader()).isEqualTo(leader);
     }
+  }
+
+  @Test
+  @ExpectedToFail("with no controller, saturated storage renews no lease, and so gets every read")
+  void hitsGoOnWithNoControllerWhileStorageTakesMostOfASecond() {
+    cluster.wires.values().forEach(wire -> wire.latencies.put(0, seconds(0.7)));
+    killControllers();
+
+    cluster.runFor(seconds(10));
+
+    assertThat(a.serves(POSITION)).isTrue();
   }
 }

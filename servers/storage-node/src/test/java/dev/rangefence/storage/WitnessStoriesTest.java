@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G11: what a replica that starts without a leader is told, at the worst moments. */
 final class WitnessStoriesTest {
@@ -116,6 +117,25 @@ final class WitnessStoriesTest {
     write(3);
     assertThat(node.trouble()).isEmpty();
     assertThat(node.witnessTrouble()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a write that is read, but never acknowledged, has no mark that outlives its reader")
+  void aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord() {
+    storage.crash(asker);
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    storage.write(KEY, Version.of(token, 1), OPEN);
+    LogPosition written = group.end();
+    boolean seen =
+        world.await(storage.call(store -> store.read(KEY)).handle((found, _) -> found != null));
+
+    world.process("cache-1", Role.CACHE).crash();
+    List.copyOf(storage.processes.keySet()).forEach(storage::crash);
+    SimStorage.CONTROLLERS.forEach(storage::start);
+    storage.start(asker);
+
+    LogPosition onRecord = world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged();
+    assertThat(!seen || onRecord.reaches(written)).as("unseen, or on record").isTrue();
   }
 
   @Test
