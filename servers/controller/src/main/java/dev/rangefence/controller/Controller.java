@@ -83,8 +83,6 @@ public final class Controller {
   /** This process has seen a leader at work that storage vouched for, or has been one. */
   private boolean sawVouchedLeader;
 
-  private final FollowedLeader followed = new FollowedLeader();
-
   /** Where the controller meets storage. Both belong to the controller's loop. */
   public record Storage(Store store, StorageSurvey survey) {}
 
@@ -238,10 +236,7 @@ public final class Controller {
     WitnessState witnessState = witnessState();
     ClusterId cluster = witnessState.cluster();
     if (cluster != null && affiliation.join(cluster) && replica.leader().isPresent()) {
-      if (witnessState.vouchedTerm() == replica.status().term()) {
-        sawVouchedLeader = true;
-        followed.note(loop.clock().nanos());
-      }
+      sawVouchedLeader |= witnessState.vouchedTerm() == replica.status().term();
     }
     if (replica.leader().isPresent() && replica.status().trouble() == null) {
       affiliation.controllers().replace(addresses());
@@ -343,12 +338,9 @@ public final class Controller {
 
   /** Starts and stops the witness with this replica's lead, and the leader with storage's word. */
   private final class Succession implements ControllerMachine.Observer, StorageWitness.Listener {
-    private boolean tookOverAtOnce;
-
     @Override
     public void onLead() {
       LOG.log(Level.INFO, "this controller now leads");
-      tookOverAtOnce = followed.wasWorkingUntil(loop.clock().nanos());
       absentVoters.onLead(replica.onEveryVoter(replica.position()));
       witness =
           new StorageWitness(
@@ -381,11 +373,6 @@ public final class Controller {
     @Override
     public boolean missedAVoter() {
       return absentVoters.missedOne();
-    }
-
-    @Override
-    public boolean tookOverAtOnce() {
-      return tookOverAtOnce;
     }
 
     @Override

@@ -156,24 +156,6 @@ class WitnessTest extends Story {
     assertThat(cluster.storage.guard(POSITION)).isGreaterThan(lent);
   }
 
-  @Test
-  void aLeaderOfThePreviousReleaseThatHandsOverInMidMoveCausesNoRebuild() {
-    cluster.runFor(seconds(2));
-    Token lent = cluster.await(cluster.admin.takeFloor()).next();
-    String old = cluster.leader();
-    Store store = cluster.wires.get(b.name());
-    cluster.await(
-        b.process.call(() -> store.install(Interval.at(POSITION), lent, HolderId.NOBODY)));
-    cluster.await(cluster.running.get(old).handOver());
-    cluster.crashController(old);
-
-    cluster.runFor(seconds(4));
-
-    assertThat(ControlPlane.WATCHED).as("a rebuild takes 15 s").allMatch(cluster::takesWrites);
-    cluster.await(cluster.admin.move(POSITION, c.name()));
-    assertThat(cluster.storage.guard(POSITION)).isGreaterThan(lent);
-  }
-
   /** Restarts all controllers between the target's install and the commit that would record it. */
   private CompletableFuture<RangeInfo> fenceWithoutRecord() {
     Token before = cluster.storage.guard(POSITION);

@@ -163,10 +163,6 @@ public sealed interface LeaseMessage {
   @Tag(36)
   record Release(Claim claim) implements LeaseMessage {}
 
-  /** Sent by a leader of the previous release, which goes on with its move when this is ignored. */
-  @Tag(43)
-  record FenceEarly(Grant intended) implements LeaseMessage {}
-
   @Tag(37)
   record MapChanged(MapUpdate update) implements LeaseMessage {}
 

@@ -365,7 +365,6 @@ public final class OwnerAgent implements Ownership {
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
         }
         case Release release -> holdings.release(release.claim());
-        case LeaseMessage.FenceEarly _ -> {}
         case Prefetch prefetch -> prefetch(prefetch);
         case MapChanged changed -> applyMap(changed.update());
         case MapAt at ->

@@ -86,9 +86,6 @@ public final class StorageWitness {
     /** Whether some voter has yet to answer this leader, or was away for long before it did. */
     boolean missedAVoter();
 
-    /** Whether this process followed a leader that storage vouched for until just before it led. */
-    boolean tookOverAtOnce();
-
     /** Whether the next leader may have forgotten map epochs that are still in use. */
     boolean needsNewMap();
   }
@@ -294,8 +291,6 @@ public final class StorageWitness {
       return haltAsOld();
     } else if (!sawAll && (isBehind(found) || halt != null || !state.hasBegun())) {
       throw StoreUnavailable.unreachable("this step needs every storage group");
-    } else if (isBehind(found) && wasLent(found.highest()) && cannotHaveForgotten()) {
-      return vouch();
     } else if (isBehind(found)) {
       Token highest = found.highest().max(state.lastToken());
       return halt(Halt.REBUILDING).thenCompose(_ -> rebuild(highest));
@@ -333,22 +328,14 @@ public final class StorageWitness {
 
   /**
    * The previous release installed a move's token before it issued it. Storage that it left in that
-   * step is one token ahead of sound controllers, and must open without an operator.
+   * step is one token ahead of sound controllers, and must open without an operator. That move
+   * may also have been recorded, served and forgotten, so only a rebuild is safe.
    */
   private boolean wasLent(Token highest) {
     return !vouched
         && state.witnessState().halt() == null
         && state.hasBegun()
         && highest.equals(state.lastToken().next());
-  }
-
-  /**
-   * A lent token may also be that of a move which was recorded, served and then forgotten, and only
-   * a rebuild is safe against that. But forgetting takes a voter's restart on an old disk, and
-   * there is no time for one when the lead passes straight on, as it does in a rolling upgrade.
-   */
-  private boolean cannotHaveForgotten() {
-    return listener.tookOverAtOnce() && state.doubts().isEmpty();
   }
 
   private CompletableFuture<Void> vouch() {
