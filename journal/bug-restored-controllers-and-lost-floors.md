@@ -13,13 +13,16 @@ A tablet without a floor answered that it had seen no token. Controllers from an
 Such a tablet answers with the highest token of its records and tombstones, so controllers that are older than any write halt.
 A forgotten owner that never wrote leaves no trace. So a controller gives out a floor only once it has led for a lease term and 600 ms, and the tablet takes no guard until then.
 
+Our first version read those records anew for each question. A model that tested the fix saw that a few million keys take longer than the 2 s that a caller waits, so no leader would ever be vouched for.
+`FloorlessTokens` reads them once, aside.
+
 ## Tests
 
-`StorageStoriesTest.aTabletThatHasLostItsFloorStillShowsRestoredControllersTheTokensOfItsRecords` and `WitnessTest.restoredControllersGiveNoFloorWhileAForgottenOwnerMayStillServe`.
+`StorageStoriesTest.aTabletThatHasLostItsFloorStillShowsRestoredControllersTheTokensOfItsRecords` and `WitnessTest.restoredControllersGiveNoFloorWhileAForgottenOwnerMayStillServe`, and `FloorlessTokensTest`.
 
 ## Cost
 
-While a floor is lost, each look of the leader reads that tablet's keys. A floor that is lost just after an election comes back up to 2.6 s later.
+A new leader waits until the keys of the tablets without a floor have been read once. A floor that is lost just after an election comes back up to 2.6 s later.
 
 ## What is left
 

@@ -3,6 +3,7 @@ package dev.rangefence.storage.group;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import static java.util.stream.Collectors.toMap;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
@@ -64,6 +65,7 @@ final class QuorumReads {
 
   private final LeaderTerm term;
   private final Supplier<Reply> notLeader;
+  private final FloorlessTokens floorlessTokens;
   private final Deque<Open> confirmed = new ArrayDeque<>();
   private List<Open> arrived = new ArrayList<>();
   private int openKeys;
@@ -72,6 +74,10 @@ final class QuorumReads {
   QuorumReads(LeaderTerm term, Supplier<Reply> notLeader) {
     this.term = term;
     this.notLeader = notLeader;
+    this.floorlessTokens =
+        new FloorlessTokens(tablets ->
+            term.read(records ->
+                tablets.stream().collect(toMap(tablet -> tablet, records::highestToken))));
   }
 
   CompletableFuture<Reply> read(Read read) {
@@ -133,11 +139,12 @@ final class QuorumReads {
           // answer, since it gets a floor only from controllers that storage has vouched for.
           List<Interval> floorless =
               owned.stream().filter(Tablet::isFloorLost).map(Tablet::bounds).toList();
-          return records ->
-              new Highest(
-                  new HighestToken(
-                      floorless.stream().map(records::highestToken).reduce(known, Token::max),
-                      bounds));
+          Token written = floorlessTokens.highestIn(floorless, term.tablets().floorLostAt());
+          Reply reply =
+              written == null
+                  ? new Later()
+                  : new Highest(new HighestToken(known.max(written), bounds));
+          return _ -> reply;
         });
   }
 

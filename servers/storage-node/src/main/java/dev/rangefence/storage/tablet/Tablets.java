@@ -226,6 +226,11 @@ public final class Tablets {
     floorLostAt = appliedIndex + 1;
   }
 
+  /** Rises whenever a tablet here loses its floor, or arrives without one. */
+  public long floorLostAt() {
+    return floorLostAt;
+  }
+
   /** Whether no floor has been lost since the entry at {@code index}. */
   boolean floorsLostBy(long index) {
     return floorLostAt <= index;
