@@ -7,12 +7,12 @@ And a move sent within 3 ms of a split gave the other half to a third server, in
 
 ## Cause
 
-The drain was a mark on the lease. A pin named only a range's first position, and the sharder split pinned ranges. A range counted as at rest while its split was being committed.
+The drain was a mark on the lease. A pin named only a range's first position, so the pieces that the sharder split off were free to move. A range counted as at rest while its split was being committed.
 
 ## Fix
 
 - The upper 48 bits of a lease's nonce name its process, and the controllers remember a drained process whose lease ran out. Having the server remember would need new messages, and would miss a pause during the drain.
-- Pins are intervals, and the sharder splits no pinned range.
+- Pins are intervals, so every piece of a split stays pinned. We first forbade the split too, and `ShardingIT` rightly failed: a hot key still gets a range of its own.
 - A range is busy from the submission of its split or merge. So an unfenced grant is now split only around a silent storage group.
 
 ## Tests

@@ -77,7 +77,7 @@ final class Sharder {
     boolean split = false;
     for (PositionLoad hot : server.report.hot()) {
       Range range = ranges.at(hot.position());
-      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.isSharders(range)) {
+      if (hot.load() >= HOT_KEY * Math.max(mean, BUSY) && leader.mover.isAtRest(range)) {
         split |= split(range, hot.position());
         split |= split(range, hot.position() + 1);
       }
