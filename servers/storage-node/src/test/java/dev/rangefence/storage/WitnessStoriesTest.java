@@ -120,7 +120,8 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  @ExpectedToFail("a write that is read, but never acknowledged, has no mark that outlives its reader")
+  @ExpectedToFail(
+      "a write that is read, but never acknowledged, has no mark that outlives its reader")
   void aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord() {
     storage.crash(asker);
     SimStorage.CONTROLLERS.forEach(storage::crash);

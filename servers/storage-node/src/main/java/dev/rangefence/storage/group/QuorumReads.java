@@ -2,8 +2,8 @@ package dev.rangefence.storage.group;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import static java.util.stream.Collectors.toMap;
+
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
