@@ -11,7 +11,7 @@ With a report's view on `objects`, the table could not be dropped, the dump's ro
 `COPY` is all or nothing, so that row stands for all. Rows that are loaded twice make a unique index fail, and the witness row is always among them.
 
 Tables of earlier releases get the row when they are first opened. They are refused if `objects` is empty and was not made in one transaction with its trigger, which means that it was loaded.
-The format stays 2, so nodes of 0.2.0 can run beside new ones. A new column of `meta` says that the row must be there. The schema's comment could not, since `--no-comments` drops it.
+The format stays 2. A new column of `meta` says that the row must be there. The schema's comment could not, since `--no-comments` drops it.
 
 **Tests.** `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `soIsOneThatAViewKeptFromDroppingATable`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
 

@@ -79,9 +79,11 @@ final class History {
     }
   }
 
-  static Instance admit(Connection connection, long instance, long life) throws SQLException {
-    try (PreparedStatement call = connection.prepareStatement("call rangefence.admit(?)")) {
+  static Instance admit(Connection connection, long instance, long life, Token fresh)
+      throws SQLException {
+    try (PreparedStatement call = connection.prepareStatement("call rangefence.admit(?,?)")) {
       call.setLong(1, instance);
+      call.setLong(2, fresh.value());
       return admitted(call, life);
     }
   }

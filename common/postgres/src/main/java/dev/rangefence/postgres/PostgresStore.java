@@ -134,8 +134,8 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
-  public CompletableFuture<Sighting> admit(long instance, long life) {
-    return afterProofOfWait(instance, connection -> History.admit(connection, instance, life));
+  public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
+    return afterProofOfWait(instance, connection -> History.admit(connection, instance, life, fresh));
   }
 
   @Override

@@ -24,7 +24,7 @@ final class Schema {
           + " cluster's database. If it does, restore the schema, or let its restore finish";
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 7;
+  private static final int ROUTINES = 8;
 
   private static final List<String> ROUTINE_SCRIPTS =
       List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql", "standbys.sql");

@@ -144,13 +144,14 @@ end $$;
 -- Counts a commit that no other copy of the database has, so none passes for this one (H2). Reads
 -- need it too, so it commits even where transactions are read-only by default.
 create or replace procedure rangefence.admit(
-  inout instance bigint, inout lineage bigint default null, inout counts bigint[] default null)
+  inout instance bigint, token bigint,
+  inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
 begin
   commit; set transaction isolation level read committed, read write;
   perform rangefence.unlock();
   perform rangefence.require(instance, '{}');
-  perform rangefence.record_standbys();
+  perform rangefence.record_admission(token);
   lineage := rangefence.lineage();
   counts := rangefence.counts();
   commit;
@@ -166,7 +167,7 @@ begin
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, '{}');
-  perform rangefence.record_standbys();
+  perform rangefence.record_admission(floor);
   update rangefence.meta set life = new_life, highest_token = greatest(highest_token, floor);
   delete from rangefence.guards;
   perform rangefence.settled_guard_at(0);

@@ -20,9 +20,12 @@ begin
     where a.datid is null and r.application_name not in ('pg_basebackup', 'pg_receivewal')));
 end $$;
 
-create or replace function rangefence.record_standbys() returns void language plpgsql as $$
+-- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
+create or replace function rangefence.record_admission(token bigint) returns void
+language plpgsql as $$
 begin
   perform rangefence.take_slot(0, 1, 1);
+  update rangefence.slots set commits = token where slot = 0 and commits < token;
   update rangefence.meta
     set awaited_origin = case when rangefence.awaits_every_standby() then rangefence.origin() else 0 end;
 end $$;

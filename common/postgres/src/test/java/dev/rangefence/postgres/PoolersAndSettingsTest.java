@@ -145,7 +145,7 @@ class PoolersAndSettingsTest {
     try (LocalPostgres standby = Servers.start(folder.resolve("second"));
         Node node = new Node(server.url().replace("//", "//127.0.0.1:" + standby.port() + ","))) {
       long instance = node.instance().id();
-      assertThat(node.<Sighting>await(s -> s.admit(instance, 0)))
+      assertThat(node.<Sighting>await(s -> s.admit(instance, 0, TOKEN.next())))
           .isInstanceOf(Sighting.Instance.class);
       assertThat(node.read("door")).isNull();
     }

@@ -130,7 +130,7 @@ class PromotionsTest {
 
   private Sighting admit() {
     long instance = node.instance().id();
-    return node.await(s -> s.admit(instance, 0));
+    return node.await(s -> s.admit(instance, 0, TOKEN.next()));
   }
 
   private static boolean guardsStand(Node asker) {

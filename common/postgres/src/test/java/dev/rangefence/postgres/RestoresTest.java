@@ -124,12 +124,15 @@ class RestoresTest {
   }
 
   @Test
-  void aCopyFromBeforeAnAdmissionLacksIt() {
+  void aCopyLacksAnothersAdmissionThoughItHasAsMany() {
     server.backUpTo(folder.resolve("backup"), false);
-    Instance admitted = (Instance) node.await(s -> s.admit(before.id(), 0));
+    node.await(s -> s.admit(before.id(), 0, new Token(100))); // Its leader never records it.
     replaceWith("backup");
+    long copy = node.instance().id();
+    Instance admitted = (Instance) node.await(s -> s.admit(copy, 0, new Token(200)));
+    replaceWith("first");
 
-    assertThat(node.look().objection(admitted.mark())).contains("lacks");
+    assertThat(node.look().objection(admitted.mark())).contains("lacks", "at least 1)");
   }
 
   @Test

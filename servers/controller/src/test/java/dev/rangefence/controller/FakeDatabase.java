@@ -103,7 +103,7 @@ final class FakeDatabase {
   }
 
   private Instance now() {
-    return new Instance(instance, lineage, new CommitMark(life, List.of(commits, admissions)));
+    return new Instance(instance, lineage, new CommitMark(life, List.of(admissions, commits)));
   }
 
   private final class Client extends ForwardingStore implements RestorableStore {
@@ -129,7 +129,7 @@ final class FakeDatabase {
           () -> {
             boolean confirmed = gate.confirm(at.id(), at.mark());
             if (confirmed && at.mark().life() == life) {
-              acknowledged = Math.max(acknowledged, at.mark().counts().getFirst());
+              acknowledged = Math.max(acknowledged, at.mark().counts().getLast());
             }
             reply.complete(confirmed);
           });
@@ -161,23 +161,23 @@ final class FakeDatabase {
         assertThat(lacksAcknowledged()).as("a life begins on a loss").isFalse();
         life = newLife;
         instance++;
-        return admitted();
+        return admitted(floor);
       });
     }
 
     @Override
-    public CompletableFuture<Sighting> admit(long on, long inLife) {
+    public CompletableFuture<Sighting> admit(long on, long inLife, Token fresh) {
       return later(() -> {
         if (wire.cut || on != instance) {
           return new Sighting.Unreachable("another instance");
         }
         assertThat(lacksAcknowledged()).as("a loss is admitted").isFalse();
-        return admitted();
+        return admitted(fresh);
       });
     }
 
-    private Instance admitted() {
-      admissions++;
+    private Instance admitted(Token fresh) {
+      admissions = Math.max(admissions + 1, fresh.value());
       confirmedByLife = commits;
       return now();
     }

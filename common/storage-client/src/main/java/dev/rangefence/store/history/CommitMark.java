@@ -17,6 +17,9 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
   public static final int SLOTS = 32;
   public static final CommitMark NONE = new CommitMark(0, List.of());
 
+  /** The slot whose count leaps to a token whenever the controllers admit an instance (H2). */
+  private static final int ADMISSIONS = 0;
+
   public CommitMark {
     int used = counts.size();
     while (used > 0 && counts.get(used - 1) == 0) {
@@ -36,11 +39,12 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
     return life == other.life ? commitsBehind(other) == 0 : life > other.life;
   }
 
-  /** How many of the commits that {@code other} counts are not counted here. */
+  /** How many of the commits that {@code other} counts are not counted here, at least. */
   public long commitsBehind(CommitMark other) {
     long behind = 0;
     for (int slot = 0; slot < other.counts.size(); slot++) {
-      behind += Math.max(0, other.count(slot) - count(slot));
+      long most = slot == ADMISSIONS ? 1 : Long.MAX_VALUE;
+      behind += Math.clamp(other.count(slot) - count(slot), 0, most);
     }
     return behind;
   }

@@ -22,8 +22,10 @@ public interface RestorableStore extends Store {
   /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
    * Yields the instance only if that is durable, and if commits wait for a standby that is named.
+   *
+   * @param fresh granted to nobody. It numbers the commit.
    */
-  CompletableFuture<Sighting> admit(long instance, long life);
+  CompletableFuture<Sighting> admit(long instance, long life, Token fresh);
 
   /**
    * Whether {@code instance} was a standby that every commit waited for (H6). It fails with {@link

@@ -231,7 +231,9 @@ final class HistoryJudge {
         && found.mark().life() == known.wanted().life()) {
       lacking = null;
       judging = true;
-      store.admit(found.id(), found.mark().life()).thenAccept(done -> onCommitted(found, done));
+      term.commit(new Command.TakeFloor())
+          .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
+          .thenAccept(done -> onCommitted(found, done));
     } else if (known.absent().isEmpty() || found.id() == lossAcceptedOn) {
       beginLife(found);
     } else {
