@@ -15,13 +15,16 @@ If every standby is synchronous, the proof is a commit. Otherwise the server als
 An address with one name that is moved to an asynchronous standby leaves nobody to ask, and the server cannot tell this from an outage of the controllers.
 There the other side stops instead ([H6](bug-write-lost-with-its-cache-server.md)), and `accept-loss` tells the operator to stop the former primary first.
 
+A model that tested this fix cut the server off first, let its ranges be taken over, and only then cut off the primary. The controllers had forgotten the server, whose writes were settled, but it went on reading.
+So behind one name a server reads only while a guard still names it, which is just as long as the controllers remember it. Databases that never had a standby are exempt, so that a cut-off server can still answer from them.
+
 **What failed.** The first version passed its tests, and changed nothing on real processes. A server that starts before the schema exists gets a new gate once it learns the cluster's id,
 and only the first gate had been told of the term. Now each gate is told as it opens.
-It also made a second round trip where there was no standby to ask. On a machine at a load of 130, leases then lapsed and `controller-outage` failed 6 of 168,693 operations. That trip is now left out.
+It also made a second round trip where there was no standby to ask. On a machine at a load of 130, leases then lapsed and `controller-outage` failed 6 of 168,693 operations. A renewal now leaves that trip out.
 
 **Options.** Never renewing from a database with asynchronous standbys is simpler, but an outage of the controllers would then stop every cluster that has a read replica.
 `pg_stat_replication` keeps a cut-off standby's row for 60 s, and hides its position from ordinary users.
 
-**Tests.** `PromotionsTest.aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor`, `HistoryTest.aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof`, and `model/promotion.pml` with three planted bugs.
+**Tests.** `PromotionsTest.aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor`, `withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt`, `HistoryTest.aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof`, and `model/promotion.pml` with four planted bugs.
 
-**Cost.** While no controller answers, each read from a database with a synchronous standby or several hosts waits for a commit, or for their answers. If a standby or a named host is away as well, the server stops.
+**Cost.** While no controller answers, each read from the database takes one more round trip, and waits for a commit or for the other hosts if there are any. If a standby or a named host is away as well, the server stops.

@@ -13,6 +13,8 @@ A promoted standby needs nobody's word if every commit waited for it. The primar
 Both are counted commits, so a standby has the latest record or is refused for lacking it. A recovery from an archive, or a dump, does not count as a standby.
 
 **Wrong guess.** That `synchronous_standby_names` being set was enough. With one synchronous and one asynchronous standby, the wrong one may be promoted.
+Nor was counting the primary's standbys, as a model that tested this fix showed. A standby's own standby is not among them, and `pg_receivewal` may confirm commits in a standby's place.
+Now whatever could confirm a commit counts, and the address must name exactly the standbys that were awaited. Behind one name no standby is exempt.
 
 **Options.** Reporting each mark before the acknowledgement closes every case, but puts a commit of the controllers into each write, and stops writes while they are down.
 Keeping the record in the controllers' log would have changed their format.

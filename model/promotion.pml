@@ -4,6 +4,7 @@
  *
  * The standby is one of three kinds. The server can reach the primary throughout, and the store's
  * address names both hosts. An operator may accept the doubt without stopping anything.
+ * With ONE_NAME the address names one host, so nobody can be asked, and no operator acts.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -20,6 +21,7 @@ bool promoted;
 /* ---- Controller ---- */
 byte mark;
 bool answered, leaseEnded, accepted, newLife, overwritten;
+bool fenced;                            /* the server's ranges were taken over on the former primary */
 
 /* ---- Server ---- */
 bool inTerm = true, valid = true;       /* valid outlasts the term, and storage renews it (L10) */
@@ -28,15 +30,21 @@ byte acknowledged;
 
 #ifdef BUG_SILENT_LEASE_TRUSTED
 #define vouched true
+#elif defined(ONE_NAME)
+#define vouched (answered || fenced)
 #elif defined(BUG_SPARE_STANDBY_VOUCHES)
-#define vouched (answered || kind != UNAWAITED)
+#define vouched (answered || fenced || kind != UNAWAITED)
 #else
-#define vouched (answered || kind == AWAITED)  /* H6 */
+#define vouched (answered || fenced || kind == AWAITED)  /* H6 */
 #endif
 
 /* H7: an awaited standby confirms a commit, and any other is asked. Neither does once promoted. */
 #ifdef BUG_ONLY_COMMITS_PROVE
 #define proof (kind != AWAITED || !promoted)
+#elif defined(BUG_FENCED_SERVER_READS)
+#define proof true
+#elif defined(ONE_NAME)
+#define proof (!fenced)
 #else
 #define proof (!promoted)
 #endif
@@ -64,14 +72,14 @@ end:
 proctype Server() {
 end:
   do
-  :: d_step { valid && !closed && onPrimary < WRITES -> onPrimary++ }
+  :: d_step { valid && !closed && !fenced && onPrimary < WRITES -> onPrimary++ }
   :: d_step { !closed && (kind != AWAITED || onStandby == onPrimary) && acknowledged < onPrimary ->
        acknowledged = onPrimary; assert(!newLife || accepted || acknowledged <= onStandby) }
   :: d_step { !leaseEnded -> mark = acknowledged }
   :: d_step { promoted && !leaseEnded -> closed = true; mark = acknowledged; answered = true }
   :: inTerm = false
   :: d_step { !inTerm -> valid = false }
-  :: d_step { !closed && mayRenew -> valid = true }
+  :: d_step { !closed && !fenced && mayRenew -> valid = true }
   :: d_step { valid && !closed -> assert(!overwritten) }   /* a hit */
   :: d_step { !closed && mayRead -> assert(!overwritten) } /* a read from the primary */
   od
@@ -82,7 +90,10 @@ proctype Controller() {
 end:
   do
   :: d_step { !inTerm -> leaseEnded = true }
+  :: d_step { leaseEnded && !newLife && !fenced -> fenced = true; mark = onPrimary }
+#ifndef ONE_NAME
   :: d_step { promoted && leaseEnded && !newLife -> accepted = true }
+#endif
   :: d_step { promoted && !newLife && (answered || leaseEnded) &&
          (accepted || (onStandby >= mark && vouched)) ->
        newLife = true; assert(accepted || acknowledged <= onStandby) }

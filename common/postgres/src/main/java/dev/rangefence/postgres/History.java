@@ -2,6 +2,7 @@ package dev.rangefence.postgres;
 
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -29,8 +30,9 @@ final class History {
   /**
    * @param named whether there is a synchronous standby
    * @param standbys how many have confirmed a commit, or 0 if the primary has had others
+   * @param forgotten whether a standby could be admitted with no regard to the caller
    */
-  record Reached(CommitMark mark, boolean named, int standbys) {}
+  record Reached(CommitMark mark, boolean named, int standbys, boolean forgotten) {}
 
   private History() {}
 
@@ -94,10 +96,12 @@ final class History {
     return new Instance(row.getLong(1), row.getLong(2), mark);
   }
 
-  static boolean wasAwaited(Connection connection, long instance) throws SQLException {
+  static boolean wasAwaited(Connection connection, long instance, int standbys)
+      throws SQLException {
     try (PreparedStatement query =
-        SessionSettings.query(connection, "select rangefence.was_awaited(?)")) {
+        SessionSettings.query(connection, "select rangefence.was_awaited(?,?)")) {
       query.setLong(1, instance);
+      query.setInt(2, standbys);
       ResultSet row = SessionSettings.rows(query);
       return row.next() && row.getBoolean(1);
     }
@@ -111,12 +115,13 @@ final class History {
     }
   }
 
-  static Reached reachStandbys(SqlSession session) throws SQLException {
-    try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?)")) {
+  static Reached reachStandbys(SqlSession session, HolderId caller) throws SQLException {
+    try (PreparedStatement call = session.prepare("call rangefence.reach_standbys(?,?,?)")) {
+      call.setLong(3, caller.value());
       ResultSet row = Procedures.commit(call);
       int standbys = row.getInt(2);
       boolean named = !row.wasNull();
-      return new Reached(session.markOf(row.getArray(1)), named, standbys);
+      return new Reached(session.markOf(row.getArray(1)), named, standbys, row.getBoolean(3));
     }
   }
 

@@ -14,11 +14,11 @@ import dev.rangefence.store.StampedPage;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
-import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +32,13 @@ final class Lanes implements AutoCloseable {
   /** One for each thread, so that no lane waits for another's connection. */
   static final int CONNECTIONS = READERS + WRITERS + OTHER_LANES;
 
+  /**
+   * An answer from {@code instance} that waits to be shown.
+   *
+   * @param ofGuards whether it only says if the caller's guards stand
+   */
+  record Doubt(long instance, boolean ofGuards) {}
+
   final Gate gate;
   final Lane<Key, Unconfirmed<Stored>> reads;
   final Lane<List<Key>, Unconfirmed<List<Stamp>>> stamps;
@@ -44,10 +51,10 @@ final class Lanes implements AutoCloseable {
   final Lane<Install, Install> sweeps;
 
   /**
-   * Says whether the standby has all that the instance showed before the request (H5), and whether
-   * the instance was still the cluster's then (H7).
+   * Objects unless the standby has all that the instance showed before the request (H5), and the
+   * instance was still the cluster's then (H7).
    */
-  final Lane<Long, Boolean> confirmations;
+  final Lane<Doubt, Optional<String>> confirmations;
 
   private final SqlSessions sessions;
   private final Standbys standbys;
@@ -72,9 +79,10 @@ final class Lanes implements AutoCloseable {
     confirmations = lane("confirm", 1, this::confirm, _ -> 0);
   }
 
-  /** Whether answers from {@code instance} now need the proof of H7. */
-  boolean mayHaveRival(long instance) {
-    return !gate.isRulingCurrent() && !standbys.hasNoneToAsk(instance);
+  /** Whether this answer needs the proof of H7. */
+  boolean mayHaveRival(Doubt doubt) {
+    return !gate.isRulingCurrent()
+        && !(doubt.ofGuards() && standbys.hasNoneToAsk(doubt.instance()));
   }
 
   private static int lengthOf(@Nullable Bytes value) {
@@ -89,13 +97,25 @@ final class Lanes implements AutoCloseable {
     return commit.results();
   }
 
-  private List<Boolean> confirm(SqlSession session, List<Long> instances) throws SQLException {
-    CommitMark durable =
-        mayHaveRival(session.instance())
-            ? standbys.confirmStillPrimary(session)
-            : History.confirm(session);
-    boolean open = gate.confirm(session.instance(), durable);
-    return instances.stream().map(instance -> open && instance == session.instance()).toList();
+  private List<Optional<String>> confirm(SqlSession session, List<Doubt> doubts)
+      throws SQLException {
+    History.Reached proof =
+        gate.isRulingCurrent() ? null : standbys.confirmStillPrimary(session, gate.holder());
+    boolean open =
+        gate.confirm(session.instance(), proof == null ? History.confirm(session) : proof.mark());
+    // An address of one host may lead to any standby, so only the controllers' doubt can protect.
+    boolean forgotten = proof != null && proof.forgotten() && standbys.count() == 0;
+    List<Optional<String>> objections = new ArrayList<>();
+    for (Doubt doubt : doubts) {
+      if (!open || doubt.instance() != session.instance()) {
+        objections.add(Optional.of("the database changed during a read"));
+      } else if (forgotten && !doubt.ofGuards()) {
+        objections.add(Optional.of("no controller is heard, and a standby may have been promoted"));
+      } else {
+        objections.add(Optional.empty());
+      }
+    }
+    return objections;
   }
 
   @FunctionalInterface

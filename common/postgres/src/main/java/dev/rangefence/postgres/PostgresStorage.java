@@ -172,7 +172,7 @@ public final class PostgresStorage implements ExternalStorage {
           lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
               && !lanes.gate.mayShow(found.id(), found.mark())) {
-            lanes.confirmations.offerIfIdle(found.id());
+            lanes.confirmations.offerIfIdle(new Lanes.Doubt(found.id(), false));
           }
           return sighting;
         });
@@ -185,6 +185,7 @@ public final class PostgresStorage implements ExternalStorage {
   private Sighting examine(Connection connection, ClusterId id) throws SQLException {
     Sighting seen = History.look(connection, cluster, id);
     if (seen instanceof Sighting.Instance found && found.id() != prepared) {
+      standbys.onAnotherInstance();
       Schema.prepare(connection, cluster, id, false);
       prepared = found.id();
       return examine(connection, id);

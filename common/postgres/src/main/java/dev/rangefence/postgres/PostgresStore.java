@@ -159,7 +159,7 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<Boolean> wasAwaited(long instance) {
     return orUnavailable(
-        storage.inspector.submit(connection -> History.wasAwaited(connection, instance)), loop);
+        storage.inspector.submit(connection -> History.wasAwaited(connection, instance, storage.standbys.count())), loop);
   }
 
   @Override
@@ -178,22 +178,23 @@ final class PostgresStore implements RestorableStore {
     Lanes lanes = storage.lanes();
     Lane<Q, Unconfirmed<A>> chosen = lane.apply(lanes);
     Lane.Job<Q, Unconfirmed<A>> job = chosen.offer(request);
-    CompletableFuture<A> confirmed = await(chosen, job).thenCompose(seen -> confirm(lanes, seen));
+    CompletableFuture<A> confirmed = await(chosen, job).thenCompose(seen -> confirm(lanes, seen, request instanceof Lookups.Holding));
     return orUnavailable(consume(job, confirmed), Runnable::run);
   }
 
-  private <A> CompletableFuture<A> confirm(Lanes lanes, Unconfirmed<A> seen) {
+  private <A> CompletableFuture<A> confirm(Lanes lanes, Unconfirmed<A> seen, boolean ofGuards) {
     CommitMark restsOn = seen.restsOn();
+    Lanes.Doubt doubt = new Lanes.Doubt(seen.instance(), ofGuards);
     if (restsOn != null
-        && !lanes.mayHaveRival(seen.instance())
+        && !lanes.mayHaveRival(doubt)
         && lanes.gate.mayShow(seen.instance(), restsOn)) {
       return completedFuture(seen.answer());
     }
-    return call(lanes.confirmations, seen.instance())
-        .thenCompose(durable ->
-            durable
+    return call(lanes.confirmations, doubt)
+        .thenCompose(objection ->
+            objection.isEmpty()
                 ? completedFuture(seen.answer())
-                : failedFuture(new SQLException("the database changed during a read")));
+                : failedFuture(new SQLException(objection.get())));
   }
 
   /** The future fails with {@link NotApplied} if that is certain, and otherwise if in doubt. */

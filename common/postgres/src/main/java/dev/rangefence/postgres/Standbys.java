@@ -1,9 +1,7 @@
 package dev.rangefence.postgres;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.rangefence.store.history.CommitMark;
-import dev.rangefence.store.history.Ruling;
+import dev.rangefence.store.HolderId;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -14,19 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds out whether commits wait for a standby (H6), and whether one was promoted (H7). */
 final class Standbys implements AutoCloseable {
-  private static final long WATCH_NANOS = SECONDS.toNanos(1);
   private static final String STARTED = "extract(epoch from pg_postmaster_start_time())::text";
-  private static final String WAIT_IS_UNPROVEN =
-      """
-      select rangefence.awaited_standbys() > 0
-        and not exists (select from pg_stat_activity where wait_event = 'SyncRep')
-      """;
 
   private final Hosts hosts;
   private final AtomicReferenceArray<@Nullable Connection> toHost;
 
   /** An instance that names no synchronous standby, and is the address's only host. */
   private volatile long alone;
+
+  /** The instance whose commits were seen to wait. A far leader needs several calls to admit it. */
+  private volatile long proven;
 
   Standbys(Hosts hosts) {
     this.hosts = hosts;
@@ -39,43 +34,50 @@ final class Standbys implements AutoCloseable {
    * No user can read that flag, so a second session commits while {@code watcher} looks.
    */
   void proveWait(Connection watcher, long instance) throws SQLException {
-    if (!isUnproven(watcher)) {
+    if (instance == proven || first(watcher, "select rangefence.awaited_standbys()").equals("0")) {
       return;
     }
-    SqlSession probe =
-        new SqlSession(hosts.getConnection(), new Ruling.Open(instance, CommitMark.NONE));
-    Thread.ofVirtual().name("postgres-probe").start(() -> commitUntilClosed(probe));
+    Connection probe = hosts.getConnection();
+    Thread.ofVirtual().name("postgres-probe").start(() -> commitUntilClosed(probe, instance));
     try {
-      long start = System.nanoTime();
-      while (isUnproven(watcher)) {
-        if (System.nanoTime() - start > WATCH_NANOS) {
-          throw new SQLException(
-              "it names a synchronous standby, but its commits do not wait for that yet");
-        }
+      if (!first(watcher, "select rangefence.sees_a_wait()::text").equals("true")) {
+        throw new SQLException(
+            "it names a synchronous standby, but its commits do not wait for that yet");
       }
+      proven = instance;
     } finally {
-      Connections.abort(probe.connection());
+      Connections.abort(probe);
     }
+  }
+
+  /** An id comes back if the standby is named again, but its proof does not hold then. */
+  void onAnotherInstance() {
+    proven = 0;
+  }
+
+  /** How many hosts the address names beside the primary. */
+  int count() {
+    return hosts.count() - 1;
   }
 
   /**
    * Like {@link History#confirm}, but it also shows that no standby had been promoted at the call:
    * each has confirmed a commit since, or says so itself. One thread at a time.
    */
-  CommitMark confirmStillPrimary(SqlSession session) throws SQLException {
-    History.Reached reached = History.reachStandbys(session);
-    if (!reached.named() && hosts.count() == 1) {
+  History.Reached confirmStillPrimary(SqlSession session, HolderId caller) throws SQLException {
+    History.Reached reached = History.reachStandbys(session, caller);
+    if (!reached.named() && count() == 0) {
       alone = session.instance();
-    } else if (reached.standbys() < hosts.count() - 1) {
+    } else if (reached.standbys() < count()) {
       String own = first(session.connection(), "select " + STARTED);
       for (int host = 0; host < hosts.count(); host++) {
         checkNoRival(host, own);
       }
     }
-    return reached.mark();
+    return reached;
   }
 
-  /** Whether {@link #confirmStillPrimary} has found that it can learn nothing on this instance. */
+  /** Whether {@link #confirmStillPrimary} has found no standby to ask on this instance. */
   boolean hasNoneToAsk(long instance) {
     return instance == alone;
   }
@@ -102,20 +104,14 @@ final class Standbys implements AutoCloseable {
         "no controller is heard, and " + hosts.nameOf(host) + " " + why, "RF001");
   }
 
-  private static void commitUntilClosed(SqlSession probe) {
-    try (probe) {
-      while (!probe.connection().isClosed()) {
-        History.reachStandbys(probe);
+  private static void commitUntilClosed(Connection probe, long instance) {
+    try (PreparedStatement call = probe.prepareStatement("call rangefence.probe(?)")) {
+      call.setLong(1, instance);
+      while (!probe.isClosed()) {
+        call.execute();
       }
     } catch (SQLException closedOrFailed) {
       // The watcher has seen a wait, or will say that it saw none.
-    }
-  }
-
-  private static boolean isUnproven(Connection watcher) throws SQLException {
-    try (PreparedStatement query = watcher.prepareStatement(WAIT_IS_UNPROVEN);
-        ResultSet row = query.executeQuery()) {
-      return !row.next() || row.getBoolean(1);
     }
   }
 

@@ -125,13 +125,18 @@ end $$;
 
 -- Like confirm, but it always commits, so the standby had not been promoted at the call (H7).
 -- Awaited is how many standbys that speaks for, 0 if there are others, and null if none is named.
+-- Forgotten says that there are standbys, and that the controllers no longer wait for the caller
+-- before they use one, since none of its guards is left (H6).
 create or replace procedure rangefence.reach_standbys(
-  instance bigint, known bigint[], inout counts bigint[] default null, inout awaited int default null)
+  instance bigint, known bigint[], caller bigint, inout counts bigint[] default null,
+  inout awaited int default null, inout forgotten boolean default null)
 language plpgsql as $$
 begin
   commit; set transaction isolation level read committed, read write;
   set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
+  select had_standby and not exists (select from rangefence.guards where holder = caller and not lost)
+    into strict forgotten from rangefence.meta;
   if rangefence.awaited_standbys() > 0 then
     select case when awaited_origin <> 0 then rangefence.awaited_standbys() else 0 end
       into strict awaited from rangefence.meta;

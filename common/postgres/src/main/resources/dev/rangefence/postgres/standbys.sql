@@ -12,12 +12,29 @@ begin
     else coalesce(substring(lower(names) from '^\s*(?:first|any)?\s*([0-9]+)\s*\(')::int, 1) end;
 end $$;
 
--- A logical subscriber has a database, and cannot be promoted. Any user may see these columns.
+-- Those that could be promoted, and those that could confirm a commit in their place: a subscriber,
+-- which has a database, or a receiver of the log. Any user may see these columns.
+create or replace function rangefence.followers() returns bigint language plpgsql as $$
+declare
+  names text := lower(current_setting('synchronous_standby_names'));
+begin
+  return (
+    select count(*) from pg_stat_replication r join pg_stat_activity a using (pid)
+    where r.application_name <> 'pg_basebackup'
+      and ((a.datid is null and r.application_name <> 'pg_receivewal')
+        or strpos(names, '*') > 0 or strpos(names, lower(r.application_name)) > 0));
+end $$;
+
 create or replace function rangefence.awaits_every_standby() returns boolean language plpgsql as $$
 begin
-  return rangefence.awaited_standbys() >= greatest(1, (
-    select count(*) from pg_stat_replication r join pg_stat_activity a using (pid)
-    where a.datid is null and r.application_name not in ('pg_basebackup', 'pg_receivewal')));
+  return rangefence.awaited_standbys() >= greatest(1, rangefence.followers());
+end $$;
+
+-- The record that commits on these tables wait for so many standbys.
+create or replace function rangefence.awaited_record(standbys int) returns bigint
+language plpgsql as $$
+begin
+  return rangefence.fingerprint(concat_ws(' ', rangefence.origin(), standbys));
 end $$;
 
 -- The count of slot 0 leaps to a fresh token, which no copy can reach by admissions that failed.
@@ -27,7 +44,9 @@ begin
   perform rangefence.take_slot(0, 1, 1);
   update rangefence.slots set commits = token where slot = 0 and commits < token;
   update rangefence.meta
-    set awaited_origin = case when rangefence.awaits_every_standby() then rangefence.origin() else 0 end;
+    set had_standby = had_standby or rangefence.followers() > 0,
+      awaited_origin = case when rangefence.awaits_every_standby()
+        then rangefence.awaited_record(rangefence.awaited_standbys()) else 0 end;
 end $$;
 
 -- Withdraws the record once a standby follows that commits do not wait for. It stays withdrawn until
@@ -44,16 +63,52 @@ begin
     perform rangefence.take_slot(0, 1, 1);
     update rangefence.meta set awaited_origin = 0;
   end if;
+  if rangefence.instance() = instance and (select not had_standby from rangefence.meta)
+      and rangefence.followers() > 0 then
+    perform rangefence.unlock();
+    set local synchronous_commit = local;
+    update rangefence.meta set had_standby = true;
+  end if;
   commit;
 end $$;
 
+-- The primary does not see a standby's own standbys, so the caller says how many its address names.
 -- A server that recovered from an archive has received no log, and a dump has another origin. Tables
 -- with no record were last admitted by a release that kept none, and whose lineages were others.
-create or replace function rangefence.was_awaited(instance bigint) returns boolean
+create or replace function rangefence.was_awaited(instance bigint, standbys int) returns boolean
 language plpgsql as $$
 begin
   return rangefence.require(instance, '{}') and (
     select awaited_origin is null
-      or (awaited_origin = rangefence.origin() and pg_last_wal_receive_lsn() is not null)
+      or (awaited_origin = rangefence.awaited_record(standbys) and pg_last_wal_receive_lsn() is not null)
     from rangefence.meta);
+end $$;
+
+-- Commits that change nothing, for sees_a_wait in another session.
+create or replace procedure rangefence.probe(instance bigint) language plpgsql as $$
+begin
+  for i in 1 .. 20 loop
+    commit; set transaction isolation level read committed, read write;
+    perform rangefence.unlock();
+    perform rangefence.require(instance, '{}');
+    perform rangefence.take_slot(28, 4, 0);
+  end loop;
+  commit;
+end $$;
+
+-- Whether a commit waits for a standby within a second. A wait is far shorter than a round trip to
+-- the caller may be. The list of sessions is a snapshot, but what each waits for is not.
+create or replace function rangefence.sees_a_wait() returns boolean language plpgsql as $$
+declare
+  deadline timestamptz := clock_timestamp() + '1s';
+begin
+  while clock_timestamp() < deadline loop
+    perform pg_stat_clear_snapshot();
+    for i in 1 .. 20 loop
+      if exists (select from pg_stat_get_activity(null) where wait_event = 'SyncRep') then
+        return true;
+      end if;
+    end loop;
+  end loop;
+  return false;
 end $$;

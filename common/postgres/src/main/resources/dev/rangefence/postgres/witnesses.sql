@@ -1,4 +1,4 @@
--- What shows that the tables are whole. Release 0.2.0 made format 2 without it, and ignores it.
+-- What shows that the tables are whole. Release 0.2.0 made format 2 without it.
 
 -- Tables that were loaded, and so not made in one transaction with their triggers, may have lost
 -- their rows on the way. Nothing but the row below could tell them from empty ones.
@@ -11,8 +11,8 @@ do $$ begin
   end if;
 end $$;
 
--- See standbys.sql. It is 0 if a commit may be acknowledged before some standby has it.
-alter table rangefence.meta add awaited_origin bigint;
+-- See standbys.sql. The first is 0 if a commit may be acknowledged before some standby has it.
+alter table rangefence.meta add awaited_origin bigint, add had_standby boolean not null default false;
 
 -- A restore loads all of a table's rows or none, and goes on after a failure. This row belongs to
 -- no key, since its position is not its key's, and a version without a token is never swept.

@@ -3,6 +3,7 @@ package dev.rangefence.postgres;
 import static dev.rangefence.postgres.Node.APPLIED;
 import static dev.rangefence.postgres.Node.TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Interval;
@@ -12,6 +13,9 @@ import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -53,7 +57,7 @@ class PromotionsTest {
     name(names);
     assertThat(admit()).isInstanceOf(Instance.class);
     try (Node cutOff = new Node(namesBoth ? both() : primary.url())) {
-      cutOff.store.gate().trustRulingWhile(() -> false);
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
       assertThat(cutOff.read("door")).isEqualTo("granted");
       assertThat(guardsStand(cutOff)).isTrue();
 
@@ -64,18 +68,79 @@ class PromotionsTest {
     }
   }
 
+  @Test
+  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt() {
+    assertThat(admit()).isInstanceOf(Instance.class);
+    try (Node cutOff = new Node(primary.url())) {
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      assertThat(cutOff.read("door")).isEqualTo("granted");
+
+      node.await(s -> s.install(Interval.ALL, TOKEN.next(), new HolderId(7)));
+
+      assertThat(guardsStand(cutOff)).isFalse();
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("may have been promoted");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"*, 1, true", "'', 1, false", "*, 2, false", "'ANY 2 (*)', 2, true"})
   void aPromotedStandbyVouchesOnlyIfEveryStandbyWasAwaited(
       String names, int standbys, boolean vouches) throws IOException {
     if (names.startsWith("ANY")) {
       another = follow("another");
+      nameThreeHosts();
     }
     name(names);
     long instance = ((Instance) admit()).id();
     if (standbys == 2 && another == null) {
       another = follow("another");
     }
+    assertThat(vouchesOncePromoted(instance)).isEqualTo(vouches);
+  }
+
+  @Test
+  void aStandbysOwnStandbyDoesNotVouch() throws IOException {
+    another = standby;
+    primary.backUpTo(folder.resolve("far"), true);
+    standby = Servers.start(folder.resolve("far"), another.asPrimary());
+    nameThreeHosts();
+    name("*");
+
+    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isFalse();
+  }
+
+  @Test
+  void norDoesOneInWhosePlaceAReceiverOfTheLogConfirms() throws IOException {
+    primary.backUpTo(folder.resolve("receiver"), true);
+    String named = primary.asPrimary().replace("user=", "application_name=pg_receivewal user=");
+    another = Servers.start(folder.resolve("receiver"), named);
+    Servers.await(() -> primary.sql("select count(*) from pg_stat_replication").equals("2"));
+    name("pg_receivewal");
+
+    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isFalse();
+  }
+
+  @Test
+  void aLeaderThatIsFarOffSeesAWaitAtItsFirstTry() throws IOException, SQLException {
+    name("*");
+    long instance = node.instance().id();
+    try (Relay far = new Relay(primary.port(), Duration.ofMillis(75))) {
+      Hosts hosts = Connections.to(primary.url().replace(":" + primary.port(), ":" + far.port()), null);
+      for (int leader = 0; leader < 2; leader++) {
+        try (Connection watcher = hosts.getConnection();
+            Standbys standbys = new Standbys(hosts)) {
+          assertThatCode(() -> standbys.proveWait(watcher, instance)).doesNotThrowAnyException();
+        }
+      }
+    }
+  }
+
+  private void nameThreeHosts() {
+    node.close();
+    node = new Node(both().replace("/postgres?", ",127.0.0.1:" + another.port() + "/postgres?"));
+  }
+
+  private boolean vouchesOncePromoted(long instance) {
     node.store.reviewStandbys(instance);
     node.look();
     String written = primary.sql("select pg_current_wal_flush_lsn()");
@@ -88,7 +153,7 @@ class PromotionsTest {
     primary.sql("select pg_promote()");
 
     long promoted = node.instance().id();
-    assertThat(node.<Boolean>await(s -> s.wasAwaited(promoted))).isEqualTo(vouches);
+    return node.await(s -> s.wasAwaited(promoted));
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Passes connections on to a server, and can hold back all that the open ones send to it. */
@@ -11,6 +12,7 @@ final class Relay implements AutoCloseable {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
   private final ServerSocket listener = new ServerSocket(0, 50, LOOPBACK);
+  private final Duration delay;
 
   /** Connections share the hold that was current when they opened. */
   private volatile Hold current = new Hold();
@@ -26,6 +28,12 @@ final class Relay implements AutoCloseable {
   }
 
   Relay(int serverPort) throws IOException {
+    this(serverPort, Duration.ZERO);
+  }
+
+  /** Whatever is sent takes {@code delay}, in each direction. */
+  Relay(int serverPort, Duration delay) throws IOException {
+    this.delay = delay;
     Thread.startVirtualThread(() -> accept(serverPort));
   }
 
@@ -55,7 +63,7 @@ final class Relay implements AutoCloseable {
     }
   }
 
-  private static void copy(Socket from, Socket to, Hold hold) {
+  private void copy(Socket from, Socket to, Hold hold) {
     byte[] buffer = new byte[1 << 16];
     try {
       int length = from.getInputStream().read(buffer);
@@ -63,11 +71,12 @@ final class Relay implements AutoCloseable {
         if (hold.inForce) {
           hold.released.join();
         }
+        Thread.sleep(delay);
         to.getOutputStream().write(buffer, 0, length);
         length = from.getInputStream().read(buffer);
       }
       to.shutdownOutput();
-    } catch (IOException cut) {
+    } catch (IOException | InterruptedException cut) {
       // One of the ends has gone.
     }
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.store.history;
 
+import dev.rangefence.store.HolderId;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
@@ -13,6 +14,7 @@ public final class Gate {
   private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
 
   private volatile BooleanSupplier awaited = () -> true;
+  private volatile HolderId holder = HolderId.NOBODY;
   private int failedLooks;
   private String lastFailure = "";
   private Ruling ruling;
@@ -59,9 +61,16 @@ public final class Gate {
   /**
    * @param awaited whether the controllers would now admit no other instance without closing this
    *     gate first. It is called on any thread.
+   * @param holder the name of the lease under which the ruling came
    */
-  public void trustRulingWhile(BooleanSupplier awaited) {
+  public void trustRulingWhile(BooleanSupplier awaited, HolderId holder) {
+    this.holder = holder;
     this.awaited = awaited;
+  }
+
+  /** The controllers do not overlook this process while a guard names this holder (H6). */
+  public HolderId holder() {
+    return holder;
   }
 
   /** If it is not, the instance may be a former primary, and has to show that it is none (H7). */

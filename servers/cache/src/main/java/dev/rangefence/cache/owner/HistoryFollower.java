@@ -131,7 +131,7 @@ final class HistoryFollower {
     switch (ruling) {
       case Ruling.Open open -> {
         serveOnly(open.mark().life(), "the database was restored or has failed over");
-        store.gate().trustRulingWhile(this::isAwaited);
+        store.gate().trustRulingWhile(this::isAwaited, keeper.holder());
         store.gate().follow(open);
       }
       case Ruling.Closed shut -> {
