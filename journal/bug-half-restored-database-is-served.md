@@ -13,7 +13,10 @@ With a report's view on `objects`, the table could not be dropped, the dump's ro
 Tables of earlier releases get the row when they are first opened. They are refused if `objects` is empty and was not made in one transaction with its trigger, which means that it was loaded.
 The format stays 2. A new column of `meta` says that the row must be there. The schema's comment could not, since `--no-comments` drops it.
 
-**Tests.** `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `soIsOneThatAViewKeptFromDroppingATable`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
+A model that tested this fix restored `objects` alone, with its witness row, beside current counts. So each admission records which two tables it saw, and it is a defect if just one of them is another now.
+The record includes the server's identifier, since a fresh server may give a table its former number by chance.
+
+**Tests.** `RestoresTest.soIsOneOfTheObjectsAlone`, `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `soIsOneThatAViewKeptFromDroppingATable`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
 
 **Options.** A count of rows in `slots` would also catch a dump made with `--inserts` of which only some rows load. It needs a `count(*)` of the whole table at the upgrade, with writes held, and at each restore,
 and a drift of one would refuse a good backup for ever. It was not built, and that case is still open (`RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`).

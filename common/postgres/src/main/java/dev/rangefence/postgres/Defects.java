@@ -38,7 +38,7 @@ final class Defects {
       """
           .formatted(REMEDY);
 
-  /** For tables that have had {@code witnesses.sql}. */
+  /** For a query of {@code meta}, in tables that have had {@code witnesses.sql}. */
   static final String ANY =
       """
       coalesce(%s, case
@@ -46,6 +46,9 @@ final class Defects {
           then 'rangefence.objects lacks its rows, as after a restore that failed.%2$s'
         when array_position(rangefence.counts(), null) is not null
           then 'rangefence.slots lacks its rows, as after a restore that failed.%2$s'
+        when (objects_id = rangefence.id_of('rangefence.objects'))
+            <> (slots_id = rangefence.id_of('rangefence.slots'))
+          then 'only one of rangefence.objects and rangefence.slots was restored.%2$s'
         end)
       """
           .formatted(OF_ANY_FORMAT, REMEDY);

@@ -40,6 +40,12 @@ begin
       where c.oid = to_regclass('rangefence.objects'))));
 end $$;
 
+create or replace function rangefence.id_of(name text) returns bigint language plpgsql as $$
+begin
+  return rangefence.fingerprint(
+    concat_ws(' ', (pg_control_system()).system_identifier, to_regclass(name)::oid));
+end $$;
+
 -- The name of a WAL file starts with the timeline. The control file has it only after a checkpoint.
 create or replace function rangefence.lineage() returns bigint language plpgsql as $$
 begin

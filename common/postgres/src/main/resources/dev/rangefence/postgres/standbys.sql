@@ -44,7 +44,8 @@ begin
   perform rangefence.take_slot(0, 1, 1);
   update rangefence.slots set commits = token where slot = 0 and commits < token;
   update rangefence.meta
-    set had_standby = had_standby or rangefence.followers() > 0,
+    set objects_id = rangefence.id_of('rangefence.objects'), slots_id = rangefence.id_of('rangefence.slots'),
+      had_standby = had_standby or rangefence.followers() > 0,
       awaited_origin = case when rangefence.awaits_every_standby()
         then rangefence.awaited_record(rangefence.awaited_standbys()) else 0 end;
 end $$;

@@ -14,6 +14,9 @@ end $$;
 -- See standbys.sql. The first is 0 if a commit may be acknowledged before some standby has it.
 alter table rangefence.meta add awaited_origin bigint, add had_standby boolean not null default false;
 
+-- Which objects went with which counts at the latest admission. A whole restore replaces both tables.
+alter table rangefence.meta add objects_id bigint, add slots_id bigint;
+
 -- A restore loads all of a table's rows or none, and goes on after a failure. This row belongs to
 -- no key, since its position is not its key's, and a version without a token is never swept.
 set local rangefence.guarded = yes;

@@ -112,6 +112,19 @@ class RestoresTest {
   }
 
   @Test
+  void soIsOneOfTheObjectsAlone() {
+    node.await(s -> s.admit(before.id(), 0, new Token(100)));
+    server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "whole", "postgres");
+    server.runClient("pg_dump", "-Fc", "-t", "rangefence.objects", "-f", "part", "postgres");
+    revoke();
+
+    server.runClient("pg_restore", "--clean", "-d", "postgres", "part");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("only one of");
+    server.runClient("pg_restore", "--clean", "-d", "postgres", "whole");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+  }
+
+  @Test
   @ExpectedToFail("a dump made with --inserts passes for whole though some of its rows failed")
   void aDumpOfInsertsThatLoadedInPartIsUnfit() throws IOException {
     server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
