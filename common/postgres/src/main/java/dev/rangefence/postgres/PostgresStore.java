@@ -135,7 +135,8 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
-    return afterProofOfWait(instance, connection -> History.admit(connection, instance, life, fresh));
+    return afterProofOfWait(
+        instance, connection -> History.admit(connection, instance, life, fresh));
   }
 
   @Override
@@ -159,7 +160,9 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<Boolean> wasAwaited(long instance) {
     return orUnavailable(
-        storage.inspector.submit(connection -> History.wasAwaited(connection, instance, storage.standbys.count())), loop);
+        storage.inspector.submit(
+            connection -> History.wasAwaited(connection, instance, storage.standbys.count())),
+        loop);
   }
 
   @Override
@@ -178,7 +181,9 @@ final class PostgresStore implements RestorableStore {
     Lanes lanes = storage.lanes();
     Lane<Q, Unconfirmed<A>> chosen = lane.apply(lanes);
     Lane.Job<Q, Unconfirmed<A>> job = chosen.offer(request);
-    CompletableFuture<A> confirmed = await(chosen, job).thenCompose(seen -> confirm(lanes, seen, request instanceof Lookups.Holding));
+    CompletableFuture<A> confirmed =
+        await(chosen, job)
+            .thenCompose(seen -> confirm(lanes, seen, request instanceof Lookups.Holding));
     return orUnavailable(consume(job, confirmed), Runnable::run);
   }
 

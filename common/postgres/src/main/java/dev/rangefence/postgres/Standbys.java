@@ -1,6 +1,5 @@
 package dev.rangefence.postgres;
 
-
 import dev.rangefence.store.HolderId;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

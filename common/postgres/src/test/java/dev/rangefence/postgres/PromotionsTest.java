@@ -125,7 +125,8 @@ class PromotionsTest {
     name("*");
     long instance = node.instance().id();
     try (Relay far = new Relay(primary.port(), Duration.ofMillis(75))) {
-      Hosts hosts = Connections.to(primary.url().replace(":" + primary.port(), ":" + far.port()), null);
+      Hosts hosts =
+          Connections.to(primary.url().replace(":" + primary.port(), ":" + far.port()), null);
       for (int leader = 0; leader < 2; leader++) {
         try (Connection watcher = hosts.getConnection();
             Standbys standbys = new Standbys(hosts)) {
