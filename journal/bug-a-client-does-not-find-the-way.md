@@ -11,7 +11,10 @@ Found by models that tested the client, the gateway and changes of membership.
 | A server that was cut from storage cost a scan 2 s a page | Pages went to any server | A page goes first to an owner, which such a server soon is not |
 | A write of 1 MiB kept all reads at a paused owner for 2 s | Any large value put off the verdict of silence by 2 s | A write puts it off by its size: 125 ms for each MiB |
 
-Tests: `WriteStoriesTest`, `WritesTest` and `LinkedModeIT`.
+A client that had been idle also sent its writes to an owner that was paused long ago, and all ended as unknown. [Deadlines](bug-a-late-write-undoes-a-later-one.md) cured that: such a write first needs the owner's time.
+
+Tests: `WriteStoriesTest`, `WritesTest`, `ReadsTest` and `LinkedModeIT`.
 
 We also tried the last rule for large reads, and took it back. A busy server can be silent while it copies others' large values, and each reader that gives up on it makes a backup fetch the value from storage.
-Progress on the socket would not tell the two cases apart either. So a large read in flight still delays the failover of its link by up to 2 s.
+Progress on the socket would not tell the two cases apart either. So the verdict still waits 2 s, but from the usual time the link is *mute*: listings go to backups, and keys are asked of both.
+Such second reads were limited to one key in twenty. That limit is now lifted, and the one on second reads in vain stays, which is what a crowd on one large value runs into. At most 256 are open at once.

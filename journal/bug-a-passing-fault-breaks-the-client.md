@@ -15,7 +15,11 @@ Found by models that tested the client and linked mode inside an application.
 a request that keys went on joining although it would never leave, and a reconnection time that began at 0 on a clock that may be negative.
 The rule that they share: set a flag that says "it is queued" after the queueing, and a flag that says "it is over" before anything else.
 
-Other tests: `CarelessCallersTest` and `OutOfMemoryTest`.
+A model that tested the fix found that linked mode made futures of its own, without the guard against `join()`. It now uses the same class.
+
+Other tests: `CarelessCallersTest`, `OutOfMemoryTest` and `LinkedModeIT`.
+
+A future is still ended by the loop, so it is late while that is held up. In a new process, loading classes on a busy machine did so for up to 4.7 s.
 
 Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its blocking calls time out. A linked server notices, and stops.
 A loop waits for up to 5 s for the memory to set a timer, which holds up whatever shares it.

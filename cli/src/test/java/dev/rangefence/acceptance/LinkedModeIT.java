@@ -14,9 +14,12 @@ import dev.rangefence.cluster.LocalCluster;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.linked.LinkedCache;
 import dev.rangefence.linked.Values;
+import dev.rangefence.net.Loops;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.node.StartupException;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -31,6 +34,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -56,7 +61,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(9);
+    ports = PortClaim.any(10);
   }
 
   @AfterAll
@@ -139,6 +144,31 @@ final class LinkedModeIT {
               Waiting.until(
                   PATIENCE, () -> app.ownerOf(key).filter(owner -> !owner.isSelf()).isPresent()))
           .isTrue();
+    }
+  }
+
+  @Test
+  void aCallbackThatWaitsForAnotherCallGetsAnError() throws Exception {
+    try (Loops loops = new Loops("callbacks", 1)) {
+      Loop loop = loops.next();
+      try (LinkedCache app =
+          LinkedCache.builder("careless", "127.0.0.1:" + ports.port(9))
+              .client(client -> client.loop(loop))
+              .join(seed())) {
+        give(Key.of("{careless}"), "careless");
+        Key key = Key.of("{careless}never-read");
+        List<Supplier<CompletableFuture<?>>> calls =
+            List.of(
+                () -> app.getAsync(key),
+                () -> app.snapshotAsync(view -> view.listAsync(Prefix.of("{careless}"))));
+
+        for (Supplier<CompletableFuture<?>> call : calls) {
+          assertThat(CompletableFuture.runAsync(() -> call.get().join(), loop))
+              .failsWithin(PATIENCE)
+              .withThrowableThat()
+              .withMessageContaining("event loop");
+        }
+      }
     }
   }
 

@@ -41,6 +41,9 @@ abstract class Call {
   /** The server has become slow before it got to this. It sends nothing inside this call. */
   void onSlow() {}
 
+  /** The server would count as silent, but for a large value. */
+  void onMute() {}
+
   /** The server has gone silent since this was sent. It may answer yet. */
   void onSilence(Failure why) {}
 

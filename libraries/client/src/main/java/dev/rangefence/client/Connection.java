@@ -12,6 +12,7 @@ import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
 import dev.rangefence.protocol.Trace;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,6 +94,7 @@ final class Connection implements Receiver<CacheMessage> {
   private int quietTicks;
   private long slowNanos;
   private int ticks;
+  private boolean mute;
   private boolean ticking;
   private boolean pinging;
   private long lookedNanos;
@@ -127,6 +129,11 @@ final class Connection implements Receiver<CacheMessage> {
   /** Why the server should get no new calls, or null if it may. */
   @Nullable Failure problem() {
     return problem;
+  }
+
+  /** Whether it would count as silent, but for a large value that may be on its way. */
+  boolean isMute() {
+    return mute;
   }
 
   boolean isSlow() {
@@ -406,6 +413,7 @@ final class Connection implements Receiver<CacheMessage> {
 
   private void onReply(long callNumber, Reply reply) {
     quietTicks = 0;
+    mute = false;
     if (problem != null) {
       problem = null;
       listener.onAvailabilityChanged(this);
@@ -476,8 +484,12 @@ final class Connection implements Receiver<CacheMessage> {
     }
     if (quietTicks >= GIVE_UP_TICKS) {
       close(Closure.lost("the server does not answer"));
-    } else if (quietTicks >= silentTicks && problem == null && !mayBeTransferring()) {
-      fallSilent();
+    } else if (quietTicks >= silentTicks && problem == null) {
+      if (!mayBeTransferring()) {
+        fallSilent();
+      } else if (!mute) {
+        fallMute();
+      }
     }
     if (expecting && problem == null) {
       watchForSlowness();
@@ -532,6 +544,16 @@ final class Connection implements Receiver<CacheMessage> {
   private void measureSlowness(long nowNanos) {
     long waitNanos = window.longestWaitNanos(nowNanos);
     slowNanos = waitNanos >= Ticker.TICK_NANOS + 2 * window.fastestReplyNanos() ? waitNanos : 0;
+  }
+
+  /**
+   * Small reads must not wait for the verdict. Their backups are asked too, but for no large value.
+   */
+  private void fallMute() {
+    mute = true;
+    List<Call> open = new ArrayList<>(sent.values());
+    open.addAll(waitingReads);
+    open.forEach(Call::onMute);
   }
 
   private void fallSilent() {

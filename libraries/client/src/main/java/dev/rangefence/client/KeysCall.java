@@ -320,6 +320,11 @@ final class KeysCall extends Call {
   }
 
   @Override
+  void onMute() {
+    onSlow();
+  }
+
+  @Override
   void onSilence(Failure why) {
     onLost(why);
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import dev.rangefence.core.internal.LoopFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a caller is waiting for. Once it is handed in, only the loop touches it. */

@@ -49,6 +49,11 @@ final class PageCall extends Call {
   }
 
   @Override
+  void onMute() {
+    onLost(new Failure(Reason.TIMEOUT, connection.address() + ": the server does not answer"));
+  }
+
+  @Override
   void onSilence(Failure why) {
     onLost(why);
   }

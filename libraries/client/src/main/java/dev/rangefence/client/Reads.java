@@ -143,14 +143,18 @@ final class Reads {
     }
     Key key = query.set().key(slot);
     Connection owner = router.owner(key);
-    if (owner != null && owner.problem() == null && !avoidOwner) {
+    // A page has no values, so it need not wait to see whether a large one is the cause.
+    if (owner != null
+        && owner.problem() == null
+        && !avoidOwner
+        && !(owner.isMute() && query.set().pageRequest(slot) != null)) {
       if (owner.window().isSwamped() && mustWait(owner, query)) {
         Failure behind = new Failure(Reason.OVERLOADED, owner.address() + " is far behind");
         holdBack(query, slot, refusals, behind);
         return;
       }
       ask(owner, false, query, slot, refusals);
-      if (owner.isSlow()) {
+      if (owner.isSlow() || owner.isMute()) {
         askSecond(owner, query, slot);
       }
       return;

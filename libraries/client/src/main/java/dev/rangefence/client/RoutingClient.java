@@ -4,6 +4,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.core.time.Loop;

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A backup's answer costs storage a read, and an owner may seem slow because all are overloaded,
  * or this client is. So a backup is asked only if it has been much quicker than this wait, and only
  * for one key in twenty of those that the client asks for. Only one key in 200 may be asked in
- * vain: without the backup answering first, or while more than a few servers are slow.
+ * vain: without the backup answering first, or while more than a few servers are slow. Only that
+ * second limit holds while the owner is {@linkplain Connection#isMute mute}.
  */
 final class SecondReads {
   private static final int MAX_BURST = 256;
@@ -58,13 +59,15 @@ final class SecondReads {
   @Nullable Connection helperFor(Key key, Connection owner) {
     router.outages().onSlow(owner.address());
     Connection backup =
-        inAll.isSpent() || inVain.isSpent() || router.isRecovering() ? null : router.backup(key);
+        (inAll.isSpent() && !owner.isMute()) || inVain.isSpent() || router.isRecovering()
+            ? null
+            : router.backup(key);
     if (backup == null
         || backup.isSlow()
         || TIMES_QUICKER * backup.window().usualWaitNanos() > owner.slowNanos()) {
       return null;
     }
-    inAll.add(-inAll.price);
+    inAll.add(owner.isMute() ? 0 : -inAll.price);
     inVain.add(-inVain.price);
     return backup;
   }

@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.protocol.PageRequest;
 import java.time.Duration;
 import java.util.ArrayList;

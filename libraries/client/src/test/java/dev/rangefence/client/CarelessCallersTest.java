@@ -22,6 +22,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One caller's slip harms no other. */
 class CarelessCallersTest {
@@ -106,6 +107,12 @@ class CarelessCallersTest {
       assertThatThrownBy(() -> cluster.app.run(() -> call.get().join()))
           .hasMessageContaining("event loop");
     }
+  }
+
+  @Test
+  @ExpectedToFail("a future outlasts its timeout while the loop is held up, as in a new process")
+  void aFutureEndsByItsTimeoutThoughTheLoopStandsStill() {
+    assertThat(client.getAsync(X).handle((answer, failure) -> true)).succeedsWithin(ofMillis(300));
   }
 
   /** The simulated loop does not run while this thread waits. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Peer;
@@ -115,6 +116,26 @@ class ReadsTest {
 
     assertThat(world.await(large)).hasSize(1);
     assertThat(cluster.heard(Request.Read.class)).noneMatch(Request.Read::backup);
+  }
+
+  @Test
+  void aLargeValueOnItsWayKeepsNoOtherReadAtAPausedOwner() {
+    CompletableFuture<List<Versioned>> large = client.getAllAsync(largeValues(1));
+    world.runUntil(() -> largeValuesAskedFor() > 0, ofMillis(100));
+    world.wires().hold("a", "app");
+    List<CompletableFuture<?>> small = new ArrayList<>();
+
+    for (int i = 0; i < 1000; i++) {
+      small.add(client.getAsync(Key.of("small" + i)));
+      if (i % 100 == 0) {
+        small.add(client.listAsync(Prefix.of("{t}")));
+      }
+      world.runFor(ofMillis(1));
+    }
+    world.runFor(ofMillis(50));
+
+    assertThat(small.stream().filter(read -> !read.isDone()).count()).isZero();
+    assertThat(large).isNotDone();
   }
 
   @Test

@@ -297,6 +297,16 @@ class WritesTest {
   }
 
   @Test
+  void aClientThatWasIdleSendsNoWriteToAnOwnerThatHasGoneSilentMeanwhile() {
+    world.await(write());
+    cluster.process("a").pause();
+    cluster.moveAllTo("b");
+    world.runFor(ofSeconds(40));
+
+    assertThat(world.await(write())).isInstanceOf(Committed.class);
+  }
+
+  @Test
   void anIdleClientFollowsTheMapPastTheDeathOfItsSource() {
     cluster.process("a").crash();
     world.runFor(ofSeconds(1));

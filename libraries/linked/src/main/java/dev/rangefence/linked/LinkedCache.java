@@ -24,6 +24,8 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.LoopFuture;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
 import java.lang.System.Logger;
@@ -62,6 +64,7 @@ public final class LinkedCache implements RangefenceClient {
   private final NodeHost host;
   private final CacheNode node;
   private final RangefenceClient remote;
+  private final Loop clientLoop;
   private final OwnReads ownReads;
   private final OpenCalls calls = new OpenCalls();
   private final long maxCopiedBytes;
@@ -70,7 +73,8 @@ public final class LinkedCache implements RangefenceClient {
   private final AtomicBoolean serverStopped = new AtomicBoolean();
 
   LinkedCache(NodeHost host, CacheNode node, ClientBuilder client, Runnable afterClose) {
-    this.ownReads = new OwnReads(client.loop().orElseThrow());
+    this.clientLoop = client.loop().orElseThrow();
+    this.ownReads = new OwnReads(clientLoop);
     this.maxCopiedBytes = client.readMemoryBytes();
     this.afterClose = afterClose;
     this.host = host;
@@ -203,10 +207,11 @@ public final class LinkedCache implements RangefenceClient {
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
     LocalSnapshot local = new LocalSnapshot(reads());
     CompletableFuture<T> firstRun = CompletableFuture.completedFuture(local).thenCompose(reader);
-    return calls.track(
+    CompletableFuture<T> lastRun =
         firstRun
             .handle((_, _) -> local.end())
-            .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout)));
+            .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout));
+    return calls.track(new LoopFuture<T>().completedBy(clientLoop).following(lastRun));
   }
 
   @Override
@@ -265,7 +270,9 @@ public final class LinkedCache implements RangefenceClient {
       host.markDraining();
       node.drain().handle((_, _) -> true).completeOnTimeout(false, DRAIN_SECONDS, SECONDS).join();
     }
-    calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
+    if (!clientLoop.inLoop()) { // There, no call could end meanwhile.
+      calls.ended(Collections.max(List.of(readTimeout(), writeTimeout()))).join();
+    }
     remote.close();
     ownReads.close();
     afterClose.run();

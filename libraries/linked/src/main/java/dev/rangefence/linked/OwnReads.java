@@ -5,6 +5,7 @@ import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Stored;
 import java.time.Duration;
@@ -106,7 +107,8 @@ final class OwnReads {
 
   /** Its keys may be answered on several of the server's threads. */
   private final class Read {
-    private final CompletableFuture<@Nullable Answers> future = new CompletableFuture<>();
+    private final CompletableFuture<@Nullable Answers> future =
+        new LoopFuture<@Nullable Answers>().completedBy(loop);
     private final long number = lastNumber.incrementAndGet();
     private final long askedNanos = loop.clock().nanos();
     private final Shards shards;

@@ -1,4 +1,4 @@
-package dev.rangefence.client;
+package dev.rangefence.core.internal;
 
 import dev.rangefence.core.time.Loop;
 import java.util.concurrent.CompletableFuture;
@@ -12,28 +12,28 @@ import org.jspecify.annotations.Nullable;
  * A future that a loop completes. Waiting for it on that loop would stop the whole client, so that
  * throws, as does waiting for any stage that is derived from it.
  */
-final class LoopFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+public final class LoopFuture<T extends @Nullable Object> extends CompletableFuture<T> {
   /** Set before any caller has the future. */
   private @Nullable Loop loop;
 
   /** Shared with the stages that are derived from this one. */
   private @Nullable AtomicReference<@Nullable Runnable> onAbandoned;
 
-  static void requireMayBlock(Loop loop) {
+  public static void requireMayBlock(Loop loop) {
     if (loop.inLoop()) {
       throw new IllegalStateException(
           "a blocking call on the client's event loop would wait for ever; use the async form");
     }
   }
 
-  LoopFuture<T> completedBy(@Nullable Loop completer) {
+  public LoopFuture<T> completedBy(@Nullable Loop completer) {
     loop = completer;
     return this;
   }
 
   /** Completes as {@code source} does. */
   @SuppressWarnings("FutureReturnValueIgnored") // This future is the result.
-  LoopFuture<T> following(CompletableFuture<T> source) {
+  public LoopFuture<T> following(CompletableFuture<T> source) {
     source.whenComplete((value, failure) -> {
       if (failure == null) {
         complete(value);
@@ -56,7 +56,7 @@ final class LoopFuture<T extends @Nullable Object> extends CompletableFuture<T> 
    * completed by hand, or a wait for it is cut short. It runs before the dependents do, which a
    * callback would not.
    */
-  void whenAbandoned(AtomicReference<@Nullable Runnable> action) {
+  public void whenAbandoned(AtomicReference<@Nullable Runnable> action) {
     onAbandoned = action;
   }
 

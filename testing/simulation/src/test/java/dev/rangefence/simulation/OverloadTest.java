@@ -1,0 +1,142 @@
+package dev.rangefence.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.jimfs.Configuration;
+import com.google.common.jimfs.Jimfs;
+import dev.rangefence.cache.CacheSettings;
+import dev.rangefence.client.Condition;
+import dev.rangefence.client.Copies;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.controller.ControllerSettings;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.testkit.SimProcess;
+import dev.rangefence.testkit.SimWorld;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Below capacity nothing should fail, and above it only the surplus, as a refusal. */
+class OverloadTest {
+  private static final Bytes VALUE = Bytes.wrap(new byte[100]);
+
+  private final SimWorld world = new SimWorld(1);
+  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
+  private SimCluster cluster;
+  private int keys;
+
+  @BeforeEach
+  void start() {
+    Simulate.silenceLogs();
+    SimCluster.Shape shape =
+        new SimCluster.Shape(
+            2,
+            ControllerSettings.defaults().withRanges(8).withSharder(false),
+            CacheSettings.defaults().withLoops(1).withMemoryBytes(64 << 20));
+    cluster = new SimCluster(world, disk.getPath("/raft"), new Tally(), shape);
+    cluster.raft.withSnapshotEvery(Integer.MAX_VALUE);
+    world.runFor(ofSeconds(15));
+  }
+
+  @AfterEach
+  void end() throws IOException {
+    cluster.close();
+    disk.close();
+  }
+
+  private RangefenceClient client(String name) {
+    SimProcess process = cluster.newProcess(name, Role.CLIENT);
+    RangefenceClient client =
+        RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
+            .loop(process.loop())
+            .network(process)
+            .copies(Copies.NONE)
+            .build();
+    world.await(client.ready());
+    return client;
+  }
+
+  /** Schedules calls at a steady rate. The list fills as they are made. */
+  private <T> List<CompletableFuture<T>> offer(
+      int perSecond, int seconds, Supplier<CompletableFuture<T>> call) {
+    List<CompletableFuture<T>> calls = new ArrayList<>();
+    for (long i = 0; i < (long) perSecond * seconds; i++) {
+      world.after(i * 1_000_000_000 / perSecond, () -> calls.add(call.get()));
+    }
+    return calls;
+  }
+
+  private CompletableFuture<WriteOutcome> write(RangefenceClient client, Duration timeout) {
+    return client.write(Key.of("k" + keys++), VALUE, Condition.always(), timeout);
+  }
+
+  private static long count(List<CompletableFuture<WriteOutcome>> writes, Class<?> outcome) {
+    return writes.stream().map(write -> write.getNow(null)).filter(outcome::isInstance).count();
+  }
+
+  @Test
+  @ExpectedToFail("a light writer with a short timeout waits in the storage queue of a flood")
+  void aLightWriterLosesLittleBesideAFlood() {
+    RangefenceClient flooder = client("flooder");
+    RangefenceClient light = client("light");
+    cluster.storage.forEach(name -> world.wires().limit(name, 1000));
+    offer(4000, 4, () -> write(flooder, ofSeconds(10)));
+    List<CompletableFuture<WriteOutcome>> writes = offer(25, 4, () -> write(light, ofMillis(300)));
+
+    world.runFor(ofSeconds(5));
+
+    assertThat(count(writes, WriteOutcome.Committed.class)).isGreaterThan(95);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "an overload leaves some writes unknown, where all of the surplus should be refused")
+  void noWriteOfAnOverloadIsUnknown() {
+    List<RangefenceClient> flooders = List.of(client("patient"), client("hasty"));
+    cluster.storage.forEach(name -> world.wires().limit(name, 1000));
+    offer(2000, 4, () -> write(flooders.getFirst(), ofSeconds(10)));
+    List<CompletableFuture<WriteOutcome>> writes =
+        offer(2000, 4, () -> write(flooders.getLast(), ofSeconds(1)));
+
+    world.runFor(ofSeconds(6));
+
+    assertThat(count(writes, WriteOutcome.Unknown.class)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("after a restart of all cache servers, reads fail that storage could have served")
+  void noReadFailsThatBeginsOnceRestartedServersAnswer() {
+    RangefenceClient client = client("app");
+    List<Key> all = IntStream.range(0, 8000).mapToObj(i -> Key.of("r" + i)).toList();
+    all.stream().map(key -> client.putAsync(key, VALUE)).toList().forEach(world::await);
+    cluster.storage.forEach(name -> world.wires().limit(name, 1000));
+    Supplier<CompletableFuture<Boolean>> read =
+        () -> {
+          int first = world.random().nextInt(all.size() - 8);
+          return client
+              .getAllAsync(all.subList(first, first + 8))
+              .handle((_, failure) -> failure == null);
+        };
+    cluster.caches.forEach(cluster::start);
+    world.runUntil(() -> world.await(read.get()), ofSeconds(30));
+
+    List<CompletableFuture<Boolean>> reads = offer(600, 10, read);
+    world.runFor(ofSeconds(16));
+
+    assertThat(reads.stream().filter(answered -> !answered.join()).count()).isZero();
+  }
+}
