@@ -15,7 +15,8 @@ Tests: `WriteStoriesTest`, `model/write-order.pml` with six planted bugs, a plan
 
 What went wrong on the way:
 - We first pinged only when a write needed the time. Five tests that hold a link before its first write then failed, rightly: a new link's first write cost a round trip more.
+- An attempt first allowed for 4 MB a second. A model that tested the fix saw that a value of 4.5 MB then expired on a link of 10 Mbit/s, well within its timeout. It now allows for 250 KB a second.
 - `observedBy` handed out plain futures, so a write that was given up through one was not noted in time. Its futures now derive from the client's.
 
-Costs: 18 bytes on a write. A write on a link that was idle for 3 s waits one round trip for the time. After a broken link, "unknown" comes up to 1.5 s later.
+Costs: 18 bytes on a write. A write on a link that was idle for 3 s waits one round trip for the time. After a broken link, "unknown" comes up to 1.5 s later, and 4 s more for each MB of the write, within its timeout.
 A client that is closed or killed orders nothing further, and an old client or server behaves as before.

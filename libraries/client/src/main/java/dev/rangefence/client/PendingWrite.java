@@ -49,8 +49,10 @@ final class PendingWrite<T> extends Operation<T> {
   /** The least time that an attempt is given, if the write has it: an owner may hold it for 1 s. */
   private static final long ATTEMPT_NANOS = 1_500_000_000;
 
-  /** The slowest that a value is taken to travel: 4 MB a second. */
-  private static final long NANOS_PER_BYTE = 250;
+  /** The slowest that a value is taken to travel: 250 KB a second. */
+ private static final long NANOS_PER_BYTE = 4000;
+
+ private static final long MAX_STORAGE_NANOS = 500_000_000;
 
   /** The owner may have to list a checked prefix from storage, at a tenth of a second a page. */
   private static final long NANOS_PER_LISTED_KEY = 100_000;
@@ -231,8 +233,7 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     /**
-     * A write that is out when its time ends has an unknown outcome. So the owner gets three
-     * quarters of what the round trip leaves of it, and the rest is for storage.
+     * A write that is out when its time ends has an unknown outcome. So a quarter of what the round trip leaves of it, up to half a second, is kept for storage.
      */
     @Override
     boolean takeDeadline() {
@@ -243,7 +244,8 @@ final class PendingWrite<T> extends Operation<T> {
       }
       long leftNanos = deadlineNanos - nowNanos;
       long travelNanos = Math.min(leftNanos, Math.max(0, connection.window().fastestReplyNanos()));
-      liveUntilNanos += travelNanos + Math.min((leftNanos - travelNanos) / 4 * 3, attemptNanos);
+      long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
+ liveUntilNanos += Math.min(leftNanos - storageNanos, travelNanos + attemptNanos);
       deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
       return deadline != null;
     }
@@ -307,9 +309,9 @@ final class PendingWrite<T> extends Operation<T> {
           }
         }
         case UNAVAILABLE -> {
-          if (deadline != null) {
-            connection
-                .ping(); // The deadline may have passed because the server's clock has jumped.
+          // The deadline may have passed because the server's clock has jumped.
+ if (deadline != null) {
+ connection.ping();
           }
           attemptNanos = Math.max(attemptNanos, 2 * (repliedNanos - sentNanos));
           context.router.askAnother(connection, position() + refusals);

@@ -177,6 +177,17 @@ class WriteStoriesTest {
   }
 
   @Test
+  void aLargeWriteThatTakesSecondsToArriveIsCommittedAtItsFirstAttempt() {
+    world.wires().holdAt("app", OWNER, Request.Write.class::isInstance);
+    CompletableFuture<WriteOutcome> large = app.write(ACL, Bytes.wrap(new byte[2 << 20]), Condition.always());
+    world.runFor(ofSeconds(4));
+    world.wires().heal();
+
+    assertThat(world.await(large)).isInstanceOf(Committed.class);
+    assertThat(count(OWNER, Count.REFUSED_WRITES)).isZero();
+  }
+
+  @Test
   void writesGoOnWhenTheOwnersWallClockSteps() {
     for (int seconds : new int[] {3600, -7200}) {
       cluster.process(OWNER).clock().stepWall(ofSeconds(seconds));
