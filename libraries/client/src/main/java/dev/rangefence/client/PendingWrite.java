@@ -50,9 +50,9 @@ final class PendingWrite<T> extends Operation<T> {
   private static final long ATTEMPT_NANOS = 1_500_000_000;
 
   /** The slowest that a value is taken to travel: 250 KB a second. */
- private static final long NANOS_PER_BYTE = 4000;
+  private static final long NANOS_PER_BYTE = 4000;
 
- private static final long MAX_STORAGE_NANOS = 500_000_000;
+  private static final long MAX_STORAGE_NANOS = 500_000_000;
 
   /** The owner may have to list a checked prefix from storage, at a tenth of a second a page. */
   private static final long NANOS_PER_LISTED_KEY = 100_000;
@@ -233,7 +233,8 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     /**
-     * A write that is out when its time ends has an unknown outcome. So a quarter of what the round trip leaves of it, up to half a second, is kept for storage.
+     * A write that is out when its time ends has an unknown outcome. So a quarter of what the round
+     * trip leaves of it, up to half a second, is kept for storage.
      */
     @Override
     boolean takeDeadline() {
@@ -245,7 +246,7 @@ final class PendingWrite<T> extends Operation<T> {
       long leftNanos = deadlineNanos - nowNanos;
       long travelNanos = Math.min(leftNanos, Math.max(0, connection.window().fastestReplyNanos()));
       long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
- liveUntilNanos += Math.min(leftNanos - storageNanos, travelNanos + attemptNanos);
+      liveUntilNanos += Math.min(leftNanos - storageNanos, travelNanos + attemptNanos);
       deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
       return deadline != null;
     }
@@ -310,8 +311,8 @@ final class PendingWrite<T> extends Operation<T> {
         }
         case UNAVAILABLE -> {
           // The deadline may have passed because the server's clock has jumped.
- if (deadline != null) {
- connection.ping();
+          if (deadline != null) {
+            connection.ping();
           }
           attemptNanos = Math.max(attemptNanos, 2 * (repliedNanos - sentNanos));
           context.router.askAnother(connection, position() + refusals);

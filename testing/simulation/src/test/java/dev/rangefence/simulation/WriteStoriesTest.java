@@ -179,7 +179,8 @@ class WriteStoriesTest {
   @Test
   void aLargeWriteThatTakesSecondsToArriveIsCommittedAtItsFirstAttempt() {
     world.wires().holdAt("app", OWNER, Request.Write.class::isInstance);
-    CompletableFuture<WriteOutcome> large = app.write(ACL, Bytes.wrap(new byte[2 << 20]), Condition.always());
+    CompletableFuture<WriteOutcome> large =
+        app.write(ACL, Bytes.wrap(new byte[2 << 20]), Condition.always());
     world.runFor(ofSeconds(4));
     world.wires().heal();
 
