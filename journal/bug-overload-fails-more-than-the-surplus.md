@@ -1,6 +1,6 @@
 # Overload fails more than the surplus
 
-Found by a model that tested flow control. **Not fixed.** `OverloadTest` shows what is left, with tests that are expected to fail.
+Found by a model that tested flow control. **Not fixed.** `OverloadTest` shows the first two, with tests that are expected to fail. Our one attempt to show the third in the simulation passed, so it has no test.
 
 | How it shows | Cause |
 |---|---|

@@ -8,7 +8,6 @@ import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
 import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.Condition;
-import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.controller.ControllerSettings;
@@ -24,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +62,6 @@ class OverloadTest {
         RangefenceClient.builder(cluster.caches.stream().map(SimWorld::addressOf).toList())
             .loop(process.loop())
             .network(process)
-            .copies(Copies.NONE)
             .build();
     world.await(client.ready());
     return client;
@@ -110,33 +107,10 @@ class OverloadTest {
     cluster.storage.forEach(name -> world.wires().limit(name, 1000));
     offer(2000, 4, () -> write(flooders.getFirst(), ofSeconds(10)));
     List<CompletableFuture<WriteOutcome>> writes =
-        offer(2000, 4, () -> write(flooders.getLast(), ofSeconds(1)));
+        offer(2000, 4, () -> write(flooders.getLast(), ofMillis(300)));
 
     world.runFor(ofSeconds(6));
 
     assertThat(count(writes, WriteOutcome.Unknown.class)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail("after a restart of all cache servers, reads fail that storage could have served")
-  void noReadFailsThatBeginsOnceRestartedServersAnswer() {
-    RangefenceClient client = client("app");
-    List<Key> all = IntStream.range(0, 8000).mapToObj(i -> Key.of("r" + i)).toList();
-    all.stream().map(key -> client.putAsync(key, VALUE)).toList().forEach(world::await);
-    cluster.storage.forEach(name -> world.wires().limit(name, 1000));
-    Supplier<CompletableFuture<Boolean>> read =
-        () -> {
-          int first = world.random().nextInt(all.size() - 8);
-          return client
-              .getAllAsync(all.subList(first, first + 8))
-              .handle((_, failure) -> failure == null);
-        };
-    cluster.caches.forEach(cluster::start);
-    world.runUntil(() -> world.await(read.get()), ofSeconds(30));
-
-    List<CompletableFuture<Boolean>> reads = offer(600, 10, read);
-    world.runFor(ofSeconds(16));
-
-    assertThat(reads.stream().filter(answered -> !answered.join()).count()).isZero();
   }
 }
