@@ -35,7 +35,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -155,19 +154,12 @@ final class LinkedModeIT {
           LinkedCache.builder("careless", "127.0.0.1:" + ports.port(9))
               .client(client -> client.loop(loop))
               .join(seed())) {
-        give(Key.of("{careless}"), "careless");
-        Key key = Key.of("{careless}never-read");
-        List<Supplier<CompletableFuture<?>>> calls =
-            List.of(
-                () -> app.getAsync(key),
-                () -> app.snapshotAsync(view -> view.listAsync(Prefix.of("{careless}"))));
+        Runnable waits = () -> app.snapshotAsync(view -> view.listAsync(Prefix.of("{any}"))).join();
 
-        for (Supplier<CompletableFuture<?>> call : calls) {
-          assertThat(CompletableFuture.runAsync(() -> call.get().join(), loop))
-              .failsWithin(PATIENCE)
-              .withThrowableThat()
-              .withMessageContaining("event loop");
-        }
+        assertThat(CompletableFuture.runAsync(waits, loop))
+            .failsWithin(PATIENCE)
+            .withThrowableThat()
+            .withMessageContaining("event loop");
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.rangefence.linked;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.cache.OwningServer;
 import dev.rangefence.client.RangefenceClient;
@@ -13,6 +14,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.time.Loop;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,10 +43,12 @@ final class LocalReadsTest extends OwningServer {
 
   private final List<Fetch> fetches = new ArrayList<>();
   private final OpenCalls calls = new OpenCalls();
+  private Loop clientLoop;
   private LocalReads reads;
 
   @BeforeEach
   void link() {
+    clientLoop = newLoop();
     Object remote =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
@@ -56,7 +61,7 @@ final class LocalReadsTest extends OwningServer {
     reads =
         new LocalReads(
             server(),
-            new OwnReads(newLoop()),
+            new OwnReads(clientLoop),
             calls,
             (RangefenceClient) remote,
             MAX_COPIED_BYTES,
@@ -132,6 +137,19 @@ final class LocalReadsTest extends OwningServer {
     assertThat(earlier).isCompleted();
     assertThat(ended).isCompletedWithValue(true);
     assertThat(later).isNotDone();
+  }
+
+  @Test
+  void aCallbackThatWaitsForTheOwnServerGetsAnError() {
+    write("group", "ada");
+    beginWrite("group", "nobody");
+
+    CompletableFuture<Throwable> thrown =
+        CompletableFuture.supplyAsync(
+            () -> catchThrowable(() -> read(GROUP).get(1, TimeUnit.MILLISECONDS)), clientLoop);
+    pass(Duration.ofMillis(5));
+
+    assertThat(thrown.resultNow()).hasMessageContaining("event loop");
   }
 
   @Test
