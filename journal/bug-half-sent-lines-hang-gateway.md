@@ -12,6 +12,8 @@ Found by a model that tested the gateway. It found the second fault by reading.
 
 A line of over 1 KiB that is split across reads now needs a login and a pool that is less than half full. Otherwise only its name is kept, so that a lost `WATCH` still fails its `EXEC`, and it gets an error in its turn.
 
+Half-sent arrays were counted, but never shed while each stayed within its connection's 32 KiB. Thousands of them could fill the pool for good. An unfinished command of over 2 KiB is now shed like a large one.
+
 The HTTP port refused a new connection while 256 were open, so idle ones could fail `/health/live` and have the node killed. The oldest now makes way.
 
-Tests: `MemoryTest.halfSentLinesAreCountedAndKeepNobodyOut`, `aLongLineTakesNoMemoryBeforeALogin`, and `HttpEndpointTest`.
+Tests: `MemoryTest.halfSentLinesAreCountedAndKeepNobodyOut`, the two after it, and `HttpEndpointTest`.

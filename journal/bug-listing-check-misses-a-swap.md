@@ -15,7 +15,9 @@ and the two names were made to cancel out the change of version. Whoever can nam
 
 The same hash told a backup whether a page had stayed as it was, for snapshots. That comparison now uses the whole digest too.
 
-The cost is one SHA-256 of each listed key, at the client and at the owner, and 24 more bytes for each check. A server answers an older client's check of a listing that has keys with "unsupported", since it could not vouch for it.
-`checkEmpty` is unchanged on the wire. So servers are upgraded first, and such batches are refused until their client or gateway follows.
+The cost is one SHA-256 of each listed key, at the client and at the owner, and 32 more bytes for each check.
+
+Our first version put the digest in the sum's place. A model that tested it found that an older server then ended the link, with every write on it unknown, and that an older client's checks were all refused.
+The digest now travels in an optional field beside the sum. So both ends need the new release to be safe from chosen keys, and any other pair works as it did.
 
 Test: `FingerprintTest`, with the finders' two keys.

@@ -9,6 +9,9 @@ Lettuce and ioredis send a command again when its connection breaks before the r
 If the gateway sees a connection break while a write of it is running, it knows that the client has no answer. It remembers that write's hash, host and user for a minute, up to 10,000 of them.
 The same write then gets `UNKNOWN` once, and is not applied. A deliberate repeat that is taken for it only gets an error.
 
+A model that tested this found that it covered neither transactions nor an ordinary close, which looks like the half-close of a script that waits for its replies.
+Such a script ends its input at once. So the end of the input counts as a break if it comes 20 ms or more after the last command. Counting every one would fail a script that is run twice.
+
 ## Why the rest has no fix
 
 Take two histories. In both, a client sends `SET acl editor`, the gateway commits it and hands `+OK` to the network, and the connection ends. Another client revokes. A new connection sends `SET acl editor`.

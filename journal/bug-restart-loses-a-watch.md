@@ -17,6 +17,8 @@ The new gateway has to be told.
 
 The note names the cluster, so another cluster on the same port ignores it. A gateway that finds one turns down the first `EXEC` of each connection that opens in its first minute.
 
+A model that tested this found two faults. A draining gateway deleted the note that its successor had written meanwhile, so each note now has its writer's mark. And a read-only folder failed every `WATCH` with the health at 200, so the gateway now tries it at its start.
+
 ## The price
 
 - A forgotten `WATCH` holds up a restart for 20 s, in which the gateway takes no new connection.

@@ -1,33 +1,39 @@
 package dev.rangefence.protocol;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.codec.UnknownCaseException;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for a list of keys and their versions. It depends on nothing else, so one server can check
- * a listing that another gave. Nobody can find two lists that match, even by choosing the keys.
+ * a listing that another gave. Nobody can find two lists with one digest, even by choosing the keys.
  *
  * @param keys how many there are
- * @param digest the SHA-256 of the digest before the last key, that key's version, and that key
+ * @param hash the sum of their hashes, which chosen keys can keep the same
+ * @param digest the SHA-256 of the digest before the last key, that key's version, and that key. It
+ *     travels in an optional field, and is null if the client sent none.
  */
-public record Fingerprint(int keys, Bytes digest) {
-  public static final Fingerprint EMPTY = new Fingerprint(0, Bytes.wrap(new byte[Long.BYTES]));
+public record Fingerprint(int keys, long hash, @Nullable Bytes digest) {
+  static final int DIGEST_BYTES = 32;
 
-  /** The number of keys, negated, and the digest. */
+  public static final Fingerprint EMPTY = new Fingerprint(0, 0, Bytes.wrap(new byte[DIGEST_BYTES]));
+
+  /** All but the digest. */
   static final Codec<Fingerprint> CODEC =
       Codec.of(
-          (print, out) -> out.writeInt(-print.keys).writeBytes(Raw.array(print.digest)),
-          Fingerprint::readFrom);
+          (print, out) -> out.writeInt(print.keys).writeLong(print.hash), Fingerprint::readFrom);
 
-  private static final int DIGEST_BYTES = 32;
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   public Fingerprint {
     if (keys < 0) {
@@ -35,15 +41,14 @@ public record Fingerprint(int keys, Bytes digest) {
     }
   }
 
-  /** A positive number of keys comes with a hash that can be fooled, so its write is refused. */
   private static Fingerprint readFrom(ByteBuf in) {
-    int negatedKeys = in.readInt();
-    if (negatedKeys > 0) {
-      throw new UnknownCaseException("Fingerprint", negatedKeys);
-    }
-    byte[] digest = new byte[negatedKeys == 0 ? Long.BYTES : DIGEST_BYTES];
-    in.readBytes(digest);
-    return new Fingerprint(-negatedKeys, Bytes.wrap(digest));
+    int keys = in.readInt();
+    return new Fingerprint(keys, in.readLong(), keys == 0 ? EMPTY.digest : null);
+  }
+
+  /** Whether {@code found} stands for the same list, by all that this one has. */
+  public boolean matches(Fingerprint found) {
+    return digest == null ? keys == found.keys && hash == found.hash : equals(found);
   }
 
   /** The fingerprint of this list with one more key at its end. */
@@ -54,11 +59,12 @@ public record Fingerprint(int keys, Bytes digest) {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }
-    sha.update(
-        ByteBuffer.allocate(DIGEST_BYTES + Long.BYTES)
-            .put(Raw.array(digest))
-            .putLong(DIGEST_BYTES, version.value())
-            .array());
-    return new Fingerprint(keys + 1, Bytes.wrap(sha.digest(Raw.array(key))));
+    sha.update(Raw.array(Objects.requireNonNull(digest)));
+    sha.update(ByteBuffer.allocate(Long.BYTES).putLong(version.value()).array());
+    long ofKey = HASHER.hashBytesToLong(Raw.array(key));
+    return new Fingerprint(
+        keys + 1,
+        hash + HASHER.hashLongLongToLong(ofKey, version.value()),
+        Bytes.wrap(sha.digest(Raw.array(key))));
   }
 }

@@ -74,13 +74,15 @@ public sealed interface Request extends CacheMessage {
               write.transaction.writeTo(out.writeLong(write.mapEpoch));
               ServerTime.writeOptional(write.deadline, out);
               OpenEndedCodec.writeFlag(write.lastTry, out);
+              write.transaction.writeDigests(out);
             },
-            in ->
-                new Write(
-                    in.readLong(),
-                    Transaction.readFrom(in),
-                    ServerTime.readOptional(in),
-                    OpenEndedCodec.readFlag(in)));
+            in -> {
+              long mapEpoch = in.readLong();
+              Transaction transaction = Transaction.readFrom(in);
+              ServerTime deadline = ServerTime.readOptional(in);
+              boolean lastTry = OpenEndedCodec.readFlag(in);
+              return new Write(mapEpoch, transaction.withDigests(in), deadline, lastTry);
+            });
 
     /** A write with no deadline. */
     public Write(long mapEpoch, Transaction transaction) {

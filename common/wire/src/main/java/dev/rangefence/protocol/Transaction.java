@@ -1,12 +1,16 @@
 package dev.rangefence.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
+import dev.rangefence.core.codec.Lengths;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
+import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +36,7 @@ public record Transaction(
   /** Holds if the keys under the prefix, with their versions, have this fingerprint. */
   public record PrefixCheck(Prefix prefix, Fingerprint expected) {}
 
+  private static final int DIGESTS_FIELD = 5;
   private static final Codec<List<KeyCheck>> KEY_CHECKS =
       Codec.listOf(KeyCheck.class, Limits.MAX_BATCH_KEYS);
   private static final Codec<List<PrefixCheck>> PREFIX_CHECKS =
@@ -47,6 +52,33 @@ public record Transaction(
   static Transaction readFrom(ByteBuf in) {
     return new Transaction(
         KEY_CHECKS.read(in), PREFIX_CHECKS.read(in), Change.readAll(in), in.readBoolean());
+  }
+
+  /** Writes the optional field (see {@link OpenEndedCodec}) with each prefix check's digest. */
+  void writeDigests(ByteBuf out) {
+    if (!prefixChecks.isEmpty()
+        && prefixChecks.stream().anyMatch(check -> check.expected.keys() > 0)
+        && prefixChecks.stream().allMatch(check -> check.expected.digest() != null)) {
+      Lengths.write(prefixChecks.size() * Fingerprint.DIGEST_BYTES, out.writeByte(DIGESTS_FIELD));
+      prefixChecks.forEach(check -> out.writeBytes(Raw.array(requireNonNull(check.expected.digest()))));
+    }
+  }
+
+  /** The same with the digests of that field, if it is next. */
+  Transaction withDigests(ByteBuf in) {
+    if (!in.isReadable() || in.getByte(in.readerIndex()) != DIGESTS_FIELD) {
+      return this;
+    }
+    int bytes = Lengths.read(in.skipBytes(1), Limits.MAX_FRAME_BYTES, 1);
+    require(bytes == prefixChecks.size() * Fingerprint.DIGEST_BYTES, "each prefix has one digest");
+    List<PrefixCheck> whole = new ArrayList<>();
+    for (PrefixCheck check : prefixChecks) {
+      byte[] digest = new byte[Fingerprint.DIGEST_BYTES];
+      in.readBytes(digest);
+      Fingerprint part = check.expected;
+      whole.add(new PrefixCheck(check.prefix, new Fingerprint(part.keys(), part.hash(), Bytes.wrap(digest))));
+    }
+    return new Transaction(keyChecks, whole, changes, reportsRemovals);
   }
 
   public Transaction {

@@ -1,19 +1,19 @@
 package dev.rangefence.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.codec.Codec;
-import dev.rangefence.core.codec.UnknownCaseException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class FingerprintTest {
-  private static final Codec<Fingerprint> CODEC = Codec.of(Fingerprint.class);
+  private static final Key KEY = Key.of("{t}k");
+  private static final Fingerprint ONE = Fingerprint.EMPTY.plus(KEY, new Version(1));
   private static final HexFormat HEX = HexFormat.of();
 
   @Test
@@ -31,16 +31,33 @@ final class FingerprintTest {
   }
 
   @Test
-  void itCrossesTheWire() {
-    Fingerprint one = Fingerprint.EMPTY.plus(Key.of("k"), new Version(1));
+  void aWriteCarriesItsDigestsAfterAllThatAnOlderServerReads() {
+    Request.Write write = checking(ONE);
+    byte[] sent = Request.Write.CODEC.encode(write);
 
-    assertThat(CODEC.decode(CODEC.encode(one))).isEqualTo(one);
-    assertThat(CODEC.decode(new byte[12])).isEqualTo(Fingerprint.EMPTY);
+    assertThat(Request.Write.CODEC.decode(sent)).isEqualTo(write);
+    assertThat(sent).startsWith(Request.Write.CODEC.encode(checking(withoutDigest(ONE))));
   }
 
   @Test
-  void aSumOfHashesIsRefusedAsAnUnknownRequestIs() {
-    assertThatThrownBy(() -> CODEC.decode(HEX.parseHex("000000011122334455667788")))
-        .isInstanceOf(UnknownCaseException.class);
+  void theSumCountsOnlyIfNoDigestWasSent() {
+    Fingerprint forged = new Fingerprint(1, ONE.hash(), Fingerprint.EMPTY.digest());
+
+    assertThat(ONE.matches(forged)).isFalse();
+    assertThat(withoutDigest(ONE).matches(ONE)).isTrue();
+    assertThat(withoutDigest(ONE).matches(Fingerprint.EMPTY.plus(KEY, new Version(2)))).isFalse();
+  }
+
+  private static Fingerprint withoutDigest(Fingerprint print) {
+    return new Fingerprint(print.keys(), print.hash(), null);
+  }
+
+  private static Request.Write checking(Fingerprint print) {
+    List<Transaction.PrefixCheck> checks =
+        Stream.of(Fingerprint.EMPTY, print)
+            .map(expected -> new Transaction.PrefixCheck(new Prefix(KEY), expected))
+            .toList();
+    return new Request.Write(
+        1, new Transaction(List.of(), checks, List.of(), false), new ServerTime(1, 1));
   }
 }

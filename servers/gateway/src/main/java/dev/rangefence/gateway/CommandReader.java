@@ -195,6 +195,11 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  /** What the unfinished command has taken. */
+  long heldBytes() {
+    return heldBytes;
+  }
+
   /** Gives back the memory of an unfinished command, which gets an error if it ever ends. */
   void shed() {
     if (!words.isEmpty() || wordLength > Command.LONGEST_KEYWORD) {

@@ -120,7 +120,8 @@ public final class GatewayNode implements RunningNode {
     try {
       return new Restart(note, clock, host.network().affiliation()::id);
     } catch (IOException e) {
-      throw new StartupException("cannot read " + note + ": " + e, e);
+      throw new IllegalArgumentException(
+          "cannot keep " + note + ": set STATE_DIRECTORY to a folder that it may write: " + e, e);
     }
   }
 

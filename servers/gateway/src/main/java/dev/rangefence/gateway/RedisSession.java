@@ -62,6 +62,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private static final int MAX_QUEUED = 4096;
   private static final long MAX_QUEUED_BYTES = 4 << 20;
   private static final int QUEUE_ENTRY_BYTES = 160;
+  private static final int SMALL_COMMAND_BYTES = 2048;
+
+  /** A script that waits for its replies ends its input sooner than this after its last command. */
+  private static final long HALF_CLOSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private record Queued(Verb verb, Command command, long arrivedNanos, boolean afterDrain) {
     long heldBytes() {
@@ -98,7 +102,8 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private boolean late;
   private long lateSinceNanos;
-  private @Nullable Command runningWrite;
+  private @Nullable Queued runningWrite;
+  private long lastInputNanos;
 
   private RedisSession(Channel channel, LoopContext shard, long id) {
     this.channel = channel;
@@ -167,7 +172,8 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void enqueue(Command command) {
     Verb verb = Verb.of(command);
-    Queued queued = new Queued(verb, command, shard.clock().nanos() - excusedNanos, draining);
+    lastInputNanos = shard.clock().nanos();
+    Queued queued = new Queued(verb, command, lastInputNanos - excusedNanos, draining);
     reading = true;
     switch (cutTransaction.onArrival(verb, command)) {
       case NOTHING -> {}
@@ -272,11 +278,16 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void keepLooking() {
-    if (!willLookAgain && (!queue.isEmpty() || (memory.isPastAllowance() && channel.isActive()))) {
+    if (!willLookAgain && (!queue.isEmpty() || (holdsMuch() && channel.isActive()))) {
       willLookAgain = true;
       Future<?> _ =
           channel.eventLoop().schedule(this::lookAgain, HELD_UP_NANOS, TimeUnit.NANOSECONDS);
     }
+  }
+
+  /** Unfinished commands count sooner, since thousands of them could use up the allowances. */
+  private boolean holdsMuch() {
+    return memory.isPastAllowance() || line.heldBytes() + reader.heldBytes() > SMALL_COMMAND_BYTES;
   }
 
   private void lookAgain() {
@@ -288,10 +299,13 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     stalls.look(shard.clock().nanos(), replies.hasUnsent(), replies.progress());
     if (memory.isPastAllowance() && stalls.stoppedReading()) {
       cutOff();
-    } else if (memory.isPastAllowance() && stalls.stoppedSending()) {
+    } else if (holdsMuch() && stalls.stoppedSending()) {
+      boolean large = memory.isPastAllowance();
       line.shed();
       reader.shed();
-      conversation.transaction().shed();
+      if (large) {
+        conversation.transaction().shed();
+      }
     }
     advance();
   }
@@ -323,7 +337,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     queuedBytes -= next.heldBytes();
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
-    runningWrite = isLoneWrite(next.verb) ? next.command : null;
+    runningWrite = writes ? next : null;
     next.verb
         .start(conversation, next.command, left)
         .thenAccept(reply -> finish(next, slot, reply, writes))
@@ -393,6 +407,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       advance();
     } else if (event instanceof ChannelInputShutdownEvent) {
       HalfClose.keepOpen(channel);
+      if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
+        noteUnanswered();
+      }
       finishing = true;
       advance();
     }
@@ -410,11 +427,18 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (runningWrite != null) {
-      shard.resends().noteUnanswered(conversation.sender(), runningWrite);
-    }
+    noteUnanswered();
     abandon();
     advance();
+  }
+
+  private void noteUnanswered() {
+    Queued write = runningWrite;
+    runningWrite = null;
+    if (write != null) {
+      long hash = write.verb.hashOf(conversation, write.command);
+      shard.resends().noteUnanswered(conversation.sender(), hash);
+    }
   }
 
   @Override

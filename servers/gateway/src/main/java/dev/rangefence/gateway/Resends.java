@@ -4,9 +4,10 @@ import dev.rangefence.core.time.Clock;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.LongSupplier;
 
 /**
- * Recognises a write that its client sends again because the connection broke before the reply.
+ * Recognises a write or a transaction that its client sends again because the connection broke before the reply.
  * Applied a second time, it would undo what others have written in between. A write that is taken
  * for a resend by mistake only gets an error. For any thread.
  */
@@ -16,15 +17,7 @@ final class Resends {
 
   private static final int MAX_WRITES = 10_000;
 
-  private record Write(String sender, long hash) {
-    Write(String sender, Command command) {
-      this(
-          sender,
-          command.words().stream()
-              .mapToLong(Arrays::hashCode)
-              .reduce(0, (all, word) -> all * Integer.MAX_VALUE + word));
-    }
-  }
+  private record Write(String sender, long hash) {}
 
   private final Clock clock;
 
@@ -37,15 +30,24 @@ final class Resends {
     this.clock = clock;
   }
 
-  synchronized void noteUnanswered(String sender, Command command) {
-    unanswered.putLast(new Write(sender, command), clock.nanos());
+  /** The hash of a run of commands, from that of those before the last. */
+  static long hash(long before, Command last) {
+    long all = before;
+    for (byte[] word : last.words()) {
+      all = all * Integer.MAX_VALUE + Arrays.hashCode(word);
+    }
+    return all;
+  }
+
+  synchronized void noteUnanswered(String sender, long hash) {
+    unanswered.putLast(new Write(sender, hash), clock.nanos());
     any = true;
     forgetOld();
   }
 
   /** Says so only once, since the client has then had an answer. */
-  boolean isResend(String sender, Command command) {
-    return any && take(new Write(sender, command));
+  boolean isResend(String sender, LongSupplier hash) {
+    return any && take(new Write(sender, hash.getAsLong()));
   }
 
   private synchronized boolean take(Write write) {

@@ -1,5 +1,7 @@
 package dev.rangefence.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.node.PrivateFiles;
@@ -9,6 +11,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +34,18 @@ final class Restart {
   private final Supplier<@Nullable ClusterId> cluster;
   private final long startNanos;
   private final @Nullable String inherited;
+  private final String ownMark = UUID.randomUUID().toString();
   private volatile boolean noted;
   private volatile boolean cutAWatch;
 
+  /** Fails if no note can be left there. */
   Restart(Path note, Clock clock, Supplier<@Nullable ClusterId> cluster) throws IOException {
     this.note = note;
     this.clock = clock;
     this.cluster = cluster;
     this.startNanos = clock.nanos();
+    Path folder = Files.createDirectories(requireNonNull(note.toAbsolutePath().getParent()));
+    Files.delete(Files.createTempFile(folder, ".probe", ""));
     this.inherited = Files.exists(note) ? Files.readString(note) : null;
   }
 
@@ -50,7 +57,7 @@ final class Restart {
   /** Whether some of those clients may rely on a watch that nobody keeps. */
   boolean mayHaveLostWatches() {
     ClusterId ours = cluster.get();
-    return inherited != null && (ours == null || inherited.equals(ours.toString()));
+    return inherited != null && (ours == null || inherited.startsWith(ours.toString()));
   }
 
   /**
@@ -61,7 +68,7 @@ final class Restart {
   void noteWatch() {
     if (!noted) {
       try {
-        PrivateFiles.replace(note, String.valueOf(cluster.get()));
+        PrivateFiles.replace(note, cluster.get() + " " + ownMark);
       } catch (IOException e) {
         throw new BadCommand("the gateway cannot note the WATCH for its next start: " + e);
       }
@@ -74,11 +81,14 @@ final class Restart {
     cutAWatch = true;
   }
 
-  /** Every connection has been closed. */
+  /** Every connection has been closed. The next gateway may have left its own note by now. */
   void onDrained() {
-    if (!cutAWatch && !(isRecent() && mayHaveLostWatches())) {
+    if (!cutAWatch && Files.exists(note) && !(isRecent() && mayHaveLostWatches())) {
       try {
-        Files.deleteIfExists(note);
+        String text = Files.readString(note);
+        if (text.endsWith(ownMark) || text.equals(inherited)) {
+          Files.delete(note);
+        }
       } catch (IOException e) {
         LOG.log(Level.WARNING, "the next gateway will turn down some transactions: " + e);
       }

@@ -42,6 +42,7 @@ final class Transaction {
   private final Map<Prefix, Listing> watchedPrefixes = new LinkedHashMap<>();
   private final Set<Key> keysUnderWatchedPrefixes = new HashSet<>();
   private long heldBytes;
+  private long hash;
   private boolean open;
   private boolean broken;
   private boolean sawAChange;
@@ -168,6 +169,16 @@ final class Transaction {
     requireClosed("MULTI");
     open = true;
     return Resp.Status.OK;
+  }
+
+  /** Stands for the commands with keys that are queued. */
+  long hash() {
+    return hash;
+  }
+
+  Resp queue(DataCommand parsed, Command command) {
+    hash = Resends.hash(hash, command);
+    return queue(parsed, command.heldBytes());
   }
 
   Resp queue(DataCommand command, long bytes) {
@@ -341,6 +352,7 @@ final class Transaction {
     keysUnderWatchedPrefixes.clear();
     memory.release(heldBytes);
     heldBytes = 0;
+    hash = 0;
     open = false;
     broken = false;
     sawAChange = false;

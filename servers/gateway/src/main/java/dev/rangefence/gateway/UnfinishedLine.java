@@ -79,6 +79,10 @@ final class UnfinishedLine extends ChannelInboundHandlerAdapter {
     context.fireChannelReadComplete();
   }
 
+  int heldBytes() {
+    return heldBytes;
+  }
+
   /** Gives back the line's memory. It gets an error if it ever ends. */
   void shed() {
     if (heldBytes > 0) {

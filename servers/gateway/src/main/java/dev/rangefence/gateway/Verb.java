@@ -152,7 +152,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
         (from, command, timeout) ->
             from.transaction().isOpen()
                 ? completedFuture(
-                    from.transaction().queue(parser.apply(command), command.heldBytes()))
+                    from.transaction().queue(parser.apply(command), command))
                 : LoneCommands.run(from, parser.apply(command), timeout));
   }
 
@@ -195,6 +195,11 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
         : kind == Kind.WRITE && !from.transaction().isOpen();
   }
 
+  /** Stands for all that it writes, from before it starts until it ends. */
+  long hashOf(Conversation from, Command command) {
+    return kind == Kind.EXEC ? from.transaction().hash() : Resends.hash(0, command);
+  }
+
   /** Checks rights and arguments, and starts the command. The future never fails. */
   CompletableFuture<Resp> start(Conversation from, Command command, Duration timeLeft) {
     from.expect(command);
@@ -203,8 +208,8 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       if (!writes(from)) {
         Duration time = timeLeft.plus(READ_GRACE);
         return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
-      } else if (kind == Kind.WRITE && from.shard().resends().isResend(from.sender(), command)) {
-        return completedFuture(Failures.unknown(Resends.WHY));
+      } else if (from.shard().resends().isResend(from.sender(), () -> hashOf(from, command))) {
+        throw new BadCommand(Failures.unknown(Resends.WHY).text());
       } else if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);
       }

@@ -133,6 +133,17 @@ class MemoryTest {
   }
 
   @Test
+  void manyHalfSentCommandsWithinTheirAllowancesGiveWayToo() {
+    String start = Rig.encode("SET", "k", "x".repeat(30_000)).substring(0, 29_000);
+    for (int i = 0; i < 500; i++) {
+      connect().send(start);
+    }
+    pass(2500);
+
+    assertThat(connect().ask("GET usual")).startsWith("$50000|");
+  }
+
+  @Test
   void aLongLineTakesNoMemoryBeforeALogin() {
     Rig stranger = new Rig(Accounts.NONE, pool);
     ByteBuf line = Unpooled.copiedBuffer("x".repeat(60_000), StandardCharsets.US_ASCII);

@@ -3,12 +3,15 @@ package dev.rangefence.gateway;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.ClusterId;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -132,6 +135,47 @@ class RestartTest {
     assertThat(reconnected.ask("SET acl editor", "GET acl"))
         .matches("-UNKNOWN [^|]+\\|\\$4\\|none\\|");
     assertThat(reconnected.ask("SET acl editor")).as("it has been told").isEqualTo("+OK|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET acl editor", "MULTI;SET acl editor;EXEC"})
+  void norDoesOneWhoseClientClosedWhileItRan(String commands) {
+    String[] write = commands.split(";", -1);
+    sendAndEndInput(write, ZERO);
+    assertThat(new Rig(old).ask(write)).as("a script's half-close").endsWith("+OK|");
+
+    sendAndEndInput(write, ofMillis(20));
+    new Rig(old).ask("SET acl none");
+    Rig reconnected = new Rig(old);
+
+    assertThat(reconnected.ask(write)).contains("-UNKNOWN");
+    assertThat(reconnected.ask("GET acl")).isEqualTo("$4|none|");
+  }
+
+  private void sendAndEndInput(String[] commands, Duration between) {
+    Rig rig = new Rig(old);
+    rig.client.holding = true;
+    rig.ask(commands);
+    rig.pass(between);
+    rig.channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    rig.finish(0, ZERO);
+    rig.client.holding = false;
+  }
+
+  @Test
+  void aDrainLeavesTheNoteOfTheGatewayAfterIt() {
+    old.ask("WATCH k", "UNWATCH");
+    new Rig(note, ZERO).ask("WATCH k");
+    old.shard.restart().onDrained();
+
+    assertThat(new Rig(note, ZERO).ask("MULTI", "SET k v", "EXEC")).contains("-REFUSED");
+  }
+
+  @Test
+  void aGatewayThatCouldLeaveNoNoteDoesNotStart() throws IOException {
+    Path underAFile = Files.createFile(note).resolve("note");
+
+    assertThatThrownBy(() -> new Rig(underAFile, ZERO)).hasCauseInstanceOf(IOException.class);
   }
 
   @Test

@@ -138,15 +138,19 @@ public final class UsersFile {
   /** Fails only if the file is not whole. */
   static Contents parse(Path file, String text) throws IOException {
     List<String> lines = text.replace("\uFEFF", "").lines().map(UsersFile::tidy).toList();
-    List<String> filled = lines.stream().filter(line -> !line.isEmpty()).toList();
-    if (filled.isEmpty() || !filled.getFirst().equals(HEADER) || !filled.getLast().equals(END)) {
+    int header = lines.indexOf(HEADER);
+    int end = lines.lastIndexOf(END);
+    if (header < 0 || end < header) {
       throw new IOException(file + " does not run from '" + HEADER + "' to '" + END + "'");
     }
     Contents contents = new Contents(new TreeMap<>(), new ArrayList<>());
-    for (int index = lines.indexOf(HEADER) + 1; index < lines.size(); index++) {
+    for (int index = 0; index < lines.size(); index++) {
       String place = file + ", line " + (index + 1) + ": ";
       String line = lines.get(index);
-      if (!line.isEmpty() && !line.startsWith("#")) {
+      if (index != header && !line.isEmpty() && !line.startsWith("#")) {
+        if (index < header || index > end) {
+          contents.mistakes().add(place + "users go between '" + HEADER + "' and '" + END + "'");
+        }
         addLine(line, contents.users(), mistake -> contents.mistakes().add(place + mistake));
       }
     }

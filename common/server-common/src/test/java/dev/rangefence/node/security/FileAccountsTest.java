@@ -130,6 +130,18 @@ class FileAccountsTest {
     assertThat(open).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"# managed\n%s", "%s# ada has left", "---\n%s", "%sbob read H"})
+  void norDoesALineBeforeTheHeaderOrAfterTheEnd(String around) throws IOException {
+    String text = around.replace("%s", "rangefence-users 1\n# end\n");
+    Files.writeString(file, text.replace("H", UsersFile.hash("first")));
+    accounts.reload();
+
+    assertThat(open).isEmpty();
+    assertThat(keysOf("bob")).isEmpty();
+    assertThat(accounts.problem().isEmpty()).isEqualTo(around.contains("#"));
+  }
+
   @Test
   void aUserWhoComesBackHasItsRightsOnOpenConnectionsAgain() throws IOException {
     edit("bob read H");

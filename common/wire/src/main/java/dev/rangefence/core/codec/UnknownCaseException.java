@@ -2,7 +2,7 @@ package dev.rangefence.core.codec;
 
 /** The bytes name a case of a sealed interface that this build does not have. */
 public final class UnknownCaseException extends MalformedException {
-  public UnknownCaseException(String union, int tag) {
+  UnknownCaseException(String union, int tag) {
     super(union + " has no tag " + tag);
   }
 }

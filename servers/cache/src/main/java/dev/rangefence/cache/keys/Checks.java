@@ -250,7 +250,7 @@ final class Checks {
       if (page.more() && seen.keys() < check.expected().keys()) {
         listener.progressed();
         shard.loop().execute(() -> readAfter(page.entries().getLast().key()));
-      } else if (!page.more() && seen.equals(check.expected())) {
+      } else if (!page.more() && check.expected().matches(seen)) {
         passOne();
       } else {
         end(() -> listener.failed(check.prefix().asKey(), Version.ABSENT));
