@@ -16,6 +16,7 @@ The new gateway has to be told.
 | **A note in a file** | Chosen. It is written before the first `WATCH` is answered, so it covers a crash too. Only a drain that cut nothing removes it |
 
 The note names the cluster, so another cluster on the same port ignores it. A gateway that finds one turns down the first `EXEC` of each connection that opens in its first minute.
+Our first version answered null if that connection had a watch. The audit found that this claims a change that never was.
 
 A model that tested this found two faults. A draining gateway deleted the note that its successor had written meanwhile, so each note now has its writer's mark. And a read-only folder failed every `WATCH` with the health at 200, so the gateway now tries it at its start.
 

@@ -14,8 +14,8 @@ A batch can now check a stamp. The owner asks storage for it under the batch's c
 | A new request for stamps | Needs a new kind of call in the client. A check that fails already answers with the present stamp |
 | **A check of the stamp, which is also the way to ask for it** | Chosen |
 
-A `WATCH` of an absent key costs a message to the owner and a read of storage, 64 keys at a time, and its `EXEC` another read. It fails while the owner is down. A move of the range raises the guard,
-and a blind delete leaves a tombstone, so either makes the `EXEC` answer null, which clients retry. Keys that have a value cost what they did.
+A `WATCH` of an absent key costs a message to the owner and a read of storage, 64 keys at a time, and its `EXEC` another read. It fails while the owner is down. A blind delete leaves a tombstone, and counts as a write.
+A move of the range raises the guard, which hides older tombstones. We first answered null then, since clients retry that. The audit rightly called it a wrong answer, so it is now refused. Keys that have a value cost what they did.
 
 `RF.WATCH` still compares keys and versions, as it says. Storage has only one stamp for all of a tag's absences, so any delete under the tag would fail it.
 

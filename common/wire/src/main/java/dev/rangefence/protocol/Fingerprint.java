@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for a list of keys and their versions. It depends on nothing else, so one server can check
- * a listing that another gave. Nobody can find two lists with one digest, even by choosing the keys.
+ * a listing that another gave. Nobody can find two lists with one digest, even by choosing the
+ * keys.
  *
  * @param keys how many there are
  * @param hash the sum of their hashes, which chosen keys can keep the same

@@ -60,7 +60,8 @@ public record Transaction(
         && prefixChecks.stream().anyMatch(check -> check.expected.keys() > 0)
         && prefixChecks.stream().allMatch(check -> check.expected.digest() != null)) {
       Lengths.write(prefixChecks.size() * Fingerprint.DIGEST_BYTES, out.writeByte(DIGESTS_FIELD));
-      prefixChecks.forEach(check -> out.writeBytes(Raw.array(requireNonNull(check.expected.digest()))));
+      prefixChecks.forEach(
+          check -> out.writeBytes(Raw.array(requireNonNull(check.expected.digest()))));
     }
   }
 
@@ -76,7 +77,9 @@ public record Transaction(
       byte[] digest = new byte[Fingerprint.DIGEST_BYTES];
       in.readBytes(digest);
       Fingerprint part = check.expected;
-      whole.add(new PrefixCheck(check.prefix, new Fingerprint(part.keys(), part.hash(), Bytes.wrap(digest))));
+      whole.add(
+          new PrefixCheck(
+              check.prefix, new Fingerprint(part.keys(), part.hash(), Bytes.wrap(digest))));
     }
     return new Transaction(keyChecks, whole, changes, reportsRemovals);
   }

@@ -58,6 +58,6 @@ final class FingerprintTest {
             .map(expected -> new Transaction.PrefixCheck(new Prefix(KEY), expected))
             .toList();
     return new Request.Write(
-        1, new Transaction(List.of(), checks, List.of(), false), new ServerTime(1, 1));
+        1, new Transaction(List.of(), checks, List.of(), false), new ServerTime(1, 1), true);
   }
 }

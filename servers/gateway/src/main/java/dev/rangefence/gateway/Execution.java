@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,6 +38,8 @@ import java.util.function.Function;
  */
 final class Execution {
   private static final long MAX_REPLY_BYTES = 64 << 20;
+  private static final String WATCH_MOVED =
+      "the range of a watched key has moved, so it is not known whether the key was written";
 
   /** Stands for the batch's outcome while a reply is only being measured. */
   private static final BatchOutcome.Committed LONGEST_OUTCOME =
@@ -210,7 +213,15 @@ final class Execution {
     return readVersions(unread, seen)
         .thenCompose(_ -> Stamps.of(context, watches.stamps.keySet(), deadlineNanos))
         .thenApply(stamps -> {
-          seen.otherStamps = !stamps.equals(watches.stamps);
+          List<Version> others =
+              stamps.keySet().stream()
+                  .filter(key -> !Objects.equals(stamps.get(key), watches.stamps.get(key)))
+                  .map(stamps::get)
+                  .toList();
+          seen.otherStamps = others.stream().anyMatch(Stamps::showsAWrite);
+          if (!others.isEmpty() && !seen.otherStamps) {
+            throw new BadCommand(WATCH_MOVED);
+          }
           return seen;
         });
   }
@@ -266,6 +277,8 @@ final class Execution {
         .thenCompose(outcome ->
             switch (outcome) {
               case BatchOutcome.Committed done -> completedFuture(draft.reply(done));
+              case BatchOutcome.Conflict conflict when cannotTell(conflict) ->
+                  completedFuture(Failures.refused(WATCH_MOVED));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
               case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
@@ -287,6 +300,11 @@ final class Execution {
     watches.stamps.forEach(batch::checkStamp);
     watchedPages.values().forEach(batch::checkUnchanged);
     return batch;
+  }
+
+  /** Null says that something has changed, so it must not stand for doubt. */
+  private boolean cannotTell(BatchOutcome.Conflict conflict) {
+    return watches.stamps.containsKey(conflict.key()) && !Stamps.showsAWrite(conflict.current());
   }
 
   private boolean isWatched(Key key) {

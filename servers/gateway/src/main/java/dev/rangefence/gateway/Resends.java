@@ -7,9 +7,9 @@ import java.util.SequencedMap;
 import java.util.function.LongSupplier;
 
 /**
- * Recognises a write or a transaction that its client sends again because the connection broke before the reply.
- * Applied a second time, it would undo what others have written in between. A write that is taken
- * for a resend by mistake only gets an error. For any thread.
+ * Recognises a write or a transaction that its client sends again because the connection broke
+ * before the reply. Applied a second time, it would undo what others have written in between. A
+ * write that is taken for a resend by mistake only gets an error. For any thread.
  */
 final class Resends {
   static final String WHY =

@@ -45,6 +45,11 @@ final class Stamps {
         .thenApply(_ -> stamps.found);
   }
 
+  /** Whether a new stamp is that of a write, and not just the first version of a new guard. */
+  static boolean showsAWrite(Version stamp) {
+    return stamp.sequence() != 0;
+  }
+
   private CompletableFuture<Void> askOnward() {
     Key key = left.poll();
     if (key == null) {

@@ -313,11 +313,8 @@ final class Transaction {
     }
     requireRights(from);
     if (mayBeResumed && context.restart().mayHaveLostWatches()) {
-      sawAChange = true;
-      if (!isWatching()) {
-        String why = "the gateway has restarted, and may have lost this transaction's WATCH";
-        throw new BadCommand((writes() ? Failures.refused(why) : Failures.unavailable(why)).text());
-      }
+      String why = "the gateway has restarted, and may have lost this transaction's WATCH";
+      throw new BadCommand((writes() ? Failures.refused(why) : Failures.unavailable(why)).text());
     }
     CompletableFuture<Resp> reply =
         sawAChange

@@ -151,8 +151,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
         keys,
         (from, command, timeout) ->
             from.transaction().isOpen()
-                ? completedFuture(
-                    from.transaction().queue(parser.apply(command), command))
+                ? completedFuture(from.transaction().queue(parser.apply(command), command))
                 : LoneCommands.run(from, parser.apply(command), timeout));
   }
 

@@ -103,7 +103,8 @@ class RestartTest {
     Rig halfGuarded = new Rig(unguarded);
 
     assertThat(unguarded.ask("MULTI", "SET k granted", "EXEC")).contains("-REFUSED");
-    assertThat(halfGuarded.ask("WATCH {k}2", "MULTI", "SET k granted", "EXEC")).endsWith("*-1|");
+    assertThat(halfGuarded.ask("WATCH {k}2", "MULTI", "SET k granted", "EXEC"))
+        .contains("-REFUSED");
     assertThat(unguarded.client.table).isEmpty();
     assertThat(unguarded.ask("MULTI", "SET k again", "EXEC")).endsWith("*1|+OK|");
   }

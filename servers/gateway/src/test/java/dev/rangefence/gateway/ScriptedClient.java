@@ -43,7 +43,7 @@ final class ScriptedClient implements RangefenceClient {
   boolean holding;
   int largeValuesFetched;
   int valuesInSnapshots;
-  private final Map<Key, Version> stamps = new HashMap<>();
+  final Map<Key, Version> stamps = new HashMap<>();
   private long lastVersion = 1L << 60;
 
   @Override

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,6 +29,16 @@ class TransactionsTest {
     other.ask("SET k granted", "DEL k");
 
     assertThat(rig.ask("MULTI", command, "EXEC")).endsWith("*-1|");
+    assertThat(rig.client.table).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET k granted,-REFUSED", "GET elsewhere,-UNAVAILABLE"})
+  void aMoveOfAnAbsentKeysRangeIsNotCalledAChange(String command, String error) {
+    rig.ask("WATCH k");
+    rig.client.stamps.put(Key.of("k"), Version.of(new Token(9), 0));
+
+    assertThat(rig.ask("MULTI", command, "EXEC")).contains(error);
     assertThat(rig.client.table).isEmpty();
   }
 
