@@ -138,7 +138,10 @@ class MemoryTest {
     for (int i = 0; i < 500; i++) {
       connect().send(start);
     }
-    pass(2500);
+    assertThat(pool.usedBytes()).isBetween((long) LIMIT_BYTES, LIMIT_BYTES * 3L / 2);
+    for (int tenth = 0; tenth < 25; tenth++) {
+      rigs.forEach(rig -> rig.pass(ofMillis(100)));
+    }
 
     assertThat(connect().ask("GET usual")).startsWith("$50000|");
   }
