@@ -36,6 +36,18 @@ final class AdoptionPlanner {
         decisions.add(new EndGroup(group.id()));
       }
     }
+    // And a rebuilt one knows nothing of a group that ended while one of its nodes was away.
+    for (int id : reports.holders().keySet()) {
+      if (!plan.groups.containsKey(id)
+          && !plan.ended.contains(id)
+          && decisions.isEmpty()
+          && !plan.directory.isEmpty()
+          && reports.hasHeardForARound()
+          && !reports.everyLead().containsKey(id)
+          && reports.isAtRest()) {
+        decisions.add(new EndGroup(id));
+      }
+    }
     return decisions.stream().distinct().<Step>map(Step.Decide::new).toList();
   }
 

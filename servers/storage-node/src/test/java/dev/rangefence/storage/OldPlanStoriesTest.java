@@ -85,6 +85,19 @@ final class OldPlanStoriesTest {
     assertWhole(4);
   }
 
+  @Test
+  void aRebuiltPlanEndsAGroupThatRetiredWhileOneOfItsNodesWasDead() {
+    grow(4, 4);
+    storage.crash("storage-4");
+    world.runFor(SimStorage.GONE_AFTER.plusSeconds(5));
+    storage.settle();
+    restore(0);
+
+    storage.start("storage-4");
+
+    assertWhole(4);
+  }
+
   private StorageOverview grow(int first, int last) {
     IntStream.rangeClosed(first, last).forEach(i -> storage.start("storage-" + i));
     return storage.settle();

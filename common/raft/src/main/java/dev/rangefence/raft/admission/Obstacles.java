@@ -60,7 +60,8 @@ final class Obstacles {
 
   static String tooFewVoters(RollCall roll) {
     if (roll.hasStrangers()) {
-      return "a peer's disk is from another cluster, or this one is: empty the one that is";
+      return "this disk or a peer's is from another cluster, or is a copy from before the group's"
+          + " ledgers were deleted: empty the one that is";
     } else if (!roll.isVoter()) {
       return "waiting for a leader to admit this replica: start the group's voters, or add it";
     }

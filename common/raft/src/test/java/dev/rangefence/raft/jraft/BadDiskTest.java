@@ -19,6 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G9 on real files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -119,6 +120,34 @@ class BadDiskTest {
       }
       group.write(5, 100);
       group.awaitAgreement();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a copy from before a group's ledgers were deleted must be emptied by hand")
+  void aCopyFromBeforeTheLedgersWereDeletedCatchesUp() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(5, 100);
+      group.awaitAgreement();
+      group.nodes.forEach(TestNode::kill);
+      TestNode copied = group.nodes.getFirst();
+      Path copy = copied.backUp();
+      for (TestNode node : group.nodes) {
+        Files.delete(node.file("ledger"));
+      }
+      for (TestNode node : group.nodes) {
+        node.start();
+      }
+      group.awaitAgreement();
+      copied.rollBackTo(copy);
+      copied.start();
+
+      group.await(
+          "a verdict",
+          () ->
+              copied.trouble() == null
+                  || String.valueOf(copied.trouble()).contains("empty the one"));
+      assertThat(copied.trouble()).isNull();
     }
   }
 
