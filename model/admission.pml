@@ -13,7 +13,7 @@
  *   ROLLBACK         a process restarts on an earlier copy of its disk
  *   TWIN             the second process starts on such a copy
  *   WIPE, REPLACE    the same two with an empty folder
- *   SECOND_ROLLBACK  C returns to its first disk. With TWIN that is two bad disks, and fails
+ *   SECOND_ROLLBACK  C returns to its first disk. With TWIN that is two bad disks: too many states
  *   NO_WITNESSES     the witnesses remember and refuse nothing
  *   CHANGES=n        members are added and removed; with LONE, A has founded the group alone
  *

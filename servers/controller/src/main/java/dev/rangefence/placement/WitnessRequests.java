@@ -141,7 +141,12 @@ final class WitnessRequests {
     return open.reply();
   }
 
+  /** Placement is a witness too, and keeps the promise: one that it has dropped has made none. */
   CompletableFuture<PlacementMessage> keep(GroupMark mark) {
+    if (mark.term() < markOf(mark.group()).promisedTerm()) {
+      return completedFuture(
+          new Failed(Kind.REFUSED, "the group may have gone on in a later term"));
+    }
     raise(mark);
     return afterSaving(() -> new Witnessed(mark));
   }

@@ -170,6 +170,27 @@ final class WitnessStoriesTest {
     assertThat(world.await(write)).isEqualTo(new WriteResult.Doubtful());
   }
 
+  /** The leader's majority has a process whose copy has meanwhile gone on with the third voter. */
+  @Test
+  void aLeaderThatWasCutOffWithItsCacheServerGetsNoMarkKeptAfterThePromise() {
+    storage.servers.keySet().stream()
+        .filter(node -> !node.equals(leader) && !node.equals(asker))
+        .forEach(storage::crash);
+    LogPosition before = write(1);
+    world.wires().hold(leader, "controller-*");
+    world.wires().hold("cache-1", "controller-*");
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(world.await(ask(Occasion.UNVOUCHED, before.term() + 100)).acknowledged())
+        .isEqualTo(before);
+
+    CompletableFuture<WriteResult> write =
+        storage.call(store -> store.write(KEY, Version.of(token, 2), OPEN));
+    world.runFor(Duration.ofMillis(100));
+    world.wires().release(leader, "controller-*");
+
+    assertThat(world.await(write)).isEqualTo(new WriteResult.Doubtful());
+  }
+
   @Test
   void aCacheServerThatStartsAfterThePromiseKeepsIt() {
     write(1);

@@ -4,6 +4,7 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.storage.group.PlacementQueries.Saving;
 import dev.rangefence.store.directory.GroupMark;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,7 +28,7 @@ final class AcknowledgementGate {
   private static final long TROUBLE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration RETRY_PAUSE = Duration.ofMillis(10);
 
-  private record Held(GroupMark position, long sinceNanos, CompletableFuture<Void> released) {}
+  private record Held(GroupMark position, long sinceNanos, CompletableFuture<Boolean> released) {}
 
   private final int group;
   private final Loop loop;
@@ -48,12 +49,13 @@ final class AcknowledgementGate {
   }
 
   /**
-   * Completes once all that the replica has applied may be acknowledged.
+   * Completes once all that the replica has applied may be acknowledged, or with false if it never
+   * may.
    *
    * @param commitNanos how long the quorum took. The last voter gets as long again, since on a busy
    *     machine the controllers would be no quicker, and asking them makes it busier
    */
-  CompletableFuture<Void> pass(long commitNanos) {
+  CompletableFuture<Boolean> pass(long commitNanos) {
     graceNanos = Math.clamp(commitNanos, LEAST_GRACE_NANOS, MOST_GRACE_NANOS);
     Held entry =
         new Held(Group.positionOf(group, replica), loop.clock().nanos(), new CompletableFuture<>());
@@ -97,7 +99,7 @@ final class AcknowledgementGate {
         .thenRun(() -> {
           grace.cancel();
           watching = false;
-          release(position);
+          release(position, true);
           advance();
         });
   }
@@ -111,9 +113,9 @@ final class AcknowledgementGate {
         .save(position, PATIENCE)
         .thenAcceptAsync(
             saved -> {
-              if (saved) {
+              if (saved != Saving.UNANSWERED) {
                 saving = false;
-                release(position);
+                release(position, saved == Saving.DONE);
                 advance();
               } else {
                 loop.schedule(RETRY_PAUSE, this::retry);
@@ -128,10 +130,10 @@ final class AcknowledgementGate {
     advance();
   }
 
-  private void release(GroupMark through) {
+  private void release(GroupMark through, boolean acknowledged) {
     while (!held.isEmpty() && through.reaches(held.element().position())) {
       stuck = false;
-      held.remove().released().complete(null);
+      held.remove().released().complete(acknowledged);
     }
   }
 }

@@ -78,7 +78,8 @@ final class LeaderTerm {
     loop.execute(() -> prepare(command));
     return submitted.thenCompose(outcome ->
         outcome instanceof Outcome.Applied
-            ? gate.pass(loop.clock().nanos() - startNanos).thenApply(_ -> outcome)
+            ? gate.pass(loop.clock().nanos() - startNanos)
+                .thenApply(passed -> passed ? outcome : new Outcome.InDoubt<Result>())
             : CompletableFuture.completedFuture(outcome));
   }
 

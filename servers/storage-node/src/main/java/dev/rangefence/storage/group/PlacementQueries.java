@@ -47,11 +47,23 @@ public final class PlacementQueries {
                 : List.of());
   }
 
-  /** Makes one attempt to have the mark committed, and says whether it was. */
-  CompletableFuture<Boolean> save(GroupMark mark, Duration timeout) {
+  enum Saving {
+    DONE,
+    UNANSWERED,
+    /** The witnesses have promised to act on nothing more from the mark's term. */
+    OUTDATED
+  }
+
+  /** Makes one attempt to have the mark committed. */
+  CompletableFuture<Saving> save(GroupMark mark, Duration timeout) {
     return completedFuture(mark)
         .thenComposeAsync(_ -> placement.call(new SaveMark(mark), timeout), loop)
-        .handle((reply, _) -> reply instanceof Witnessed);
+        .handle((reply, _) ->
+            switch (reply) {
+              case Witnessed _ -> Saving.DONE;
+              case Failed failed when failed.kind() == Kind.REFUSED -> Saving.OUTDATED;
+              case null, default -> Saving.UNANSWERED;
+            });
   }
 
   /** The witnesses of one replica (G11). */
