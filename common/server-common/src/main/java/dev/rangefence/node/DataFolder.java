@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class DataFolder implements AutoCloseable {
   private static final String LABEL = "label";
   private static final String LOCK = "lock";
+  private static final String CONTENTS = "state";
   private static final String CLUSTER_ID = "cluster-id";
   private static final String FORMAT = "1";
 
@@ -61,12 +62,17 @@ public final class DataFolder implements AutoCloseable {
       return;
     }
     try (Stream<Path> entries = Files.list(folder)) {
-      // The root of a fresh file system has this one entry.
-      if (!entries.allMatch(entry -> entry.endsWith("lost+found"))) {
+      // The root of a fresh file system has the first. A node whose folder was deleted under it
+      // makes the second again.
+      if (!entries.allMatch(entry -> entry.endsWith("lost+found") || isContents(entry))) {
         throw new StartupException(
             "the data folder " + folder + " holds other files: name an empty or new one");
       }
     }
+  }
+
+  private static boolean isContents(Path entry) {
+    return entry.endsWith(CONTENTS) && Files.isDirectory(entry);
   }
 
   private void lockAndLabel(Identity node) throws IOException {
@@ -134,7 +140,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Where the role keeps its data. */
   public Path contents() {
-    return folder.resolve("state");
+    return folder.resolve(CONTENTS);
   }
 
   @Override

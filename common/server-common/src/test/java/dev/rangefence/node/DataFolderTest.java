@@ -39,6 +39,13 @@ class DataFolderTest {
   }
 
   @Test
+  void aFolderThatWasDeletedUnderItsNodeIsTakenAgain() throws IOException {
+    Files.createDirectories(folder.resolve("state/group-1/data"));
+    DataFolder.claim(folder, OWNER).close();
+    assertThat(folder.resolve("label")).content().contains("storage-1");
+  }
+
+  @Test
   void aLaterFormatIsRefusedWhateverElseItsLabelHolds() throws IOException {
     Files.writeString(folder.resolve("label"), "format = 2\n");
     assertThatThrownBy(() -> DataFolder.claim(folder, OWNER)).hasMessageContaining("format '2'");
