@@ -27,6 +27,7 @@ We first took "has applied nothing" for blank. But a small replica that has neve
 Blank now means term 0, and a replica that is down reports no term.
 
 An operator's word names the positions, and holds for one term of placement's leader. After `--without-missing` a thousand group ids are skipped, so that disks which return cannot pass for a new group.
+Every group that had no say is ended. We first let such a group return and cede, which goes wrong if its copy of a tablet is of a later generation than the old copy that went on.
 
 ## Options
 

@@ -16,7 +16,7 @@ Each move or aborted move of the dead copy raised its generation, until the dire
 
 Emptied controllers learn no route until `Reconciler` has asked every group's leader what it has, and every position has one owner (G15). With no routes nothing is
 served, and the recovery's own fence waits too, so the controllers needed no change. The older copy is dropped by `Cede`, which may take part of a tablet.
-Placement also keeps looking afterwards. That mends a cluster that has the overlap already, and one to which given-up disks return.
+Placement also keeps looking afterwards. That mends a cluster that has the overlap already.
 
 ## Which copy is newer
 
@@ -40,3 +40,4 @@ A recovery listens for 2 s before it decides. It now waits for every group that 
 
 - Nothing can list the writes that a group lost by going back, since whoever remembered them was emptied.
 - If a receiver goes back to the middle of a copy while its sender still waits to activate it, the tablet is activated with part of its records.
+  Copying everything again before each late activation would cure it, but would keep a large tablet out for minutes after any change of leader. A test that is expected to fail shows it.

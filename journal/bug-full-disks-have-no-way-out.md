@@ -18,3 +18,4 @@ We first let a full follower take every entry that was not yet committed. One th
 A compaction for deletes rewrites up to seven bytes of tables for each byte deleted. A node whose disk another program fills for a while loses its replicas to others, and gets them back later.
 
 A full replica whose *live* keys and small values do not fit twice in the reserve still cannot compact. Adding a node is the way out there.
+Compacting range by range does not help, since the deletes must first pass through a whole level. A test that is expected to fail shows it.

@@ -12,9 +12,9 @@ Found by the models that tested membership and disks, and by one that reviewed s
 
 A missing value file is in [bug-a-flipped-bit-gets-a-good-checksum.md](bug-a-flipped-bit-gets-a-good-checksum.md).
 
-The room could have gone into each node's report, but an older controller cannot read a longer one. One question now does both jobs.
+The room could have gone into each node's report. But placement must dial the node anyway, so one question does both jobs.
 
 ## Cost
 
-A node of an earlier release does not know that question. So until it is upgraded it keeps its replicas, but is given no new ones, and a new node must be of this release.
+Placement asks each node once in 2 s, and a new node joins one round trip later.
 A peer that stays behind can make each voter keep a log of 16 times the usual length, while its disk has room.

@@ -38,4 +38,8 @@ sealed interface Decision {
 
   @Tag(7)
   record NoteBackup(long instantMillis) implements Decision {}
+
+  /** Ends every group whose id is below {@code nextGroup}, known or not, except {@code kept}. */
+  @Tag(8)
+  record KeepOnly(List<Integer> kept, int nextGroup) implements Decision {}
 }

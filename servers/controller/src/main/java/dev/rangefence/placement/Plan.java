@@ -148,12 +148,9 @@ final class Plan implements StateMachine<Decision, Boolean> {
         }
       }
       case PutGroups(List<GroupPlan> plans) -> plans.forEach(this::put);
-      case EndGroup(int id) -> {
-        groups.remove(id);
-        marks.remove(id);
-        ended.add(id);
-        noteUsed(id);
-      }
+      case EndGroup(int id) -> end(id);
+      case Decision.KeepOnly(List<Integer> kept, int next) ->
+          IntStream.range(1, next).filter(id -> !kept.contains(id)).forEach(this::end);
       case Decision.Witnessed(List<GroupMark> risen, List<String> joined, List<String> left) -> {
         risen.forEach(this::raise);
         witnesses.addAll(joined);
@@ -162,6 +159,13 @@ final class Plan implements StateMachine<Decision, Boolean> {
       case Learn(List<TabletRoute> tablets) -> tablets.forEach(directory::learn);
       case Decision.NoteBackup(long instantMillis) -> backupMillis = instantMillis;
     }
+  }
+
+  private void end(int group) {
+    groups.remove(group);
+    marks.remove(group);
+    ended.add(group);
+    noteUsed(group);
   }
 
   private void put(GroupPlan group) {

@@ -132,7 +132,7 @@ final class Reconciler {
     if (!cleanUp.isEmpty()) {
       return send(cleanUp);
     } else if (unowned.isEmpty()) {
-      return finish(claims.routes(), unheard);
+      return finish(claims.routes(), answers.keySet());
     } else if (unowned.stream()
         .allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
       return adopt(claims, answers);
@@ -187,23 +187,16 @@ final class Reconciler {
       doubts = List.of("no storage group is left: create the cluster anew, and restore a backup");
       return completedFuture(null);
     }
-    CompletableFuture<Void> idsSkipped =
-        doubts.isEmpty()
-            ? completedFuture(null)
-            : leader.decide(new Decision.EndGroup(plan.nextGroup() + SKIPPED_GROUP_IDS));
-    return idsSkipped.thenCompose(_ -> send(claims.adoptions(heir.get())));
+    return send(claims.adoptions(heir.get()));
   }
 
-  private CompletableFuture<Void> finish(
-      List<TabletRoute> routes, Map<Integer, List<String>> unheard) {
-    List<CompletableFuture<Void>> decided = new ArrayList<>();
-    unheard.forEach((id, nodes) -> {
-      if (nodes.stream().allMatch(node -> reports.isBlank(node, id))) {
-        decided.add(leader.decide(new Decision.EndGroup(id)));
-      }
-    });
-    decided.add(leader.decide(new Decision.Learn(routes)));
-    return CompletableFuture.allOf(decided.toArray(CompletableFuture<?>[]::new));
+  /** A group that had no say may return with later generations, and must not take anything back. */
+  private CompletableFuture<Void> finish(List<TabletRoute> routes, Set<Integer> heard) {
+    int highest = reports.holders().keySet().stream().reduce(plan.nextGroup() - 1, Math::max);
+    int next = highest + 1 + (despiteDoubts ? SKIPPED_GROUP_IDS : 0);
+    return leader
+        .decide(new Decision.KeepOnly(List.copyOf(heard), next))
+        .thenCompose(_ -> leader.decide(new Decision.Learn(routes)));
   }
 
   private CompletableFuture<Void> send(List<Send> orders) {

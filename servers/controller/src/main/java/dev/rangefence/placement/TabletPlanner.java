@@ -67,8 +67,8 @@ final class TabletPlanner {
   }
 
   /**
-   * G15. A group that went back, or was given up and has returned, may claim what another has. The
-   * directory's choice has taken the writes since, and moving the other copy would make it win.
+   * G15. A group that went back unnoticed by a recovery may claim what another has. The directory's
+   * choice has taken the writes since, and moving the other copy would make it win.
    */
   private Optional<Order> outdatedCopy(Lead lead) {
     for (TabletInfo tablet : lead.owned()) {

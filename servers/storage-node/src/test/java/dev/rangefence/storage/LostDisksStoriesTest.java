@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
 final class LostDisksStoriesTest {
@@ -129,6 +130,20 @@ final class LostDisksStoriesTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "a receiver that goes back to the middle of a copy serves that part of the tablet")
+  void aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords() {
+    long opened = end(other) + 1;
+    long handedOver = end(tablet.group()) + List.of("Begin", "Freeze", "HandOver").size();
+    moveAndWrite();
+
+    goOnFrom(Map.of(other, opened, tablet.group(), handedOver));
+    world.await(storage.admin.reconcile(look().unowned(), false));
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
   void nothingIsGivenUpForNodesThatAreOnlyDown() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
@@ -152,6 +167,21 @@ final class LostDisksStoriesTest {
     world.runFor(Duration.ofSeconds(5));
 
     assertWholeWithout(lost);
+  }
+
+  @Test
+  void norDoesOneWhoseCopyOfATabletHasALaterGenerationThanTheOneThatWentOn() {
+    long before = end(tablet.group());
+    moveAndWrite();
+    List<String> down = membersOf(other);
+    restartWithout(down, Map.of(tablet.group(), before));
+    giveUp(true);
+    storage.write(KEY, Version.of(token, 3), KEY.bytes());
+
+    down.forEach(storage::start);
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(versions().getFirst()).isEqualTo(Version.of(token, 3));
   }
 
   @Test

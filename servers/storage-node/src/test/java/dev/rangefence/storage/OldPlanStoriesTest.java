@@ -6,6 +6,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.raft.fake.FakeGroup;
+import dev.rangefence.storage.group.Group;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
@@ -96,6 +97,27 @@ final class OldPlanStoriesTest {
     storage.start("storage-4");
 
     assertWhole(4);
+  }
+
+  @Test
+  void aGroupThatWentBackDropsATabletThatTheDirectoryHasElsewhere() {
+    Key key = KEYS.getFirst();
+    int sender = storage.tabletOf(key).group();
+    FakeGroup log = storage.raft.group(Group.nameOf(sender));
+    long before = log.end().index();
+    world.await(storage.admin.move(key.position(), sender % 3 + 1));
+    long copy = placement.end().index();
+    storage.restartCache();
+    List<String> nodes = List.of("storage-1", "storage-2", "storage-3");
+    nodes.forEach(storage::crash);
+    log.rollBack(before);
+    nodes.forEach(storage::start);
+
+    restore(copy);
+
+    StorageOverview overview = assertWhole(3);
+    assertThat(overview.groups().stream().mapToLong(StorageOverview.Group::bytes).sum())
+        .isEqualTo(KEYS.stream().mapToLong(each -> 2L * each.length()).sum());
   }
 
   private StorageOverview grow(int first, int last) {
