@@ -23,4 +23,4 @@ Health names the first three. `UnfitLeaderTest`, `SlowLinksTest` and `ReadWatchT
 Each read of storage that is not answered from memory enters and leaves a concurrent set. Each replica posts one empty task every half second.
 A leader that cannot be dialled keeps the lead if the others are no majority without it.
 
-Logging itself still blocks, so a node whose log is not read stays out until it is. A queue in front of the log would have to drop lines, audit lines among them, and we did not add one.
+Logging itself was changed separately, so that no loop waits for its reader.
