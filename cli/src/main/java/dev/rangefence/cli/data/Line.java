@@ -21,13 +21,14 @@ import org.jspecify.annotations.Nullable;
  * string, since many JSON readers round numbers of its size.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "export"})
+@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "absence", "export"})
 record Line(
     @Nullable String key,
     @JsonProperty("key_base64") @Nullable String keyBase64,
     @JsonDeserialize(using = ValueText.class) @Nullable String value,
     @JsonProperty("value_base64") @Nullable String valueBase64,
     @Nullable String version,
+    @Nullable String absence,
     @Nullable String export) {
   /** The marks of an export's first and last line. */
   static final String BEGIN = "begin";
@@ -38,7 +39,7 @@ record Line(
   static final String WHOLE = "whole";
 
   /** The export of a cluster without keys. An export that failed early leaves no line at all. */
-  static final Line NO_KEYS = new Line(null, null, null, null, null, WHOLE);
+  static final Line NO_KEYS = new Line(null, null, null, null, null, null, WHOLE);
 
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
@@ -49,17 +50,19 @@ record Line(
         valueText,
         valueText == null ? base64(value) : null,
         version.toString(),
+        null,
         null);
   }
 
   /** A line without a value. */
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version, null);
+    String absence = version.isAbsent() ? Long.toString(version.encode()) : null;
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null);
   }
 
   Line marked(@Nullable String mark) {
-    return new Line(key, keyBase64, value, valueBase64, version, mark);
+    return new Line(key, keyBase64, value, valueBase64, version, absence, mark);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */
@@ -72,7 +75,7 @@ record Line(
 
   static Version versionOf(@Nullable String text) {
     try {
-      return new Version(Long.parseLong(String.valueOf(text)));
+      return Version.decode(Long.parseLong(String.valueOf(text)));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("not a version: " + text, e);
     }

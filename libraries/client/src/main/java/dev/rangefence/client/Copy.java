@@ -19,6 +19,9 @@ final class Copy {
   /** 0 if the key has no value. */
   long version;
 
+  /** The same, but negative for a leased absence (C12). */
+  long encodedVersion;
+
   /**
    * A time by which this was storage's latest: when it arrived. An absence can end and begin again,
    * so it counts from its latest lease.

@@ -180,7 +180,7 @@ final class Query<T> extends Operation<T> {
   private void record(int slot, Copy leased, long nowNanos) {
     // Nearly always the version is the one in hand, and its value need not be copied again.
     Payload value = set.version(slot) == leased.version ? set.value(slot) : leased.keep();
-    record(slot, leased.version, value, leased.sinceNanos, nowNanos, Spans.ALONE);
+    record(slot, leased.encodedVersion, value, leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   private void record(

@@ -114,6 +114,12 @@ final class ScriptedOwner implements Ownership {
   }
 
   @Override
+  public long lastVersion(long position) {
+    Token current = token;
+    return current == null ? 0 : Version.of(current, sequence.get()).value();
+  }
+
+  @Override
   public RangeMap map() {
     return map;
   }

@@ -123,9 +123,10 @@ final class Draft {
 
   private Condition conditionOn(Key key) {
     Version seen = requireNonNull(read.get(key)).version();
-    return seen.isAbsent() || needs.versions.contains(key)
-        ? Condition.ifVersion(seen)
-        : Condition.ifPresent();
+    if (seen.isAbsent()) {
+      return Condition.ifAbsent();
+    }
+    return needs.versions.contains(key) ? Condition.ifVersion(seen) : Condition.ifPresent();
   }
 
   Resp reply(BatchOutcome.Committed done) {

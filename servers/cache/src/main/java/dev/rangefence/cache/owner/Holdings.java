@@ -125,6 +125,17 @@ final class Holdings implements GuardInstaller.Listener {
     return sequence > Version.MAX_SEQUENCE ? null : Version.of(token, (int) sequence);
   }
 
+  /**
+   * For any thread. A token counts only once its guard is in, as the last owner may still write.
+   */
+  long lastVersion(long position) {
+    HeldRange range = heldOrReleasedAt(position);
+    return range == null || !range.guardIn
+        ? 0
+        : Version.of(range.writeToken, (int) Math.min(range.sequence.get(), Version.MAX_SEQUENCE))
+            .value();
+  }
+
   /** For any thread. Storage refuses every token up to {@code highest} in {@code interval}. */
   void guardsRefused(Interval interval, Token highest) {
     List<HeldRange> refused = new ArrayList<>();

@@ -214,6 +214,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public long lastVersion(long position) {
+    return holdings.lastVersion(position);
+  }
+
+  @Override
   public void runAside(Runnable task) {
     loop.execute(task);
   }

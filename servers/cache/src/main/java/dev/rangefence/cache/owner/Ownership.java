@@ -52,6 +52,13 @@ public interface Ownership extends AutoCloseable {
    */
   @Nullable Version nextVersion(Tenure tenure, long position);
 
+  /**
+   * The value of a version that is below every one given to {@code position} from now on, by any
+   * server, and not below any that it has had. It is 0 unless this server's guard is in there
+   * (C12).
+   */
+  long lastVersion(long position);
+
   /** Runs a short task on a thread that serves no reads, if the server has one. */
   default void runAside(Runnable task) {
     task.run();

@@ -245,4 +245,9 @@ public final class Recorder {
       operations.set(place + i, ended.get(i));
     }
   }
+
+  /** That the key is as it was found. A history does not say which absence a write rested on. */
+  public static Condition conditionOn(Versioned seen) {
+    return seen.found() ? Condition.ifVersion(seen.version()) : Condition.ifAbsent();
+  }
 }
