@@ -24,7 +24,7 @@ Details that each took a second thought:
 **What no fix can reach.** The number 0 says nothing of any read, so `ifAbsent()`, and a version that went through `value()`, hold again after a delete.
 
 **Costs.** 8 bytes and a second lookup for each absent answer. A read of storage for each write that rests on one. A conflict with no write behind it if the range moves or gets its next token
-between the read and the write: for a range that takes writes, once in five minutes. Storage would have to keep tombstones for longer to avoid that. An older server or client gives no bound, and behaves as before.
+between the read and the write: for a range that takes writes, once in five to ten minutes. Storage would have to keep tombstones for longer to avoid that. An older server or client gives no bound, and behaves as before.
 
 Tests: `AbsenceStoriesTest`, for a miss, a hit, a leased copy and a backup; `LocalReadsTest` for linked mode; `model/absences.pml` with four planted bugs.
 The recorded workloads use `ifAbsent()` after a read that found nothing, as they did in effect before, since a history does not say which absence a write rested on.

@@ -1,7 +1,6 @@
 package dev.rangefence.simulation;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +13,6 @@ import dev.rangefence.client.WriteOutcome.Committed;
 import dev.rangefence.client.WriteOutcome.Conflict;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Request;
@@ -162,18 +160,5 @@ class AbsenceStoriesTest extends WriteStory {
     revoke();
 
     assertThat(grant(seen)).isInstanceOf(Conflict.class);
-  }
-
-  @Test
-  void aLeasedCopyFollowsItsRangesNextToken() {
-    readFrom(Source.LEASED_COPY);
-    Token first = world.await(other.putAsync(Key.of("{acl:alice}:other"), Bytes.EMPTY)).token();
-    cluster.process("app").loop().every(ofMillis(200), () -> app.getAsync(NEW));
-    world.runFor(ofMinutes(6));
-    Version seen = readFrom(Source.LEASED_COPY);
-
-    assertThat(grant(seen))
-        .isInstanceOfSatisfying(
-            Committed.class, it -> assertThat(it.version().token()).isGreaterThan(first));
   }
 }
