@@ -299,7 +299,7 @@ public final class Controller {
         && leader != null
         && !leading.hasOutlastedEarlierLeases()) {
       // A tablet that needs a floor has lost the trace of any owner that was forgotten here.
-      return completedFuture(new NotYet("this controller has only just begun to lead", false));
+      return completedFuture(new NotYet("an earlier owner may still be serving", false));
     } else if (leader != null) {
       return leader.handle(request);
     }

@@ -92,12 +92,17 @@ public final class DiskDisasters {
    * For a cluster that is created anew with new cache servers, beside an old one that is cut off.
    */
   public static @Nullable String failureWithNewServers(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, false));
   }
 
-  /** For a cluster that is created anew with a shorter term, which its founding cannot outwait. */
+  /** For a cluster that is created anew with a shorter term, and that the other servers follow. */
   public static @Nullable String failureWithAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(false));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(false, true));
+  }
+
+  /** The same with new cache servers, so that no process knows of the longer term. */
+  public static @Nullable String failureWithNewServersAndAShorterTerm(long seed) {
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, true));
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -207,7 +212,7 @@ public final class DiskDisasters {
     awaitService();
   }
 
-  private void recreateBesideAnOldServer(boolean newServers) {
+  private void recreateBesideAnOldServer(boolean newServers, boolean shorterTerm) {
     awaitService();
     String former = pick(cluster.caches);
     world.wires().hold(former, "controller-*");
@@ -218,7 +223,8 @@ public final class DiskDisasters {
       List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
       others.forEach(cluster::kill);
       others.forEach(cluster::start);
-    } else {
+    }
+    if (shorterTerm) {
       cluster.useShortestLeaseTerm();
     }
     cluster.controllers.forEach(cluster::start);

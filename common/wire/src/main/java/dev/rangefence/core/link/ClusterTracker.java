@@ -54,11 +54,6 @@ public final class ClusterTracker implements AutoCloseable {
       return List.of();
     }
 
-    /** How long the present cluster must have shown no sign of life before it is left. */
-    default Duration patience() {
-      return Duration.ZERO;
-    }
-
     /** Must end with {@link Affiliation#change}, unless the process is closing. */
     void follow(@Nullable ClusterId from, ClusterId to);
   }
@@ -72,7 +67,6 @@ public final class ClusterTracker implements AutoCloseable {
   private int answersWithoutNews;
   private int firstSeed;
   private long newsMillis;
-  private long newsNanos;
   private Timer next = Timer.NONE;
   private boolean closed;
   private volatile @Nullable String trouble;
@@ -84,7 +78,6 @@ public final class ClusterTracker implements AutoCloseable {
     this.loop = loop;
     this.seeds = List.copyOf(seeds);
     this.follower = follower;
-    this.newsNanos = loop.clock().nanos();
     loop.execute(this::ask);
   }
 
@@ -144,7 +137,6 @@ public final class ClusterTracker implements AutoCloseable {
     answersWithoutNews++;
     if (affiliation.signOfLife().wallMillis() != newsMillis) {
       newsMillis = affiliation.signOfLife().wallMillis();
-      newsNanos = loop.clock().nanos();
       answersWithoutNews = 0;
     }
     contact = answersWithoutNews <= MAX_ANSWERS_WITHOUT_NEWS ? newest : null;
@@ -165,7 +157,7 @@ public final class ClusterTracker implements AutoCloseable {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
     } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours))) {
       report(strangers(leading.get(0), ours));
-    } else if (ours == null || loop.clock().nanos() - newsNanos >= follower.patience().toNanos()) {
+    } else {
       report(null);
       LOG.log(
           ours == null ? Level.DEBUG : Level.WARNING,

@@ -90,7 +90,6 @@ final class LeaseKeeper {
   private volatile CacheServer self;
   private volatile HeldLease lease;
   private Level newsLevel = Level.INFO;
-  private volatile Duration term = Duration.ZERO;
   private long nonce;
   private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
   private @Nullable Session session;
@@ -157,11 +156,6 @@ final class LeaseKeeper {
     return lease.isValid()
         ? Optional.empty()
         : Optional.of(why.isEmpty() ? "no lease from the controllers" : why);
-  }
-
-  /** The term of the latest renewal, or zero. For any thread. */
-  Duration term() {
-    return term;
   }
 
   /** Drops the message if there is no session, since the next one starts from whole state. */
@@ -356,7 +350,6 @@ final class LeaseKeeper {
         storageRenewals.beforeRenewal(lease, vouched);
         lease.extend(asked, granted);
         storageRenewals.afterRenewal(lease, vouched);
-        term = granted;
         lastWarning = "";
         long roundTripNanos = loop.clock().nanos() - asked.nanos();
         asked = null;

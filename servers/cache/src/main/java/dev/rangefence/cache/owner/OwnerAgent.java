@@ -166,11 +166,6 @@ public final class OwnerAgent implements Ownership {
         .filter(_ -> storageWatch.hasLastingTrouble());
   }
 
-  /** The term of the latest renewal, or zero. For any thread. */
-  public Duration leaseTerm() {
-    return keeper.term();
-  }
-
   /** Throws unless ranges, tenures and the map are consistent. On the agent's loop. */
   public void checkInvariants() {
     holdings.checkInvariants(keeper.lease());

@@ -12,6 +12,7 @@ import dev.rangefence.control.lease.LeaseMessage.Renew;
 import dev.rangefence.control.lease.LeaseMessage.Renewed;
 import dev.rangefence.control.lease.LeaseMessage.WantTokens;
 import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.controller.state.Range;
@@ -141,7 +142,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         call,
         new Welcome(
             known.id(),
-            holder.term(),
+            promisedTerm(),
             holder.changes(),
             grants,
             leader.leaderTerm.controllers(),
@@ -159,11 +160,10 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     leader.leaderTerm.confirmWithOthers(
         () -> {
           if (!from.doomed) {
-            Duration term = Duration.ofNanos(from.termNanos);
             link.send(
                 call,
                 new Renewed(
-                    term,
+                    promisedTerm(),
                     leader.leaderTerm.controllers(),
                     leader.isVouchedEverywhere(),
                     leader.leaderTerm.applied()));
@@ -171,6 +171,11 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           }
         },
         link::close);
+  }
+
+  /** However long the lease's own term is. A cluster in this one's place cannot know that (I3). */
+  private static Duration promisedTerm() {
+    return ControllerSettings.MIN_TERM;
   }
 
   private @Nullable LeaseHolder holder(long lease, long nonce) {
