@@ -127,8 +127,7 @@ class DiskDisastersTest {
         "SINGLE_OWNER",
         "controller.leader.LeaseSession",
         "promisedTerm",
-        code ->
-            code.getstatic(describe(ControllerSettings.class), "MAX_TERM", duration).areturn());
+        code -> code.getstatic(describe(ControllerSettings.class), "MAX_TERM", duration).areturn());
   }
 
   @Test

@@ -181,7 +181,10 @@ public sealed interface LeaseMessage {
   @Tag(42)
   record Halted(String reason) implements LeaseMessage {}
 
-  /** Another process is renewing a lease under the same name, or for the same address. */
+  /**
+   * Another process is renewing a lease under the same name, or for the same address. After a
+   * welcome it says that another asks for this lease's address.
+   */
   @Tag(41)
   record NameTaken(Address holder) implements LeaseMessage {}
 }

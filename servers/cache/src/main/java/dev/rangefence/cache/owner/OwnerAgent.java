@@ -112,7 +112,8 @@ public final class OwnerAgent implements Ownership {
             fallbacks);
     this.audit = new GuardAudit(store, keeper::holder, holdings, loop.clock(), links);
     this.offers =
-        new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
+        new GuardOffers(
+            network, server, loop, keeper, holdings, fallbacks, maps, relay, this::applyMap);
     this.history =
         store instanceof RestorableStore database
             ? new HistoryFollower(database, keeper, holdings::releaseAll)

@@ -102,6 +102,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           && leader.leases.isPresent(other)
           && holder(other.id(), hello.nonce()) == null) {
         link.send(call, new NameTaken(other.address()));
+        if (!other.name().equals(self.name())) {
+          other.send(new NameTaken(other.address())); // It may be the one that is wrong.
+        }
         return;
       }
     }
