@@ -55,6 +55,11 @@ final class ScriptedOwner implements Ownership {
     dataPath.writable(Interval.ALL);
   }
 
+  /** Leaves it to the test to tell the data path. */
+  void showServing() {
+    tenure.phase = Tenure.Phase.SERVING;
+  }
+
   CompletableFuture<Void> beginRelease() {
     tenure.phase = Tenure.Phase.RELEASING;
     CompletableFuture<Void> recalled = new CompletableFuture<>();
