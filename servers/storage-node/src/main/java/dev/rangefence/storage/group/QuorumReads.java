@@ -125,8 +125,8 @@ final class QuorumReads {
 
   /** Speaks for the tablets that reach into {@code window}, if {@code position} is here. */
   CompletableFuture<Reply> highestToken(long position, Interval window) {
-    return admit(
-        List.of(position),
+    return admitAhead(
+        position,
         () -> {
           List<Tablet> owned =
               term.tablets().all().stream()
@@ -140,27 +140,31 @@ final class QuorumReads {
           List<Interval> floorless =
               owned.stream().filter(Tablet::isFloorLost).map(Tablet::bounds).toList();
           Token written = floorlessTokens.highestIn(floorless, term.tablets().floorLostAt());
-          Reply reply =
-              written == null
-                  ? new Later()
-                  : new Highest(new HighestToken(known.max(written), bounds));
-          return _ -> reply;
+          return written == null
+              ? new Later()
+              : new Highest(new HighestToken(known.max(written), bounds));
         });
   }
 
-  /**
-   * A lease that lapses sends all its server's reads here (L10). So its question has room of its
-   * own, and waits for no thread.
-   */
   CompletableFuture<Reply> guards(ReadGuards read) {
-    List<Long> position = List.of(read.intervals().getFirst().first());
+    return admitAhead(read.intervals().getFirst().first(), () -> term.tablets().answer(read));
+  }
+
+  /**
+   * A lease that lapses sends all its server's reads here (L10), and controllers that have just
+   * started renew none until they are vouched for (I4). So those questions have room of their own,
+   * and wait for no thread.
+   */
+  private CompletableFuture<Reply> admitAhead(long position, Supplier<Reply> answer) {
     Supplier<Function<Records, Reply>> plan =
         () -> {
-          Reply reply = term.tablets().answer(read);
+          Reply reply = answer.get();
           return _ -> reply;
         };
     return admit(
-        new Open(position, true, plan, new CompletableFuture<>()), false, 2 * MAX_OPEN_KEYS);
+        new Open(List.of(position), true, plan, new CompletableFuture<>()),
+        false,
+        2 * MAX_OPEN_KEYS);
   }
 
   CompletableFuture<Reply> scan(Scan scan) {
