@@ -12,7 +12,6 @@ import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
@@ -44,13 +43,6 @@ final class Execution {
   /** Stands for the batch's outcome while a reply is only being measured. */
   private static final BatchOutcome.Committed LONGEST_OUTCOME =
       new BatchOutcome.Committed(new Version(Long.MAX_VALUE), List.of());
-
-  /**
-   * What a connection has watched.
-   *
-   * @param stamps of those of the keys that have no value
-   */
-  record Watches(Map<Key, Version> keys, Map<Key, Version> stamps, Map<Prefix, Listing> prefixes) {}
 
   private static final class Seen {
     final Map<Key, Versioned> keys = new HashMap<>();
@@ -87,7 +79,7 @@ final class Execution {
     this.watches = watches;
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
     this.needs = Draft.needsOf(commands);
-    watches.prefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
+    watches.prefixes().forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
     for (DataCommand command : commands) {
       if (command instanceof DataCommand.Write write) {
         written.addAll(write.keys());
@@ -100,8 +92,8 @@ final class Execution {
     } else if (cursors.isEmpty()) {
       List<Key> all = new ArrayList<>(written);
       all.addAll(needs.all());
-      all.addAll(watches.keys.keySet());
-      watches.prefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
+      all.addAll(watches.keys().keySet());
+      watches.prefixes().keySet().forEach(prefix -> all.add(prefix.asKey()));
       Draft.requireOneTag(all);
     } else {
       throw new BadCommand(
@@ -207,15 +199,15 @@ final class Execution {
   /** No version or stamp comes back, so a key that is as it was watched has been so all along. */
   private CompletableFuture<Seen> readWatches(Seen seen) {
     List<Key> unread =
-        watches.keys.keySet().stream()
-            .filter(key -> !seen.keys.containsKey(key) && !watches.stamps.containsKey(key))
+        watches.keys().keySet().stream()
+            .filter(key -> !seen.keys.containsKey(key) && !watches.stamps().containsKey(key))
             .toList();
     return readVersions(unread, seen)
-        .thenCompose(_ -> Stamps.of(context, watches.stamps.keySet(), deadlineNanos))
+        .thenCompose(_ -> Stamps.of(context, watches.stamps().keySet(), deadlineNanos))
         .thenApply(stamps -> {
           List<Version> others =
               stamps.keySet().stream()
-                  .filter(key -> !Objects.equals(stamps.get(key), watches.stamps.get(key)))
+                  .filter(key -> !Objects.equals(stamps.get(key), watches.stamps().get(key)))
                   .map(stamps::get)
                   .toList();
           seen.otherStamps = others.stream().anyMatch(Stamps::showsAWrite);
@@ -242,7 +234,7 @@ final class Execution {
   }
 
   private boolean breaksAWatch(Seen seen) {
-    for (Map.Entry<Key, Version> watch : watches.keys.entrySet()) {
+    for (Map.Entry<Key, Version> watch : watches.keys().entrySet()) {
       Versioned now = seen.keys.get(watch.getKey());
       if (now != null && !now.version().equals(watch.getValue())) {
         return true;
@@ -291,24 +283,26 @@ final class Execution {
 
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */
   private Batch guarded(Draft draft) {
-    Batch batch = draft.batch(key -> !watches.keys.containsKey(key));
-    watches.keys.forEach((key, version) -> {
-      if (!watches.stamps.containsKey(key)) {
-        batch.check(key, Condition.ifVersion(version));
-      }
-    });
-    watches.stamps.forEach(batch::checkStamp);
+    Batch batch = draft.batch(key -> !watches.keys().containsKey(key));
+    watches
+        .keys()
+        .forEach((key, version) -> {
+          if (!watches.stamps().containsKey(key)) {
+            batch.check(key, Condition.ifVersion(version));
+          }
+        });
+    watches.stamps().forEach(batch::checkStamp);
     watchedPages.values().forEach(batch::checkUnchanged);
     return batch;
   }
 
   /** Null says that something has changed, so it must not stand for doubt. */
   private boolean cannotTell(BatchOutcome.Conflict conflict) {
-    return watches.stamps.containsKey(conflict.key()) && !Stamps.showsAWrite(conflict.current());
+    return watches.stamps().containsKey(conflict.key()) && !Stamps.showsAWrite(conflict.current());
   }
 
   private boolean isWatched(Key key) {
-    return watches.keys.containsKey(key)
+    return watches.keys().containsKey(key)
         || watchedPages.keySet().stream().anyMatch(cursor -> cursor.prefix().asKey().equals(key));
   }
 

@@ -28,8 +28,15 @@ final class LoneCommands {
                 from.transaction().noticeListing(page);
                 return list.reply().apply(page);
               });
-      case Write write when write.changes().size() == 1 -> writeOne(client, write, timeout);
-      case Write write -> writeAll(client, write, timeout);
+      case Write write ->
+          from.transaction()
+              .lostMulti()
+              .guard(
+                  timeout,
+                  left ->
+                      write.changes().size() == 1
+                          ? writeOne(client, write, left)
+                          : writeAll(client, write, left));
       case DataCommand.Answered(Resp reply) -> CompletableFuture.completedFuture(reply);
     };
   }

@@ -1,7 +1,6 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command is queued, then running, then answered. Reads in a row run side by side. Any other
  * command starts when all before it are answered, and runs alone. A write starts once the input at
- * hand has been read, so that a {@link CutTransaction} can be told by what follows it.
+ * hand has been read, so that a {@link CutTransaction} can be told by what follows it. So does a
+ * {@code MULTI}, which needs no mark if its {@code EXEC} is here already.
  *
  * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
  * has a deadline that counts from its arrival, and a connection closes only after its last reply.
@@ -109,13 +109,12 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.shard = shard;
     this.memory = shard.memory().newAccount();
-    this.conversation =
-        new Conversation(
-            shard, memory, new KeyReads(channel, shard, memory), id, Sockets.remoteHost(channel));
+    this.conversation = new Conversation(shard, memory, channel, id);
     this.reader = new CommandReader(memory, conversation::loggedIn);
     this.line =
         new UnfinishedLine(memory, () -> conversation.loggedIn() && memory.poolHasPlenty(), reader);
-    this.cutTransaction = new CutTransaction(shard.restart().isRecent());
+    this.cutTransaction =
+        new CutTransaction(Duration.ofNanos(shard.clock().nanos() - shard.startNanos()));
     this.stalls = new Stalls(shard.memory());
     this.replies = new Replies(channel, memory, shard.meters(), this::afterReplies);
   }
@@ -242,6 +241,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (finishing && queue.isEmpty()) {
       replies.closeAfterLast();
       if (running == 0) {
+        conversation.transaction().noticeBreak();
         conversation.transaction().clear();
       }
     }
@@ -257,7 +257,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void stopDraining() {
     if (alone || conversation.transaction().isUnderWay()) {
-      shard.restart().noteCut();
       LOG.log(
           Level.WARNING,
           "closing the connection from %s, whose transaction or pipeline outlasted the drain's %d s"
@@ -323,6 +322,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !alone);
     return inOrder
         && !(isLoneWrite(verb) && (reading || cutTransaction.holdsWrites(queue.size())))
+        && !(verb.kind() == Verb.Kind.MULTI && reading)
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
   }
@@ -338,6 +338,11 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
+    if (next.verb.kind() == Verb.Kind.MULTI) {
+      conversation
+          .transaction()
+          .expectMulti(queue.stream().anyMatch(later -> later.verb.kind() == Verb.Kind.EXEC));
+    }
     next.verb
         .start(conversation, next.command, left)
         .thenAccept(reply -> finish(next, slot, reply, writes))
@@ -433,11 +438,12 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   }
 
   private void noteUnanswered() {
+    conversation.transaction().noticeBreak();
     Queued write = runningWrite;
     runningWrite = null;
     if (write != null) {
       long hash = write.verb.hashOf(conversation, write.command);
-      shard.resends().noteUnanswered(conversation.sender(), hash);
+      shard.resends().noteUnanswered(conversation.caller().identity(), hash);
     }
   }
 

@@ -56,7 +56,7 @@ final class Resends {
   }
 
   private void forgetOld() {
-    long oldestNanos = clock.nanos() - Restart.RECONNECT_TIME.toNanos();
+    long oldestNanos = clock.nanos() - Caller.RECONNECT_TIME.toNanos();
     while (!unanswered.isEmpty()
         && (unanswered.size() > MAX_WRITES
             || unanswered.firstEntry().getValue() - oldestNanos < 0)) {

@@ -34,6 +34,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     OPEN,
     /** Concerns the connection or the gateway only. */
     LOCAL,
+    MULTI,
     READ,
     /** A read that no other may overtake. */
     WATCH,
@@ -96,7 +97,10 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             1,
             KeyWords.NONE,
             (from, _, time) -> from.transaction().exec(from, time)));
-    add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
+    add(
+        "MULTI",
+        new Verb(
+            Kind.MULTI, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().multi(time)));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
 
@@ -207,7 +211,9 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       if (!writes(from)) {
         Duration time = timeLeft.plus(READ_GRACE);
         return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
-      } else if (from.shard().resends().isResend(from.sender(), () -> hashOf(from, command))) {
+      } else if (from.shard()
+          .resends()
+          .isResend(from.caller().identity(), () -> hashOf(from, command))) {
         throw new BadCommand(Failures.unknown(Resends.WHY).text());
       } else if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);

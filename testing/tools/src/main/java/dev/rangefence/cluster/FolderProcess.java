@@ -89,7 +89,6 @@ final class FolderProcess {
     builder.command().add(1, mark());
     // RocksDB and Netty unpack their libraries, and a killed process would leave them behind.
     builder.command().add(2, "-Djava.io.tmpdir=" + scratch);
-    builder.environment().put("STATE_DIRECTORY", folder.toString());
     builder.command().addAll(0, how.commandPrefix());
     if (lasting && Files.isExecutable(SETSID)) {
       builder.command().addFirst(SETSID.toString());
