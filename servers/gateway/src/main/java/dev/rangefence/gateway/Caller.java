@@ -54,14 +54,22 @@ final class Caller {
     return host + " " + user + " " + library;
   }
 
-  /** Jedis and redis-py throw if a connection breaks in a transaction. Any other may go on. */
+  /** These throw if a {@code WATCH} fails, or if the connection breaks in a transaction. */
+  boolean throwsOnFailure() {
+    return library.startsWith("JEDIS") || library.startsWith("REDIS-PY");
+  }
+
   boolean mayGoOnAfterABreak() {
-    return !library.startsWith("JEDIS") && !library.startsWith("REDIS-PY");
+    return !throwsOnFailure();
   }
 
   /** Scripts and {@code redis-cli} send nothing again, and often leave a transaction open. */
   private boolean isLibrary() {
     return greeted || !library.isEmpty();
+  }
+
+  boolean mayResend() {
+    return isLibrary() && !library.startsWith("JEDIS");
   }
 
   boolean isLibraryThatMayGoOn() {

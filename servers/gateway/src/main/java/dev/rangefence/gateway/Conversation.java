@@ -31,6 +31,7 @@ final class Conversation {
   private Predicate<Key> keys = Peer.ALL_KEYS;
   private String user = "";
   private final Caller caller;
+  private final LastWrites lastWrites;
   private final Set<String> denied = new HashSet<>();
   private @Nullable Bytes name;
   private int failedLogins;
@@ -43,6 +44,7 @@ final class Conversation {
   Conversation(LoopContext shard, MemoryPool.Account memory, Channel channel, long id) {
     this.host = Sockets.remoteHost(channel);
     this.caller = new Caller(channel.remoteAddress());
+    this.lastWrites = new LastWrites(shard.resends(), caller);
     this.reads = new KeyReads(channel, shard, memory);
     this.memory = memory;
     this.shard = shard;
@@ -94,6 +96,14 @@ final class Conversation {
 
   Caller caller() {
     return caller;
+  }
+
+  LastWrites lastWrites() {
+    return lastWrites;
+  }
+
+  MemoryPool.Account memory() {
+    return memory;
   }
 
   boolean resp3() {

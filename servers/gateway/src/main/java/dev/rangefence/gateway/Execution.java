@@ -2,6 +2,8 @@ package dev.rangefence.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -25,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code EXEC}. It reads what the commands need, and plays them over that. If they write, one
@@ -53,37 +56,35 @@ final class Execution {
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final KeyReads reads;
+  private final LastWrites lastWrites;
   private final List<DataCommand> commands;
   private final Watches watches;
   private final Map<ListCursor, Listing> watchedPages = new HashMap<>();
   private final long deadlineNanos;
-  private final List<Key> written = new ArrayList<>();
+  private final List<Key> written;
   private final List<ListCursor> cursors = new ArrayList<>();
   private final Draft.Needs needs;
   private final Set<Key> inSnapshot;
   private final Set<Key> counted;
   private boolean hasTurn;
 
+  /** Of the keys that are only deleted, those with no value. At first all are taken to have one. */
+  private @Nullable Set<Key> absent;
+
   /** Throws {@link BadCommand} if the commands cannot run together. */
-  Execution(
-      LoopContext context,
-      MemoryPool.Account memory,
-      KeyReads reads,
-      List<DataCommand> commands,
-      Watches watches,
-      Duration timeout) {
-    this.context = context;
-    this.memory = memory;
-    this.reads = reads;
+  Execution(Conversation from, List<DataCommand> commands, Watches watches, Duration timeout) {
+    this.context = from.shard();
+    this.memory = from.memory();
+    this.reads = from.reads();
+    this.lastWrites = from.lastWrites();
+    this.written = DataCommand.writtenKeys(commands);
     this.commands = commands;
     this.watches = watches;
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
     this.needs = Draft.needsOf(commands);
     watches.prefixes().forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
     for (DataCommand command : commands) {
-      if (command instanceof DataCommand.Write write) {
-        written.addAll(write.keys());
-      } else if (command instanceof DataCommand.ListKeys list) {
+      if (command instanceof DataCommand.ListKeys list) {
         cursors.add(list.cursor());
       }
     }
@@ -117,7 +118,7 @@ final class Execution {
         }
       }
     }
-    return attempt();
+    return context.turns().giveWay(written, context.loop(), timeLeft(), this::attempt);
   }
 
   private CompletableFuture<Resp> attemptInTurn(Key contested) {
@@ -203,14 +204,14 @@ final class Execution {
             .filter(key -> !seen.keys.containsKey(key) && !watches.stamps().containsKey(key))
             .toList();
     return readVersions(unread, seen)
-        .thenCompose(_ -> Stamps.of(context, watches.stamps().keySet(), deadlineNanos))
+        .thenCompose(_ -> Probes.stamps(context, watches.stamps().keySet(), deadlineNanos))
         .thenApply(stamps -> {
           List<Version> others =
               stamps.keySet().stream()
                   .filter(key -> !Objects.equals(stamps.get(key), watches.stamps().get(key)))
                   .map(stamps::get)
                   .toList();
-          seen.otherStamps = others.stream().anyMatch(Stamps::showsAWrite);
+          seen.otherStamps = others.stream().anyMatch(Probes::showsAWrite);
           if (!others.isEmpty() && !seen.otherStamps) {
             throw new BadCommand(WATCH_MOVED);
           }
@@ -224,7 +225,12 @@ final class Execution {
     }
     try {
       Draft draft =
-          new Draft(commands, needs, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
+          new Draft(
+              commands,
+              needs,
+              seen.keys,
+              this::isAbsent,
+              cursor -> requireNonNull(seen.pages.get(cursor)));
       return written.isEmpty()
           ? completedFuture(draft.reply(new BatchOutcome.Committed(Version.ABSENT, List.of())))
           : commit(draft, seen);
@@ -268,11 +274,16 @@ final class Execution {
         .whenComplete((_, _) -> memory.release(heldBytes))
         .thenCompose(outcome ->
             switch (outcome) {
-              case BatchOutcome.Committed done -> completedFuture(draft.reply(done));
+              case BatchOutcome.Committed done -> {
+                lastWrites.keep(Effect.of(written, draft.changes(), done.version()));
+                yield completedFuture(draft.reply(done));
+              }
               case BatchOutcome.Conflict conflict when cannotTell(conflict) ->
                   completedFuture(Failures.refused(WATCH_MOVED));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
+              case BatchOutcome.Conflict conflict when needs.deleted().contains(conflict.key()) ->
+                  attemptKnowingAbsences(conflict.key());
               case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
               case BatchOutcome.Refused refused ->
                   completedFuture(Failures.refused(refused.detail()));
@@ -281,9 +292,28 @@ final class Execution {
             });
   }
 
+  /** The owner says which keys have a value, without sending any. */
+  private CompletableFuture<Resp> attemptKnowingAbsences(Key contested) {
+    boolean raced = absent != null;
+    return Probes.withValue(context, needs.deleted(), deadlineNanos)
+        .handle((present, failure) -> {
+          if (failure != null) {
+            return completedFuture(failed(failure));
+          }
+          absent = needs.deleted().stream().filter(not(present::contains)).collect(toSet());
+          return raced ? attemptInTurn(contested) : attempt();
+        })
+        .thenCompose(reply -> reply);
+  }
+
+  private boolean isAbsent(Key deleted) {
+    Version watched = watches.keys().get(deleted);
+    return watched == null ? absent != null && absent.contains(deleted) : watched.isAbsent();
+  }
+
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */
   private Batch guarded(Draft draft) {
-    Batch batch = draft.batch(key -> !watches.keys().containsKey(key));
+    Batch batch = draft.batch(watches.keys().keySet());
     watches
         .keys()
         .forEach((key, version) -> {
@@ -298,7 +328,7 @@ final class Execution {
 
   /** Null says that something has changed, so it must not stand for doubt. */
   private boolean cannotTell(BatchOutcome.Conflict conflict) {
-    return watches.stamps().containsKey(conflict.key()) && !Stamps.showsAWrite(conflict.current());
+    return watches.stamps().containsKey(conflict.key()) && !Probes.showsAWrite(conflict.current());
   }
 
   private boolean isWatched(Key key) {

@@ -36,6 +36,10 @@ final class Failures {
             || text.startsWith("UNAVAILABLE "));
   }
 
+  static boolean isUnknown(Resp reply) {
+    return reply instanceof Resp.Problem(String text) && text.startsWith("UNKNOWN ");
+  }
+
   static Resp.Problem ofRead(Throwable failure) {
     return Causes.unwrap(failure) instanceof ReadException read && read.reason() == Reason.TOO_LARGE
         ? new Resp.Problem("ERR " + describe(read))

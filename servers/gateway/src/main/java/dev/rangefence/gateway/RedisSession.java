@@ -338,6 +338,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
+    conversation.lastWrites().expect(!queue.isEmpty());
     if (next.verb.kind() == Verb.Kind.MULTI) {
       conversation
           .transaction()
@@ -412,7 +413,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       advance();
     } else if (event instanceof ChannelInputShutdownEvent) {
       HalfClose.keepOpen(channel);
-      if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
+      if (conversation.caller().mayResend()) {
+        noteUnanswered();
+        noteQueuedWrites();
+      } else if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
         noteUnanswered();
       }
       finishing = true;
@@ -439,11 +443,24 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void noteUnanswered() {
     conversation.transaction().noticeBreak();
+    if (!conversation.over()) {
+      conversation.lastWrites().onBreak();
+    }
     Queued write = runningWrite;
     runningWrite = null;
     if (write != null) {
       long hash = write.verb.hashOf(conversation, write.command);
-      shard.resends().noteUnanswered(conversation.caller().identity(), hash);
+      shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+    }
+  }
+
+  /** They will still run, perhaps after their resends have arrived. */
+  private void noteQueuedWrites() {
+    for (Queued next : queue) {
+      if (next.verb.kind() == Verb.Kind.WRITE) {
+        long hash = Resends.hash(0, next.command);
+        shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -53,8 +54,8 @@ final class Transaction {
   private boolean broken;
   private boolean sawAChange;
 
-  /** The positions of the keys and prefixes whose watches got no answer from the cluster. */
-  private final Set<Long> failedWatches = new HashSet<>();
+  /** The keys and prefixes whose watches got no answer from the cluster. */
+  private final Set<Key> failedWatches = new HashSet<>();
 
   /** Whether the client had been sent those failures before it began the transaction. */
   private boolean toldOfFailedWatches;
@@ -103,6 +104,9 @@ final class Transaction {
   /** Every reply so far has left, so what arrives from now on may be in answer to them. */
   void noticeAllTold() {
     toldOfFailedWatches |= !open && !failedWatches.isEmpty();
+    if (toldOfFailedWatches && caller.throwsOnFailure()) {
+      failedWatches.clear();
+    }
     toldOfNoLogin = openedWithoutLogin;
   }
 
@@ -244,7 +248,7 @@ final class Transaction {
               watchedKeys.putIfAbsent(key, version);
             })
         .thenCompose(_ ->
-            Stamps.of(
+            Probes.stamps(
                 context,
                 added.stream().filter(key -> Version.ABSENT.equals(watchedKeys.get(key))).toList(),
                 deadlineNanos))
@@ -252,6 +256,7 @@ final class Transaction {
         .thenCompose(_ -> trail.markWatches(watches(), deadlineNanos))
         .handle((_, failure) -> {
           if (failure == null) {
+            noticeWatchedAgain(keys);
             return Resp.Status.OK;
           }
           added.forEach(watchedKeys::remove);
@@ -260,8 +265,15 @@ final class Transaction {
         });
   }
 
+  /** A client that has read the error, and watches the same again, has started over. */
+  private void noticeWatchedAgain(List<Key> keys) {
+    if (toldOfFailedWatches) {
+      keys.forEach(failedWatches::remove);
+    }
+  }
+
   private Resp failWatch(List<Key> keys, Throwable failure) {
-    keys.forEach(key -> failedWatches.add(key.position()));
+    failedWatches.addAll(keys);
     broken |= failedWatches.size() > Limits.MAX_BATCH_KEYS;
     if (broken) {
       failedWatches.clear();
@@ -275,12 +287,13 @@ final class Transaction {
    * UNWATCH}. A later transaction under other tags is then another user's.
    */
   private boolean restsOnAFailedWatch() {
-    return !failedWatches.isEmpty()
+    Set<Long> tags = failedWatches.stream().map(Key::position).collect(Collectors.toSet());
+    return !tags.isEmpty()
         && (!toldOfFailedWatches
             || Stream.concat(
                     watchedKeys.keySet().stream(),
                     queued.stream().flatMap(command -> command.keys().stream()))
-                .anyMatch(key -> failedWatches.contains(key.position())));
+                .anyMatch(key -> tags.contains(key.position())));
   }
 
   /** {@code RF.WATCH prefix} answers with the very keys that must then stay as they are. */
@@ -298,6 +311,10 @@ final class Transaction {
         .listAsync(ListCursor.of(prefix), timeout)
         .thenApply(page -> watch(prefix, page))
         .thenCompose(reply -> trail.markWatches(watches(), deadlineNanos).thenApply(_ -> reply))
+        .thenApply(reply -> {
+          noticeWatchedAgain(List.of(prefix.asKey()));
+          return reply;
+        })
         .exceptionally(failure -> {
           if (isNew) {
             watchedPrefixes.remove(prefix);
@@ -351,19 +368,32 @@ final class Transaction {
       throw new BadCommand("EXECABORT Transaction discarded because of previous errors.");
     }
     requireRights(from);
+    CompletableFuture<Resp> reply =
+        writes()
+            ? from.lastWrites()
+                .run(
+                    DataCommand.writtenKeys(queued),
+                    unchanged -> run(from, watches().plus(unchanged), timeout))
+            : run(from, watches(), timeout);
+    return reply.whenComplete((_, _) -> clear());
+  }
+
+  private CompletableFuture<Resp> run(Conversation from, Watches own, Duration timeout) {
     List<DataCommand> commands = List.copyOf(queued);
     BiFunction<Watches, Duration, CompletableFuture<Resp>> run =
-        (watches, time) -> new Execution(context, memory, reads, commands, watches, time).start();
-    CompletableFuture<Resp> reply;
+        (watches, time) -> new Execution(from, commands, watches, time).start();
     if (sawAChange) {
-      reply = CompletableFuture.completedFuture(new Resp.NullArray());
+      return CompletableFuture.completedFuture(new Resp.NullArray());
     } else if (mayBeResumed && caller.mayGoOnAfterABreak()) {
       List<Key> keys = commands.stream().flatMap(command -> command.keys().stream()).toList();
-      reply = new LostWatches(context, caller, watches(), keys, writes(), timeout, run).start();
-    } else {
-      reply = run.apply(watches(), timeout);
+      return new LostWatches(context, caller, own, keys, writes(), timeout, run).start();
     }
-    return reply.whenComplete((_, _) -> clear());
+    return run.apply(own, timeout);
+  }
+
+  /** A library sends a whole transaction again only in one piece, and with no watch before it. */
+  boolean couldBeResent() {
+    return cameWhole && !isWatching();
   }
 
   private void requireRights(Conversation from) {

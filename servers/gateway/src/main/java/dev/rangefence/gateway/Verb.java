@@ -211,11 +211,12 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       if (!writes(from)) {
         Duration time = timeLeft.plus(READ_GRACE);
         return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
-      } else if (from.shard()
-          .resends()
-          .isResend(from.caller().identity(), () -> hashOf(from, command))) {
-        throw new BadCommand(Failures.unknown(Resends.WHY).text());
-      } else if (timeLeft.isPositive()) {
+      }
+      from.lastWrites()
+          .begin(
+              () -> hashOf(from, command),
+              kind == Kind.WRITE || from.transaction().couldBeResent());
+      if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);
       }
       throw new BadCommand(

@@ -77,8 +77,8 @@ final class ScriptedClient implements RangefenceClient {
     return run(
         timeout,
         () -> {
-          WriteOutcome failure = failing.getOrDefault(key, failingAll);
-          return failure == null ? apply(key, value, condition) : failure;
+          boolean fails = failingAll != null || failing.containsKey(key);
+          return fails ? failing.getOrDefault(key, failingAll) : apply(key, value, condition);
         });
   }
 
