@@ -72,7 +72,7 @@ final class Marks {
   private final BitSet slots = new BitSet();
 
   private final Set<Prefix> beingSwept = new HashSet<>();
-  private final Set<CompletableFuture<?>> removals = ConcurrentHashMap.newKeySet();
+  private final Map<String, CompletableFuture<?>> removals = new ConcurrentHashMap<>();
   private long lastId;
 
   Marks(RangefenceClient client, Clock clock, ScheduledExecutorService loop) {
@@ -161,7 +161,7 @@ final class Marks {
 
   /** Ends once the removals under way have had one try. For any thread. */
   CompletableFuture<Void> removalsTried() {
-    return CompletableFuture.allOf(removals.toArray(CompletableFuture<?>[]::new));
+    return CompletableFuture.allOf(removals.values().toArray(CompletableFuture<?>[]::new));
   }
 
   private Future<?> after(Duration time, Runnable task) {
@@ -238,8 +238,8 @@ final class Marks {
     void remove() {
       end();
       CompletableFuture<?> tried = lastWrite.thenCompose(_ -> delete());
-      removals.add(tried);
-      Future<?> _ = tried.whenComplete((_, _) -> removals.remove(tried));
+      removals.put(id, tried);
+      Future<?> _ = tried.whenComplete((_, _) -> removals.remove(id));
     }
 
     /** Its connection has ended, and its client may come back. */

@@ -28,7 +28,7 @@ class ReconnectTest {
   /** Those whose gateways are running. */
   private final List<Rig> rigs = new ArrayList<>();
 
-  private enum Break {
+  enum Break {
     CLOSED,
     /** The gateway has not heard of it. */
     UNSEEN,
