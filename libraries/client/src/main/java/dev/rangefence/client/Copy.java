@@ -86,22 +86,10 @@ final class Copy {
     return own;
   }
 
-  /**
-   * Empties the view afterwards, so that a reader that keeps it gets an error and no other bytes.
-   */
-  static void lend(ValueReader reader, int index, long version, ByteBuffer view) {
-    try {
-      reader.found(index, new Version(version), view);
-    } finally {
-      view.limit(0);
-    }
-  }
-
   /** Shows the value where it lies. */
   void showTo(ValueReader reader, int index) {
     if (own == null) {
-      lend(
-          reader, index, version, ByteBuffer.wrap(lender).slice(offset, length).asReadOnlyBuffer());
+      LentValue.lend(reader, index, version, ByteBuffer.wrap(lender).slice(offset, length));
     } else {
       reader.foundToKeep(index, new Version(version), own);
     }

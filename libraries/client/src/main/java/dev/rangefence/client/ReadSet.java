@@ -311,7 +311,7 @@ final class ReadSet {
     } else if (value instanceof Bytes own) {
       reader.foundToKeep(slot, new Version(version), own);
     } else {
-      Copy.lend(reader, slot, version, view(value));
+      LentValue.lend(reader, slot, version, view(value));
     }
   }
 

@@ -135,7 +135,7 @@ final class LocalReads {
     Fetched.Ask ask = next(fetched, wanted, left);
     CompletableFuture<Void> taken =
         ask.own()
-            ? own.read(shards, cache.ownership(), ask.keys())
+            ? own.readInTime(shards, cache.ownership(), ask.keys())
                 .thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
             : remote.getAllAsync(ask.keys(), left).thenAccept(all -> fetched.take(ask, all));
     return taken.thenCompose(_ -> lendAsync(fetched.keys(), reader, fetched, calledNanos, timeout));

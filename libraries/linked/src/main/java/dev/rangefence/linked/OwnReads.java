@@ -73,6 +73,15 @@ final class OwnReads {
     return read.future;
   }
 
+  /** As {@link #read}, but for a caller on another thread it ends though the loop is held up. */
+  CompletableFuture<@Nullable Answers> readInTime(
+      Shards shards, Ownership ownership, List<Key> keys) {
+    CompletableFuture<@Nullable Answers> answers = read(shards, ownership, keys);
+    return loop.inLoop() || !loop.runsByItself()
+        ? answers
+        : answers.completeOnTimeout(null, 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   /** As {@link #read}. It times its own wait, since a callback may hold up the client's loop. */
   @Nullable Answers await(Shards shards, Ownership ownership, List<Key> keys) {
     try {

@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
@@ -100,6 +101,69 @@ class WriteStoriesTest extends WriteStory {
     world.await(app.putAsync(ACL, Bytes.utf8("none")));
 
     assertGrantArrivesInVain();
+  }
+
+  @Test
+  void aGrantOfAClientThatHasClosedDoesNotUndoTheRevocation() {
+    CompletableFuture<WriteOutcome> grant = stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(10));
+    app.close();
+    assertThat(world.await(grant)).isInstanceOf(Unknown.class);
+
+    revoke(other);
+    assertGrantArrivesInVain();
+  }
+
+  @Test
+  void aClientThatClosesHearsTheOutcomeOfAWriteThatIsAtStorage() {
+    world.wires().hold(OWNER, "storage-*");
+    CompletableFuture<WriteOutcome> grant = app.write(ACL, Bytes.EMPTY, Condition.always());
+    world.runFor(ofMillis(10));
+    app.close();
+    world.runFor(ofSeconds(2));
+    world.wires().heal();
+
+    assertThat(world.await(grant)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail("the last write of a client that is killed can be taken up until its deadline")
+  void aGrantOfAClientThatWasKilledDoesNotUndoTheRevocation() {
+    stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(10));
+    world.wires().hangUp("app", OWNER);
+    cluster.process("app").pause();
+
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofMillis(500));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void aGrantThatIsCancelledBeforeItIsSentNeverLeaves() {
+    cut();
+    world.await(app.getAsync(ACL));
+    world.runFor(ofMillis(200));
+    CompletableFuture<?> grant = app.putAsync(ACL, Bytes.utf8("editor"));
+    world.runFor(ofMillis(10));
+    grant.cancel(false);
+
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofSeconds(2));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void aLargeWriteOutlastsTheSilenceOfASlowLink() {
+    world.wires().holdAt("app", OWNER, Request.Write.class::isInstance);
+    CompletableFuture<WriteOutcome> large =
+        app.write(ACL, Bytes.wrap(new byte[4 << 20]), Condition.always(), ofSeconds(30));
+    world.runFor(ofSeconds(12));
+    world.wires().heal();
+
+    assertThat(world.await(large)).isInstanceOf(Committed.class);
   }
 
   @Test
