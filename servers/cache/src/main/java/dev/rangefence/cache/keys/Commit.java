@@ -81,8 +81,11 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
+    long hurryNanos = members.getFirst().write().pending().hurryNanos();
     Futures.whenDone(
-        shard.store().write(write),
+        doubted || hurryNanos == 0
+            ? shard.store().write(write)
+            : shard.store().writeSoon(write, hurryNanos),
         shard.loop(),
         (result, _) -> {
           shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
