@@ -209,7 +209,7 @@ final class Checks {
       passOne();
     } else {
       // A leased copy with the same bound would make every further attempt fail too.
-      shard.leases().recall(check.key());
+      shard.leases().recallKey(check.key());
       end(() -> listener.failed(check.key(), stamp.boundedVersion()));
     }
   }

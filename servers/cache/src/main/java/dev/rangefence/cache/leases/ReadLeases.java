@@ -68,7 +68,7 @@ public final class ReadLeases {
 
   /** Recalls the leases on {@code key}, which nobody waits for. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void recall(Key key) {
+  public void recallKey(Key key) {
     block(key);
     unblock(key);
   }
