@@ -35,7 +35,7 @@ final class Lanes implements AutoCloseable {
   /**
    * An answer from {@code instance} that waits to be shown.
    *
-   * @param ofGuards whether it only says if the caller's guards stand
+   * @param ofGuards whether it depends only on the caller's guards: it is no value or listing
    */
   record Doubt(long instance, boolean ofGuards) {}
 
@@ -46,8 +46,8 @@ final class Lanes implements AutoCloseable {
   final Lane<Cursor, Unconfirmed<Page>> scans;
   final Lane<Cursor, Unconfirmed<Page>> keyScans;
   final Lane<Lookups.Holding, Unconfirmed<Boolean>> guards;
-  final Lane<Write, WriteResult> writes;
-  final Lane<Install, InstallResult> installs;
+  final Lane<Write, Unconfirmed<WriteResult>> writes;
+  final Lane<Install, Unconfirmed<InstallResult>> installs;
   final Lane<Install, Install> sweeps;
 
   /**
@@ -90,11 +90,14 @@ final class Lanes implements AutoCloseable {
   }
 
   /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
-  private <R> List<R> pass(SqlSession session, Committed<R> commit) throws SQLException {
+  private <R> List<Unconfirmed<R>> pass(SqlSession session, Committed<R> commit)
+      throws SQLException {
     if (!gate.confirm(session.instance(), commit.mark())) {
       throw new SQLException("the database changed during a commit");
     }
-    return commit.results();
+    return commit.results().stream()
+        .map(result -> new Unconfirmed<>(result, session.instance(), commit.mark()))
+        .toList();
   }
 
   private List<Optional<String>> confirm(SqlSession session, List<Doubt> doubts)

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The queries. Each is one snapshot, taken after it was asked for, of the admitted instance. */
 final class Lookups {
   /**
-   * An answer that may be shown only once the standby has what it rests on (H5).
+   * An answer that may be shown only once the standby has what it rests on (H5), and the
+   * controllers know of that (H8).
    *
    * @param restsOn null if that may be any commit: a key that a page leaves out leaves no trace
    */

@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
@@ -21,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +139,52 @@ class RestoresTest {
     server.runClient("psql", "-q", "-f", "dump", "postgres");
 
     assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+  }
+
+  @Test
+  void noAnswerLeavesBeforeTheControllersHaveItsMark() {
+    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+    List<CommitMark> awaited = recordWhen(recorded);
+    var write = node.startWrite("door", 2, "revoked");
+    Servers.await(() -> awaited.size() == 1 || write.isDone());
+    var read = node.start(s -> s.read(Key.of("door")));
+    var install = node.start(s -> s.install(Interval.ALL, TOKEN.next(), HolderId.NOBODY));
+    Servers.await(() -> awaited.size() == 3 || write.isDone());
+
+    assertThat(List.of(write, read, install)).noneMatch(CompletableFuture::isDone);
+    assertThat(awaited).noneMatch(before.mark()::covers);
+    recorded.complete(true);
+    assertThat(write.join()).isEqualTo(APPLIED);
+    assertThat(read.join().value()).isEqualTo(Bytes.utf8("revoked"));
+    assertThat(install.join()).isInstanceOf(InstallResult.Covered.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame(boolean rolledBack) {
+    server.backUpTo(folder.resolve("backup"), false);
+    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+    List<CommitMark> awaited = recordWhen(recorded);
+    var write = node.startWrite("door", 2, "revoked");
+    Servers.await(() -> !awaited.isEmpty() || write.isDone());
+    if (rolledBack) {
+      replaceWith("backup");
+    }
+    recorded.complete(false);
+
+    assertThat(write.join()).isEqualTo(rolledBack ? new WriteResult.Doubtful() : APPLIED);
+  }
+
+  /** Returns the marks that wait. */
+  private List<CommitMark> recordWhen(CompletableFuture<Boolean> recorded) {
+    List<CommitMark> awaited = new CopyOnWriteArrayList<>();
+    node.store
+        .gate()
+        .recordWith((_, mark) -> {
+          awaited.add(mark);
+          return recorded;
+        });
+    return awaited;
   }
 
   @Test

@@ -53,9 +53,24 @@ final class FakeDatabase {
     clients.get(name).gate = new Gate(new Ruling.Closed(false, "it is new"));
   }
 
-  /** Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. */
+  /**
+   * Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. It does
+   * not wait for the controllers, which is the worst case: that of a server that hears none.
+   */
   CompletableFuture<Boolean> commitFrom(String name, Duration delay) {
     return clients.get(name).commit(delay);
+  }
+
+  /** Commits, and then waits as a store does (H8). Yields whether the controllers have the mark. */
+  CompletableFuture<Boolean> recordedCommitFrom(String name) {
+    Client client = clients.get(name);
+    long on = instance;
+    return client
+        .commit(Duration.ZERO)
+        .thenCompose(confirmed -> {
+          assertThat(confirmed).isTrue();
+          return client.gate.whenRecorded(on, client.gate.mark());
+        });
   }
 
   void restart() {

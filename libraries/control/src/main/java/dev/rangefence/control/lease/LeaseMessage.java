@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LeaseMessage {
   Protocol<LeaseMessage> PROTOCOL =
-      Protocol.of("lease", 3, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
+      Protocol.of("lease", 4, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
   /**
    * How long after its fence a range that was taken from an ended lease stays without an owner. The
@@ -128,6 +128,10 @@ public sealed interface LeaseMessage {
   /** Which instance of the database to use, if any. It follows the welcome, and each change. */
   @Tag(50)
   record Ruled(long round, Ruling ruling) implements LeaseMessage {}
+
+  /** The controllers have committed this mark for the instance of the latest {@link Ruled} (H8). */
+  @Tag(51)
+  record Recorded(CommitMark mark) implements LeaseMessage {}
 
   /**
    * Answers {@link Hello} with a term, and all of the lease's ranges as of change {@code number}.

@@ -116,7 +116,7 @@ public final class OwnerAgent implements Ownership {
             network, server, loop, keeper, holdings, fallbacks, maps, relay, this::applyMap);
     this.history =
         store instanceof RestorableStore database
-            ? new HistoryFollower(database, keeper, holdings::releaseAll)
+            ? new HistoryFollower(database, loop, keeper, holdings::releaseAll)
             : null;
   }
 
@@ -150,7 +150,7 @@ public final class OwnerAgent implements Ownership {
     loop.execute(() -> {
       keeper.start();
       if (history != null) {
-        history.start(loop);
+        history.start();
       }
       sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
     });
@@ -376,6 +376,7 @@ public final class OwnerAgent implements Ownership {
                   keeper.renewNow();
                 });
         case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
+        case LeaseMessage.Recorded recorded when history != null -> history.onRecorded(recorded);
         case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }

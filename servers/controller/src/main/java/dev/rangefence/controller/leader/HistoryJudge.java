@@ -3,6 +3,7 @@ package dev.rangefence.controller.leader;
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
 import dev.rangefence.control.lease.LeaseMessage.Outlived;
+import dev.rangefence.control.lease.LeaseMessage.Recorded;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -17,12 +18,15 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules which instance of the database the cluster may use (H2 to H6).
+ * Rules which instance of the database the cluster may use (H2 to H6), and commits the marks that
+ * cache servers wait for (H8).
  *
  * <pre>
  * open --another instance--> examining --nothing lacking, same lineage--> open
@@ -32,11 +36,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A restart and a rollback look alike until the database is compared with all that was
- * acknowledged, and the newest of that is known only to cache servers. So an examination ends only
- * when the holder of every lease has closed its gate and reported its mark, or its lease has ended.
- * Until then nobody writes to the new instance, whose counts therefore cannot catch up with the
- * marks and hide a loss. A lease that ended in silence leaves a doubt. That does not hold up a
- * restart, or a plain crash would need an operator, but it holds up any other copy of the database.
+ * acknowledged, and what was acknowledged while no controller answered is known only to cache
+ * servers. So an examination ends only when the holder of every lease has closed its gate and
+ * reported its mark, or its lease has ended. Until then nobody writes to the new instance, whose
+ * counts therefore cannot catch up with the marks and hide a loss. A lease that ended in silence
+ * leaves a doubt. That does not hold up a restart, or a plain crash would need an operator, but it
+ * holds up any other copy of the database.
  */
 final class HistoryJudge {
   private static final Logger LOG = System.getLogger(HistoryJudge.class.getName());
@@ -65,6 +70,9 @@ final class HistoryJudge {
 
   /** The leases whose holders have answered the current ruling. */
   private final Set<Long> answered = new HashSet<>();
+
+  /** Each server's latest mark, until it has been told that this is committed. */
+  private final Map<ServerRecord, CommitMark> unrecorded = new LinkedHashMap<>();
 
   private final Absentees absentees;
   private CommitMark acknowledged;
@@ -103,6 +111,12 @@ final class HistoryJudge {
 
   void onAcknowledged(ServerRecord from, Acknowledged report) {
     acknowledged = acknowledged.max(report.mark());
+    if (state.database().mark().covers(report.mark())) {
+      tellRecorded(from);
+    } else {
+      unrecorded.put(from, report.mark());
+      recordMark();
+    }
     if (ruled != null && ruled.round() == report.round()) {
       answered.add(from.id());
       CacheServer server = state.server(from.id());
@@ -155,12 +169,30 @@ final class HistoryJudge {
     store.gate().note(state.database());
   }
 
-  private void tick() {
-    acknowledged = acknowledged.max(store.gate().mark());
+  /** One commit at a time, which all the reports that came during the one before it share. */
+  private void recordMark() {
     if (!recording && !state.database().mark().covers(acknowledged)) {
       recording = true;
-      term.commit(new Command.RaiseMark(acknowledged)).thenRun(() -> recording = false);
+      term.commit(new Command.RaiseMark(acknowledged))
+          .thenRun(() -> {
+            recording = false;
+            unrecorded.keySet().forEach(this::tellRecorded);
+            unrecorded.values().removeIf(state.database().mark()::covers);
+            recordMark();
+          });
     }
+  }
+
+  /** Under any other ruling nothing waits, and the next one has each server report again. */
+  private void tellRecorded(ServerRecord server) {
+    if (ruled != null && !isInDoubt()) {
+      server.send(new Recorded(state.database().mark()));
+    }
+  }
+
+  private void tick() {
+    acknowledged = acknowledged.max(store.gate().mark());
+    recordMark();
     if (!judging) {
       judging = true;
       boolean complete = isClosedToAll();
