@@ -28,6 +28,7 @@ final class ScriptedOwner implements Ownership {
   private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
   boolean mayFallBack;
+  boolean wantsToken;
   final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
   private volatile Token token;
@@ -144,6 +145,11 @@ final class ScriptedOwner implements Ownership {
     if (refused.equals(token)) {
       token = null;
     }
+  }
+
+  @Override
+  public void retireToken(long position, Token used) {
+    wantsToken |= used.equals(token);
   }
 
   @Override

@@ -134,6 +134,10 @@ final class Commit {
       shard.ownership().guardRefused(write.position(), write.version().token());
     }
     if (doubted) {
+      if (reason == WriteResult.Reason.REJECTED) {
+        // Every resend may meet the same constraint, so only a fence can end the doubt.
+        shard.ownership().retireToken(write.position(), write.version().token());
+      }
       resendLater();
       return;
     }

@@ -154,6 +154,14 @@ final class Holdings implements GuardInstaller.Listener {
     }
   }
 
+  void retireToken(long position, Token token) {
+    for (HeldRange range : ranges.values(Interval.at(position))) {
+      if (range.claim.token().equals(token)) {
+        wantToken(range, Token.NONE);
+      }
+    }
+  }
+
   /** Replaces the old, used tokens of the ranges that start in {@code slice}. */
   void retireOldTokens(Interval slice, Duration age) {
     for (HeldRange range : ranges.values(slice)) {

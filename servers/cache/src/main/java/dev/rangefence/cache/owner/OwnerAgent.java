@@ -240,6 +240,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public void retireToken(long position, Token token) {
+    loop.execute(() -> holdings.retireToken(position, token));
+  }
+
+  @Override
   public void guardsLost(Interval interval, Token floor) {
     holdings.guardsRefused(interval, floor);
   }

@@ -79,6 +79,9 @@ public interface Ownership extends AutoCloseable {
    */
   void guardRefused(long position, Token token);
 
+  /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */
+  void retireToken(long position, Token token);
+
   /** Storage lost the guards of {@code interval} (G6). As above, for every range there at once. */
   void guardsLost(Interval interval, Token floor);
 
