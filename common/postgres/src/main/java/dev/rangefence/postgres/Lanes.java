@@ -72,7 +72,7 @@ final class Lanes implements AutoCloseable {
     scans.weighAnswers(
         page -> page.answer().entries().stream().mapToInt(entry -> lengthOf(entry.value())).sum());
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
-    guards = oneByOne("guards", Lookups::guards, _ -> 0);
+    guards = oneByOne("guards", (db, holding) -> Lookups.guards(db, holding, standbys), _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
@@ -106,14 +106,16 @@ final class Lanes implements AutoCloseable {
         gate.isRulingCurrent() ? null : standbys.confirmStillPrimary(session, gate.holder());
     boolean open =
         gate.confirm(session.instance(), proof == null ? History.confirm(session) : proof.mark());
-    // An address of one host may lead to any standby, so only the controllers' doubt can protect.
+    // An address of one host may lead to any copy, so only the controllers' doubt can protect.
     boolean forgotten = proof != null && proof.forgotten() && standbys.count() == 0;
     List<Optional<String>> objections = new ArrayList<>();
     for (Doubt doubt : doubts) {
       if (!open || doubt.instance() != session.instance()) {
         objections.add(Optional.of("the database changed during a read"));
       } else if (forgotten && !doubt.ofGuards()) {
-        objections.add(Optional.of("no controller is heard, and a standby may have been promoted"));
+        objections.add(
+            Optional.of(
+                "no controller is heard, and a copy of the database may have been promoted"));
       } else {
         objections.add(Optional.empty());
       }

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -68,9 +69,40 @@ class PromotionsTest {
     }
   }
 
+  /** An operator may promote it and accept the loss, with the former primary still running. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyThatIsNeitherAwaitedNorNamedStopsSuchAServer(boolean seenLater) {
+    try (Node cutOff = new Node(primary.url())) {
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      if (seenLater) {
+        assertThat(guardsStand(cutOff)).isTrue();
+      }
+      assertThat(admit()).isInstanceOf(Instance.class);
+
+      assertThatThrownBy(() -> guardsStand(cutOff)).hasMessageContaining("does not name");
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
+    }
+  }
+
   @Test
-  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt() {
-    assertThat(admit()).isInstanceOf(Instance.class);
+  void anyChangeToTheStandbysThatAreAwaitedNeedsAnAdmission() {
+    name("FIRST 2 (walreceiver, other)");
+    node.admit();
+    name("walreceiver");
+
+    assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
+  }
+
+  /** The primary has seen no standby in the second case, as when one is fed from the archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt(boolean standbySeen) {
+    if (standbySeen) {
+      name("*");
+      assertThat(admit()).isInstanceOf(Instance.class);
+      node.admit();
+    }
     try (Node cutOff = new Node(primary.url())) {
       cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
       assertThat(cutOff.read("door")).isEqualTo("granted");

@@ -26,6 +26,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +35,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -130,7 +131,6 @@ class RestoresTest {
   }
 
   @Test
-  @ExpectedToFail("a dump made with --inserts passes for whole though some of its rows failed")
   void aDumpOfInsertsThatLoadedInPartIsUnfit() throws IOException {
     server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
     Path dump = folder.resolve("first/dump");
@@ -139,6 +139,32 @@ class RestoresTest {
     server.runClient("psql", "-q", "-f", "dump", "postgres");
 
     assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("lacks 1 of its rows");
+
+    server.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot >= 32");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+  }
+
+  @Test
+  void aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps() {
+    try (Node other = new Node(server.url())) {
+      IntStream.range(2, 600)
+          .boxed()
+          .flatMap(i ->
+              Stream.of(node, other)
+                  .map(by -> by.startWrite("key" + i / 3, i, i % 2 == 0 ? null : "value")))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    String tombstones = "select count(*) from rangefence.objects where value is null";
+    assertThat(server.sql(tombstones)).isNotEqualTo("1");
+    node.install(TOKEN.next());
+    Servers.await(() -> server.sql(tombstones).equals("1"));
+    server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
+    server.runClient("psql", "-q", "-f", "dump", "postgres");
+
+    assertThat(node.look()).isInstanceOf(Instance.class);
+    assertThat(node.instance().lineage()).isNotEqualTo(before.lineage());
   }
 
   @Test
