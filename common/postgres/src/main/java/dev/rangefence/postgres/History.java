@@ -59,7 +59,8 @@ final class History {
     }
   }
 
-  private static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
+  /** Changes nothing, and so fails on tables of an earlier release. */
+  static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
     try (PreparedStatement query = SessionSettings.query(connection, LOOK);
         ResultSet row = SessionSettings.rows(query)) {
       if (!row.next()) {

@@ -85,6 +85,10 @@ final class Lanes implements AutoCloseable {
         && !(doubt.ofGuards() && standbys.hasNoneToAsk(doubt.instance()));
   }
 
+  void reconnect() {
+    sessions.dropIdleConnections();
+  }
+
   private static int lengthOf(@Nullable Bytes value) {
     return value == null ? 0 : value.length();
   }

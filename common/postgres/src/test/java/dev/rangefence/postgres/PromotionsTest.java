@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Interval;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
@@ -67,6 +68,24 @@ class PromotionsTest {
       assertThatThrownBy(() -> guardsStand(cutOff)).hasCauseInstanceOf(StoreUnavailable.class);
       assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
     }
+  }
+
+  @Test
+  void aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits() {
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+    standby.sql("select pg_promote()");
+    Instance begun;
+    try (Node leader = new Node(standby.url())) {
+      long promoted = leader.instance().id();
+      begun = (Instance) leader.await(s -> s.beginLife(promoted, 9, TOKEN.next()));
+    }
+    node.store.gate().follow(new Ruling.Open(begun.id(), begun.mark()));
+    assertThatThrownBy(() -> node.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
+
+    Servers.await(() -> node.look().equals(begun));
+    assertThat(node.read("door")).isEqualTo("granted");
   }
 
   /** An operator may promote it and accept the loss, with the former primary still running. */
