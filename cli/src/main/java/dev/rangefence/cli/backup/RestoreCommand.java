@@ -151,7 +151,6 @@ public final class RestoreCommand extends TargetedCommand {
       outlastEarlierWrites(startNanos);
     }
     Progress progress = new Progress("restored", manifest.keys());
-    Condition condition = resume ? Condition.ifAbsent() : Condition.always();
     try {
       Parts.forEach(
           THREADS,
@@ -163,7 +162,7 @@ public final class RestoreCommand extends TargetedCommand {
                 writer.put(
                     entry.key(),
                     value,
-                    condition,
+                    Condition.ifAbsent(), // Whatever an application has written is newer.
                     outcome -> {
                       if (outcome instanceof WriteOutcome.Committed) {
                         progress.add(value.length());

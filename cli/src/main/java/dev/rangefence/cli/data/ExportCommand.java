@@ -93,21 +93,17 @@ public final class ExportCommand extends TargetedCommand {
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
     Scan scan = new Scan(client);
-    String mark = Line.BEGIN;
-    String lastMark = Line.WHOLE;
     Page.Item item = scan.next();
     if (item == null) {
       out.write(json.writeValueAsBytes(Line.NO_KEYS));
       out.write('\n');
     }
-    while (item != null) {
+    for (long number = 1; item != null; number++) {
       Page.Item next = scan.next();
       Line line = Line.of(item.key(), item.value(), item.version());
-      out.write(json.writeValueAsBytes(line.marked(next == null ? lastMark : mark)));
+      out.write(json.writeValueAsBytes(line.exported(number, next == null)));
       out.write('\n');
       progress.add(item.value().length());
-      mark = null;
-      lastMark = Line.END;
       item = next;
     }
     out.flush();
