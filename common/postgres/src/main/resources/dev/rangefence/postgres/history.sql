@@ -170,17 +170,23 @@ begin
 end $$;
 
 -- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
+-- The record of awaited standbys stays until the admission that follows, so that a leader which
+-- never hears of this commit can ask was_awaited again.
 create or replace procedure rangefence.begin_life(
   inout instance bigint, new_life bigint, floor bigint,
   inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
+declare
+  awaited bigint;
 begin
   commit; set transaction isolation level read committed, read write;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, '{}');
+  select awaited_origin into strict awaited from rangefence.meta;
   perform rangefence.record_admission(floor);
-  update rangefence.meta set life = new_life, highest_token = greatest(highest_token, floor);
+  update rangefence.meta
+    set life = new_life, awaited_origin = awaited, highest_token = greatest(highest_token, floor);
   delete from rangefence.guards;
   perform rangefence.settled_guard_at(0);
   instance := rangefence.instance();

@@ -150,6 +150,18 @@ class PromotionsTest {
   }
 
   @Test
+  void itGoesOnVouchingUntilItsNewLifeIsAdmitted() {
+    name("*");
+    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isTrue();
+    long promoted = node.instance().id();
+    long begun = ((Instance) node.await(s -> s.beginLife(promoted, 9, TOKEN.next()))).id();
+    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isTrue();
+
+    assertThat(admit()).isInstanceOf(Instance.class);
+    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isFalse();
+  }
+
+  @Test
   void aStandbysOwnStandbyDoesNotVouch() throws IOException {
     another = standby;
     primary.backUpTo(folder.resolve("far"), true);

@@ -34,6 +34,7 @@ final class FakeDatabase {
   private long admissions;
   private long acknowledged;
   private boolean awaited;
+  private boolean lifeAwaitsAdmission;
 
   /** An admission confirms every commit before it, answered or not, so reads may show these. */
   private long confirmedByLife;
@@ -175,6 +176,7 @@ final class FakeDatabase {
         }
         assertThat(lacksAcknowledged()).as("a life begins on a loss").isFalse();
         life = newLife;
+        lifeAwaitsAdmission = true;
         instance++;
         return admitted(floor);
       });
@@ -187,6 +189,7 @@ final class FakeDatabase {
           return new Sighting.Unreachable("another instance");
         }
         assertThat(lacksAcknowledged()).as("a loss is admitted").isFalse();
+        lifeAwaitsAdmission = false;
         return admitted(fresh);
       });
     }
@@ -214,6 +217,7 @@ final class FakeDatabase {
               && admitted == instance
               && now().mark().covers(known);
       assertThat(passes && lacksAcknowledged()).as("a call gets through to a loss").isFalse();
+      assertThat(passes && lifeAwaitsAdmission).as("a life is used unadmitted").isFalse();
       if (passes) {
         acknowledged = Math.max(acknowledged, confirmedByLife);
       }

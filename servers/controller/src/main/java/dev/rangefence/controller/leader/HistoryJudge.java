@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * open --another instance--> examining --nothing lacking, same lineage--> open
- *                            examining --nothing lacking, new lineage--> new life --> open
+ *                            examining --nothing lacking, new lineage--> new life --> examining
  *                            examining --new lineage, and nobody can vouch for it--> refused
  * any  --commits lacking---> refused --they are back, or the operator gives them up--> examining
  * </pre>
@@ -265,7 +266,7 @@ final class HistoryJudge {
       judging = true;
       term.commit(new Command.TakeFloor())
           .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
-          .thenAccept(done -> onCommitted(found, done));
+          .thenAccept(done -> onCommitted(found, done, this::admit));
     } else if (known.absent().isEmpty() || found.id() == lossAcceptedOn) {
       beginLife(found);
     } else {
@@ -306,14 +307,14 @@ final class HistoryJudge {
     term.commit(new Command.TakeFloor())
         .thenCompose(
             floor -> store.beginLife(found.id(), Math.max(floor, lastLife + 1), new Token(floor)))
-        .thenAccept(done -> onCommitted(found, done));
+        .thenAccept(done -> onCommitted(found, done, this::adoptLife));
   }
 
-  private void onCommitted(Instance on, Sighting done) {
+  private void onCommitted(Instance on, Sighting done, Consumer<Instance> next) {
     judging = false;
     lastSightNanos = term.nanos();
     if (done instanceof Instance begun) {
-      admit(begun);
+      next.accept(begun);
     } else if (done instanceof Sighting.Unreachable(String why) && !closed && lacking == null) {
       examined = on.id();
       rule(
@@ -325,7 +326,24 @@ final class HistoryJudge {
     }
   }
 
+  /**
+   * Takes the new life and lineage, but not yet the instance, which then looks restarted. Its
+   * admission makes it forget that it was an awaited standby, and by then no leader needs to ask.
+   */
+  private void adoptLife(Instance begun) {
+    adopt(new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()), () -> rule(EXAMINING));
+  }
+
   private void admit(Instance instance) {
+    adopt(
+        instance,
+        () -> {
+          absentees.onAdmittedInUse();
+          rule(admitted());
+        });
+  }
+
+  private void adopt(Instance instance, Runnable then) {
     judging = true;
     term.commit(new Command.AdmitDatabase(instance))
         .thenRun(() -> {
@@ -333,8 +351,7 @@ final class HistoryJudge {
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
           acknowledged = acknowledged.max(instance.mark());
-          absentees.onAdmittedInUse();
-          rule(admitted());
+          then.run();
         });
   }
 
