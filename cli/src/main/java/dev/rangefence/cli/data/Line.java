@@ -23,7 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param keys how many the export has, on the line that ends it. Releases up to 0.3.0 did not say.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "absence", "export", "keys"})
+@JsonPropertyOrder({
+  "key",
+  "key_base64",
+  "value",
+  "value_base64",
+  "version",
+  "absence",
+  "export",
+  "keys"
+})
 record Line(
     @Nullable String key,
     @JsonProperty("key_base64") @Nullable String keyBase64,
@@ -52,7 +61,10 @@ record Line(
         keyText == null ? base64(key.bytes()) : null,
         valueText,
         valueText == null ? base64(value) : null,
-        version.toString(), null, null, null);
+        version.toString(),
+        null,
+        null,
+        null);
   }
 
   /** A line without a value. */

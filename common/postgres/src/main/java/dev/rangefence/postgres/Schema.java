@@ -29,7 +29,7 @@ final class Schema {
   private static final List<String> ROUTINE_SCRIPTS =
       List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql", "standbys.sql");
 
-  /** The error with which {@code witnesses.sql} refuses tables. */
+  /** The error with which a script refuses tables. */
   private static final String NOT_WHOLE = "RF002";
 
   private static final String WITNESSED =
@@ -94,7 +94,7 @@ final class Schema {
           // A restore that has begun since the look must not be counted halfway.
           execute(connection, "lock rangefence.objects, rangefence.slots in row exclusive mode");
           checkTables(connection, cluster);
-          execute(connection, script("count-rows.sql"));
+          checkWith(connection, "count-rows.sql");
         });
   }
 
@@ -143,7 +143,7 @@ final class Schema {
     }
     boolean unwitnessed = first(connection, WITNESSED).isEmpty();
     if (unwitnessed) {
-      addWitnesses(connection);
+      checkWith(connection, "witnesses.sql");
     }
     if (unwitnessed || routines < ROUTINES) {
       for (String name : ROUTINE_SCRIPTS) {
@@ -153,9 +153,9 @@ final class Schema {
     }
   }
 
-  private static void addWitnesses(Connection connection) throws SQLException {
+  private static void checkWith(Connection connection, String name) throws SQLException {
     try {
-      execute(connection, script("witnesses.sql"));
+      execute(connection, script(name));
     } catch (SQLException e) {
       require(!NOT_WHOLE.equals(e.getSQLState()), NotApplied.describe(e));
       throw e;

@@ -131,6 +131,25 @@ class RestoresTest {
   }
 
   @Test
+  void andOneOfItsRowsAlone() {
+    server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
+    revoke();
+
+    reloadRowsOf("objects");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("only the rows of");
+    reloadRowsOf("slots");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+    assertThat(node.look().objection(node.store.gate().mark())).contains("lacks acknowledged");
+  }
+
+  private void reloadRowsOf(String table) {
+    server.sql(
+        "alter table rangefence.%s disable trigger all; truncate rangefence.%1$s".formatted(table));
+    server.runClient(
+        "pg_restore", "-a", "--disable-triggers", "-t", table, "-d", "postgres", "dump");
+  }
+
+  @Test
   void aDumpOfInsertsThatLoadedInPartIsUnfit() throws IOException {
     server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
     Path dump = folder.resolve("first/dump");
