@@ -157,6 +157,20 @@ final class LostDisksStoriesTest {
   }
 
   @Test
+  void aWordGivenWhileAllWereDownDoesNotMakeTheFirstToReturnTheHeirOfAll() {
+    List<String> first = membersOf(tablet.group());
+    restartWithout(
+        NODES.stream().filter(node -> !node.equals(first.getFirst())).toList(), Map.of());
+    giveUp(true);
+
+    first.subList(1, first.size()).forEach(storage::start);
+    world.runFor(Duration.ofSeconds(10));
+    NODES.stream().filter(node -> !first.contains(node)).forEach(storage::start);
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
   void groupsThatWereGivenUpTakeNothingBackWhenTheyReturn() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
