@@ -140,8 +140,17 @@ final class BackupFolder {
     write(number, DRAFT, draft);
   }
 
-  /** Also deletes what failed attempts at this backup have left. */
   void finish(int number, Manifest manifest) throws IOException {
+    deleteLeftovers(number, manifest);
+    write(number, MANIFEST, manifest);
+    Files.deleteIfExists(folderOf(number).resolve(DRAFT));
+  }
+
+  /** Deletes the layers of an unfinished backup that {@code manifest} does not name. */
+  void deleteLeftovers(int number, Manifest manifest) throws IOException {
+    if (!Files.exists(folderOf(number))) {
+      return;
+    }
     List<Path> needed =
         manifest.layers().stream()
             .flatMap(layer -> List.of(layer.keys(), layer.values()).stream())
@@ -152,8 +161,6 @@ final class BackupFolder {
         Files.delete(file);
       }
     }
-    write(number, MANIFEST, manifest);
-    Files.deleteIfExists(folderOf(number).resolve(DRAFT));
   }
 
   /** The start of the names of a layer's files, which no earlier attempt has used. */

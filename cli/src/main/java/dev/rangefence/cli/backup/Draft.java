@@ -56,6 +56,7 @@ final class Draft {
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
   synchronized void begin() throws IOException {
+    folder.deleteLeftovers(number, manifest("")); // They may have filled the disk.
     folder.saveDraft(number, manifest(""));
   }
 
