@@ -23,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
 final class LostDisksStoriesTest {
@@ -130,8 +129,6 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a receiver that goes back to the middle of a copy serves that part of the tablet")
   void aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords() {
     long opened = end(other) + 1;
     long handedOver = end(tablet.group()) + List.of("Begin", "Freeze", "HandOver").size();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** How the group that sends a tablet gets entries into the log of the group that receives it. */
 public sealed interface TransferMessage {
   Protocol<TransferMessage> PROTOCOL =
-      Protocol.of("tablet-transfer", 2, TransferMessage.class, Role.STORAGE);
+      Protocol.of("tablet-transfer", 3, TransferMessage.class, Role.STORAGE);
 
   /**
    * @param sender the position in the sending group's log that the step rests on (G11)
