@@ -34,6 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * A leader's reads (G8). Each waits for a barrier that began after it arrived, and only then looks
  * for its tablet. A replica that is deposed or still recovering fails the barrier, so it can never
  * report a key absent that it merely has not heard of. An owner's question may let the leader's
- * lease stand in for the barrier (G14).
+ * lease stand in for the barrier (G14). A reply that shows records goes through {@link
+ * HeldReplies}.
  */
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
@@ -55,13 +57,20 @@ final class QuorumReads {
   private static final int MAX_RUNNING_CHUNKS = 8;
   private static final int MAX_BRIEF_KEYS = 16;
 
+  /** For the answers about guards, which show no record. */
+  private static final LongSupplier NO_ENTRY = () -> 0;
+
+  /**
+   * @param shown the entry that must be on record before the reply, if it were made now, may leave
+   */
   private record Open(
       List<Long> positions,
+      LongSupplier shown,
       boolean brief,
       Supplier<Function<Records, Reply>> plan,
       CompletableFuture<Reply> reply) {}
 
-  private record Job(Open open, Function<Records, Reply> work) {}
+  private record Job(Open open, long shown, Function<Records, Reply> work) {}
 
   private final LeaderTerm term;
   private final Supplier<Reply> notLeader;
@@ -111,6 +120,8 @@ final class QuorumReads {
   CompletableFuture<Reply> list(ListKeys list) {
     return admit(
         List.of(list.prefix().position()),
+        false,
+        false,
         () -> {
           Token guard = guardOf(list.prefix());
           return records ->
@@ -162,7 +173,7 @@ final class QuorumReads {
           return _ -> reply;
         };
     return admit(
-        new Open(List.of(position), true, plan, new CompletableFuture<>()),
+        new Open(List.of(position), () -> 0, true, plan, new CompletableFuture<>()),
         false,
         2 * MAX_OPEN_KEYS);
   }
@@ -171,7 +182,8 @@ final class QuorumReads {
     Cursor cursor = scan.cursor();
     long first = cursor.interval().first();
     return admit(
-        List.of(first),
+        first,
+        () -> term.unrecorded().behind(cursor.interval()),
         () -> {
           long last =
               Math.min(
@@ -182,8 +194,11 @@ final class QuorumReads {
   }
 
   private CompletableFuture<Reply> admit(
-      List<Long> positions, Supplier<Function<Records, Reply>> plan) {
-    return admit(positions, false, false, plan);
+      long position, LongSupplier shown, Supplier<Function<Records, Reply>> plan) {
+    return admit(
+        new Open(List.of(position), shown, false, plan, new CompletableFuture<>()),
+        false,
+        MAX_OPEN_KEYS);
   }
 
   /**
@@ -196,8 +211,9 @@ final class QuorumReads {
       boolean brief,
       boolean byLease,
       Supplier<Function<Records, Reply>> plan) {
+    LongSupplier shown = () -> term.unrecorded().behind(positions);
     return admit(
-        new Open(positions, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
+        new Open(positions, shown, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
   }
 
   private CompletableFuture<Reply> admit(Open open, boolean byLease, int maxOpenKeys) {
@@ -241,7 +257,7 @@ final class QuorumReads {
     if (reply == null) {
       confirmed.add(open);
     } else {
-      open.reply().complete(reply);
+      term.heldReplies.send(open.shown().getAsLong(), reply, open.reply());
     }
   }
 
@@ -252,7 +268,7 @@ final class QuorumReads {
         Open open = confirmed.remove();
         Reply refusal = refusal(open);
         if (refusal == null) {
-          chunk.add(new Job(open, open.plan().get()));
+          chunk.add(new Job(open, open.shown().getAsLong(), open.plan().get()));
         } else {
           open.reply().complete(refusal);
         }
@@ -272,7 +288,7 @@ final class QuorumReads {
         return term.tablets().turnAway(position);
       }
     }
-    return null;
+    return term.heldReplies.isHopeless(open.shown().getAsLong()) ? new Later() : null;
   }
 
   private void run(List<Job> chunk) {
@@ -284,7 +300,7 @@ final class QuorumReads {
             if (replies == null) {
               open.reply().complete(new Later());
             } else if (i < replies.size()) {
-              open.reply().complete(replies.get(i));
+              term.heldReplies.send(chunk.get(i).shown(), replies.get(i), open.reply());
             } else {
               confirmed.add(open);
             }

@@ -1,8 +1,5 @@
 package dev.rangefence.storage.group;
 
-import dev.rangefence.store.directory.TabletPhase;
-import dev.rangefence.store.directory.StorageAdminException;
-import dev.rangefence.storage.tablet.Command.Seal;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Interval;
@@ -15,10 +12,13 @@ import dev.rangefence.storage.tablet.Command.Freeze;
 import dev.rangefence.storage.tablet.Command.HandOver;
 import dev.rangefence.storage.tablet.Command.Import;
 import dev.rangefence.storage.tablet.Command.Open;
+import dev.rangefence.storage.tablet.Command.Seal;
 import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.Iterator;

@@ -36,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  * earlier attempt matches anything.
  *
  * <p>Records are copied one by one, so the receiver may hold half of a batch for a while. Nobody
- * sees that, since it answers nothing until it has every record as of the Freeze. The Seal says so in
- * its own log: the sender's word would outlast a receiver that goes back to the middle of the copy.
+ * sees that, since it answers nothing until it has every record as of the Freeze. The Seal says so
+ * in its own log: the sender's word would outlast a receiver that goes back to the middle of the
+ * copy.
  */
 final class Moves {
   private Moves() {}
