@@ -1,5 +1,6 @@
 package dev.rangefence.cli.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -217,10 +218,12 @@ final class BackupFolder {
     }
     try {
       JsonNode tree = JSON.readTree(file.toFile());
-      if (!tree.isObject()) {
+      if (!(tree instanceof ObjectNode fields)) {
         throw new DamagedBackup(file, "is not a manifest");
       } else if (tree.path("format").asInt() > Manifest.FORMAT) {
         throw new IOException(file + " is in a later format than this release reads");
+      } else if (tree.path("format").asInt() == 1) {
+        fields.putArray("missing");
       }
       return Optional.of(JSON.treeToValue(tree, Manifest.class));
     } catch (JsonProcessingException e) {

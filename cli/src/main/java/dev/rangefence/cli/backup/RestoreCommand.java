@@ -1,5 +1,6 @@
 package dev.rangefence.cli.backup;
 
+import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.common.TargetedCommand;
@@ -50,12 +51,18 @@ public final class RestoreCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
+  @Option(
+      names = "--without-missing",
+      description = "Accept a backup that lacks the keys of lost storage groups.")
+  private boolean withoutMissing;
+
   @Override
   protected void run() throws IOException {
     BackupFolder folder = new BackupFolder(path);
     try {
       int number = choose(folder);
       Manifest manifest = folder.manifest(number).orElseThrow();
+      requireEveryPosition(folder, number, manifest);
       if (checkOnly) {
         check(folder, manifest);
       } else {
@@ -83,6 +90,21 @@ public final class RestoreCommand extends TargetedCommand {
               + (whole.isEmpty() ? "" : ". The last whole one is --number " + whole.getLast()));
     }
     return number;
+  }
+
+  private void requireEveryPosition(BackupFolder folder, int number, Manifest manifest)
+      throws IOException {
+    if (!manifest.missing().isEmpty() && !withoutMissing) {
+      throw new DamagedBackup(
+          "backup " + number + " in " + folder,
+          "lacks %s, which would read as absent. Add --without-missing to accept that%s"
+              .formatted(
+                  Reconciliation.describe(manifest.missing()),
+                  folder
+                      .lastWhole(it -> it.missing().isEmpty())
+                      .map(whole -> ". The last whole one is --number " + whole)
+                      .orElse("")));
+    }
   }
 
   /** A scheduled backup may have caught the cluster before its restore, or in the middle of it. */

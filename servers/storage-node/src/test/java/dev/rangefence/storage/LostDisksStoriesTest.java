@@ -1,5 +1,10 @@
 package dev.rangefence.storage;
 
+import dev.rangefence.store.Page;
+import dev.rangefence.store.Cursor;
+import java.util.function.Predicate;
+import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Interval;
@@ -203,6 +208,32 @@ final class LostDisksStoriesTest {
     goOnFrom(Map.of());
 
     assertWholeWithout(List.of());
+  }
+
+  @Test
+  void beforeAnyRecoveryAViewWithoutTheLostGroupHasEveryOtherKeyAndNamesWhatItLacks() {
+    membersOf(tablet.group()).forEach(storage::crash);
+    world.runFor(Duration.ofSeconds(10));
+    StorageOverview overview = storage.overview();
+    SimProcess backup = world.process("backup", Role.CLIENT);
+    assertThatThrownBy(() -> world.await(ClusterView.open(backup, backup.loop(), overview)))
+        .hasMessageContaining("has no leader");
+
+    ClusterView view = world.await(ClusterView.open(backup, backup.loop(), overview, true));
+
+    List<Key> found = new ArrayList<>();
+    for (Cursor cursor = Cursor.over(Interval.ALL); cursor != null; ) {
+      Page page = world.await(view.keys(cursor));
+      page.entries().forEach(entry -> found.add(entry.key()));
+      cursor = page.next();
+    }
+    Predicate<Key> missing = key -> view.missing().stream().anyMatch(it -> it.contains(key.position()));
+    assertThat(found)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(KEYS.stream().filter(missing.negate()).toList());
+    assertThat(KEYS.stream().filter(missing))
+        .contains(KEY)
+        .allMatch(key -> overview.leaderOf(overview.locate(key.position()).orElseThrow()).isEmpty());
   }
 
   private List<String> membersOf(int group) {
