@@ -1,5 +1,7 @@
 package dev.rangefence.storage;
 
+import java.util.concurrent.Executor;
+import dev.rangefence.raft.Workers;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterTracker;
@@ -59,13 +61,14 @@ public final class StorageNode implements RunningNode {
             READER_THREADS, Thread.ofPlatform().name("reader-", 0).daemon().factory());
     List<Loop> links = host.newLoops("links", LINK_THREADS);
     Loop first = links.getFirst();
+    Executor workers = Workers.orStop(readers, first);
     server =
         StorageServer.start(
             new GroupContext(
                 consensus,
                 host.network(),
                 engines,
-                readers,
+                workers,
                 () -> takeFloor(host.network(), first),
                 settings.splitBytes(),
                 settings.faultTesting(),
@@ -77,7 +80,7 @@ public final class StorageNode implements RunningNode {
 
     controllerLog =
         new ControllerLogWitness(
-            settings.folder(), host.network(), first, readers, server::controllers);
+            settings.folder(), host.network(), first, workers, server::controllers);
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     host.addHealthCheck("cluster", tracker::trouble);
     host.addHealthCheck("replicas", server::trouble);

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import dev.rangefence.raft.Workers;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
@@ -93,8 +94,8 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
+            Workers.orStop(Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()), loop),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
@@ -112,7 +113,7 @@ public final class JRaftConsensus implements Consensus {
 
   @Override
   public long spareBytes() {
-    return context.disk().freeBytes() - context.disk().reserveBytes();
+    return context.disk().spareBytes();
   }
 
   @Override
