@@ -72,8 +72,8 @@ public final class BackupCommand extends TargetedCommand {
       Manifest manifest = copyUntilWhole(draft);
       System.out.println("saved " + manifest.describe(draft.number));
       if (manifest.missing().isEmpty()) {
- tellCluster(manifest);
-}
+        tellCluster(manifest);
+      }
     }
   }
 
@@ -110,7 +110,8 @@ public final class BackupCommand extends TargetedCommand {
   private Manifest copy(Draft draft, Stall stall) throws IOException {
     ClusterAccess access = target.access();
     StorageOverview overview = target.storage().overview().join();
-    ClusterView view = ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
+    ClusterView view =
+        ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
     long openedNanos = System.nanoTime();

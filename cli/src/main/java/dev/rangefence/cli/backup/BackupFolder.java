@@ -1,6 +1,5 @@
 package dev.rangefence.cli.backup;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.rangefence.cli.backup.Manifest.Checksummed;
 import dev.rangefence.raft.Folders;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package dev.rangefence.cli.backup;
 
-import dev.rangefence.core.Interval;
 import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

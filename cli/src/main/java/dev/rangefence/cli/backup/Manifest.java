@@ -1,10 +1,10 @@
 package dev.rangefence.cli.backup;
 
-import dev.rangefence.store.directory.Reconciliation;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.rangefence.core.Interval;
+import dev.rangefence.store.directory.Reconciliation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +17,12 @@ import java.util.Locale;
  * @param missing the positions that had no storage group, and of whose keys it has none
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-record Manifest(int format, String clusterId, String instant, List<Part> parts, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> missing) {
+record Manifest(
+    int format,
+    String clusterId,
+    String instant,
+    List<Part> parts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> missing) {
   /** Only a backup with missing positions has it, so that an earlier release refuses just those. */
   static final int FORMAT = 2;
 

@@ -1,6 +1,5 @@
 package dev.rangefence.cli.backup;
 
-import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.backup.Manifest.Part;
 import dev.rangefence.cli.common.TargetedCommand;
@@ -15,6 +14,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import dev.rangefence.store.directory.Reconciliation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

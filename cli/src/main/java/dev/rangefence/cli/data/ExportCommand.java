@@ -1,15 +1,13 @@
 package dev.rangefence.cli.data;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import dev.rangefence.store.directory.StorageOverview;
-import dev.rangefence.store.directory.Reconciliation;
-import dev.rangefence.store.backup.ClusterView;
-import dev.rangefence.cluster.ClusterAccess;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
+import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.Reconciliation;
+import dev.rangefence.store.directory.StorageOverview;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -21,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;

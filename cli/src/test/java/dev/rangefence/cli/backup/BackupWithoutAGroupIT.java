@@ -19,7 +19,8 @@ final class BackupWithoutAGroupIT {
 
     Cli cli = Cli.rangefence();
     cli.run("restore", path, "--check").fails(1, "lacks 25.0% of all keys", "--number 1");
-    assertThat(cli.ok("restore", path, "--check", "--without-missing").out()).contains("WITHOUT 25");
+    assertThat(cli.ok("restore", path, "--check", "--without-missing").out())
+        .contains("WITHOUT 25");
     assertThat(path.resolve("000001/manifest.json")).content().startsWith("{\"format\":1,");
     assertThat(path.resolve("000002/manifest.json")).content().startsWith("{\"format\":2,");
   }

@@ -1,7 +1,5 @@
 package dev.rangefence.storage;
 
-import java.util.concurrent.Executor;
-import dev.rangefence.raft.Workers;
 import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterTracker;
@@ -13,6 +11,7 @@ import dev.rangefence.node.StartupException;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
@@ -23,6 +22,7 @@ import dev.rangefence.store.replicated.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 

@@ -1,11 +1,7 @@
 package dev.rangefence.storage;
 
-import dev.rangefence.store.Page;
-import dev.rangefence.store.Cursor;
-import java.util.function.Predicate;
-import java.util.ArrayList;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -14,6 +10,8 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
@@ -22,8 +20,10 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -227,13 +227,15 @@ final class LostDisksStoriesTest {
       page.entries().forEach(entry -> found.add(entry.key()));
       cursor = page.next();
     }
-    Predicate<Key> missing = key -> view.missing().stream().anyMatch(it -> it.contains(key.position()));
+    Predicate<Key> missing =
+        key -> view.missing().stream().anyMatch(it -> it.contains(key.position()));
     assertThat(found)
         .isNotEmpty()
         .containsExactlyInAnyOrderElementsOf(KEYS.stream().filter(missing.negate()).toList());
     assertThat(KEYS.stream().filter(missing))
         .contains(KEY)
-        .allMatch(key -> overview.leaderOf(overview.locate(key.position()).orElseThrow()).isEmpty());
+        .allMatch(
+            key -> overview.leaderOf(overview.locate(key.position()).orElseThrow()).isEmpty());
   }
 
   private List<String> membersOf(int group) {

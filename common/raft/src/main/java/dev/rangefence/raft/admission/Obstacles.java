@@ -72,7 +72,8 @@ final class Obstacles {
     String copies =
         moved.isEmpty()
             ? ""
-            : ". At a new address, %s may be a copy, and counts only with every voter up: start one that is gone on an empty folder".formatted(String.join(", ", moved));
+            : ". At a new address, %s may be a copy, and counts only with every voter up: start one that is gone on an empty folder"
+                .formatted(String.join(", ", moved));
     return roll.silentVoters().isEmpty()
         ? "waiting for a current disk%s: bring one back, or see \"Lost disks\" in deployment.md"
             .formatted(losses)

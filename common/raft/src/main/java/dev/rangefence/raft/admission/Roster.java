@@ -28,7 +28,8 @@ public final class Roster {
   /**
    * A roster on disk.
    *
-   * @param address where the node last was. An intact disk keeps the one at which it was last a full member
+   * @param address where the node last was. An intact disk keeps the one at which it was last a
+   *     full member
    * @param lineage a random number drawn when the group was founded, which tells it from any other
    *     group of that name; 0 until known
    * @param founders the first voters, who stand until the log names any
@@ -275,14 +276,7 @@ public final class Roster {
       kept.put(self.name(), drawn);
     }
     Image image =
-        new Image(
-            self.name(),
-            home,
-            lineage,
-            disk,
-            asList(kept),
-            founders,
-            addresses.members());
+        new Image(self.name(), home, lineage, disk, asList(kept), founders, addresses.members());
     if (image.equals(durable)) {
       result.complete(true);
       return;

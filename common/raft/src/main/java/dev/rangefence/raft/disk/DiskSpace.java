@@ -1,8 +1,8 @@
 package dev.rangefence.raft.disk;
 
-import java.util.function.BooleanSupplier;
 import java.io.File;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**

@@ -1,6 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import dev.rangefence.raft.Workers;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.link.Server;
@@ -13,6 +12,7 @@ import dev.rangefence.raft.Names;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.Throttle;
@@ -94,8 +94,10 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
-            Workers.orStop(Executors.newCachedThreadPool(
-                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()), loop),
+            Workers.orStop(
+                Executors.newCachedThreadPool(
+                    Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
+                loop),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Caller<>(network, SuccessionMessage.PROTOCOL, loop),

@@ -1,6 +1,5 @@
 package dev.rangefence.raft.admission;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G9 in simulated time, with Raft played by hand. */
 class AdmissionTest {

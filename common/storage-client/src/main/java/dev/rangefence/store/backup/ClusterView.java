@@ -1,6 +1,5 @@
 package dev.rangefence.store.backup;
 
-import dev.rangefence.store.directory.TabletPhase;
 import static java.util.Objects.requireNonNull;
 
 import dev.rangefence.core.Address;
@@ -22,6 +21,7 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -156,7 +156,11 @@ public final class ClusterView {
                   .leaderOf(tablet)
                   .flatMap(name ->
                       overview.nodes().stream().filter(node -> node.name().equals(name)).findAny())
-                  .orElseThrow(() -> unavailable("storage group " + group + " has no leader (--without-missing leaves it out)"))
+                  .orElseThrow(() ->
+                      unavailable(
+                          "storage group "
+                              + group
+                              + " has no leader (--without-missing leaves it out)"))
                   .address());
     }
   }
