@@ -62,6 +62,12 @@ final class StorageLosses {
                 + ". The recovery goes on once they are back. If their data is gone for good, run"
                 + " it again with --without-missing");
       }
+      if (state.unowned().contains(Interval.ALL)) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            "no storage group answers: start its nodes. If every disk is gone, create the cluster"
+                + " anew, and restore a backup");
+      }
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       requireConsent(state.unowned());
       storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();

@@ -57,11 +57,9 @@ final class QuorumReads {
   private static final int MAX_RUNNING_CHUNKS = 8;
   private static final int MAX_BRIEF_KEYS = 16;
 
-  /** For the answers about guards, which show no record. */
-  private static final LongSupplier NO_ENTRY = () -> 0;
-
   /**
-   * @param shown the entry that must be on record before the reply, if it were made now, may leave
+   * @param shown the entry that must be on record before the reply, if it were made now, may leave.
+   *     Zero for an answer about guards, which shows no record
    */
   private record Open(
       List<Long> positions,
