@@ -50,6 +50,9 @@ final class Draft {
   private final Predicate<Key> absent;
   private final Map<Key, Change> written = new LinkedHashMap<>();
 
+  /** Conditions on the very absence that a client has read, which only the owner can decide. */
+  private final Map<Key, Condition> absences = new LinkedHashMap<>();
+
   /** Each takes the batch's outcome, of which a reply may tell. */
   private final List<Function<Outcome, Resp>> replies = new ArrayList<>();
 
@@ -122,6 +125,10 @@ final class Draft {
     }
   }
 
+  boolean checksAbsenceOf(Key key) {
+    return absences.containsKey(key);
+  }
+
   Collection<Change> changes() {
     return written.values();
   }
@@ -129,10 +136,15 @@ final class Draft {
   /** The changes, with a check of each key that they depend on and that is not {@code watched}. */
   Batch batch(Set<Key> watched) {
     Batch batch = new Batch();
-    List<Key> seen = needs.all.stream().filter(not(watched::contains)).toList();
+    List<Key> seen =
+        needs.all.stream()
+            .filter(not(watched::contains))
+            .filter(not(absences::containsKey))
+            .toList();
     seen.forEach(key -> batch.check(key, conditionOn(key)));
+    absences.forEach(batch::check);
     changes().forEach(change -> add(batch, change));
-    int room = Limits.MAX_BATCH_KEYS - watched.size() - seen.size();
+    int room = Limits.MAX_BATCH_KEYS - watched.size() - seen.size() - absences.size();
     for (Key key : needs.deleted.stream().filter(not(watched::contains)).toList()) {
       if (room-- > 0) {
         batch.check(key, absent.test(key) ? Condition.ifAbsent() : Condition.ifPresent());
@@ -179,6 +191,12 @@ final class Draft {
               current == null ? "ERR a version is checked after its key is written" : text);
         }
         return fixed(conflict);
+      }
+      if (write.condition() instanceof IfVersion(Version wanted) && wanted.encode() < 0) {
+        if (written.containsKey(change.key())) {
+          throw new BadCommand("ERR a version is checked after its key is written");
+        }
+        absences.put(change.key(), write.condition());
       }
       removed += change.value() == null && holds(Condition.ifPresent(), current) ? 1 : 0;
     }

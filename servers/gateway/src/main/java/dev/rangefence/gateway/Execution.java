@@ -278,6 +278,10 @@ final class Execution {
                 lastWrites.keep(Effect.of(written, draft.changes(), done.version()));
                 yield completedFuture(draft.reply(done));
               }
+              case BatchOutcome.Conflict conflict
+                  when draft.checksAbsenceOf(conflict.key())
+                      && (conflict.current().isAbsent() || !isWatched(conflict.key())) ->
+                  completedFuture(DataCommands.conflict(conflict.current()));
               case BatchOutcome.Conflict conflict when cannotTell(conflict) ->
                   completedFuture(Failures.refused(WATCH_MOVED));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->

@@ -11,6 +11,7 @@ import dev.rangefence.gateway.DataCommand.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * Runs a command outside a transaction, mostly as one call of the Java client. No future here
@@ -43,12 +44,26 @@ final class LoneCommands {
     };
   }
 
+  /** A read in place would not say which absence it found. */
+  static CompletableFuture<Resp> readExactly(
+      Conversation from, DataCommand.Read read, Duration timeout) {
+    if (from.transaction().isOpen()) {
+      throw new BadCommand("ERR RF.GET with EXACT inside MULTI is not allowed");
+    }
+    Function<Answers, Resp> reply = from.transaction().noticing(read).reply();
+    return from.shard()
+        .client()
+        .getAllAsync(read.keys(), timeout)
+        .handle((found, failure) ->
+            failure == null ? reply.apply(Answers.of(found)) : Failures.ofRead(failure));
+  }
+
   private static CompletableFuture<Resp> write(
       Conversation from, Write write, Watches unchanged, Duration timeout) {
     boolean deletesSeveral =
         write.changes().size() > 1 && write.changes().getFirst().value() == null;
     boolean appliesOnce =
-        write.condition() instanceof Condition.IfVersion(Version version) && !version.isAbsent();
+        write.condition() instanceof Condition.IfVersion(Version version) && version.encode() != 0;
     if (deletesSeveral || !(unchanged.isEmpty() || appliesOnce)) {
       return new Execution(from, List.of(write), unchanged, timeout)
           .start()

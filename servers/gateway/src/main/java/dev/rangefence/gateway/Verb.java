@@ -63,7 +63,18 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     add("GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::get));
     add("MGET", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::getAll));
     add("EXISTS", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::exists));
-    add("RF.GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::getWithVersion));
+    Verb plainGet = data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::getWithVersion);
+    add(
+        "RF.GET",
+        new Verb(
+            Kind.READ,
+            2,
+            3,
+            KeyWords.FIRST,
+            (from, it, time) ->
+                it.size() == 2
+                    ? plainGet.action.start(from, it, time)
+                    : LoneCommands.readExactly(from, DataCommands.getExactly(it), time)));
     add("RF.LIST", data(Kind.READ, 2, 6, KeyWords.FIRST, DataCommands::list));
     add("SET", data(Kind.WRITE, 3, MANY, KeyWords.FIRST, DataCommands::set));
     add("SETNX", data(Kind.WRITE, 3, 3, KeyWords.FIRST, DataCommands::setAllIfAbsent));

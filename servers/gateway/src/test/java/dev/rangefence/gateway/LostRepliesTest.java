@@ -131,6 +131,16 @@ class LostRepliesTest {
   }
 
   @Test
+  @ExpectedToFail("RF.CAS with the version 0 holds again after a delete")
+  void aLateFirstGrantWithThePlainVersionUndoesNoDelete() {
+    Rig granter = connect();
+    assertThat(granter.ask("RF.GET acl")).endsWith("|0|");
+    revoker.ask("SET acl editor", "DEL acl");
+
+    assertThat(granter.ask("RF.CAS acl 0 editor")).startsWith("-");
+  }
+
+  @Test
   @ExpectedToFail("a write whose reply was lost is applied again by another gateway, or the next")
   void anotherGatewayRecognisesItToo() {
     askAndClose(GRANT);
