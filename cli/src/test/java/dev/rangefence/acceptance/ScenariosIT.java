@@ -1,9 +1,11 @@
 package dev.rangefence.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.rangefence.bench.deploy.Cores;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
 import dev.rangefence.testkit.Installed;
@@ -35,6 +37,12 @@ class ScenariosIT {
    */
   private static final Duration BETWEEN_STARTS = Duration.ofSeconds(12);
 
+  /**
+   * Its limits are promised only with spare CPU time, which it would get or not by its neighbours'
+   * luck. So it runs first, and has its share of the cores and no more.
+   */
+  private static final String ALONE = "owner-crash";
+
   private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance", "operators");
   private static final List<String> ON_POSTGRES =
       List.of("stalled-write", "churn", "guard-loss", "controller-outage");
@@ -54,14 +62,19 @@ class ScenariosIT {
   @TestFactory
   List<DynamicTest> everyScenarioKeepsThePromises() {
     List<DynamicTest> tests = new ArrayList<>();
+    CompletableFuture<Void> alone =
+        CompletableFuture.runAsync(() -> verify(onOneShareOfCores(), ALONE, ALONE), RUNS);
+    alone.exceptionally(_ -> null).join();
+    tests.add(dynamicTest(ALONE, alone::join));
     Set<String> longestFirst = new LinkedHashSet<>(LONGEST);
     new Scenarios().forEach(longestFirst::add);
+    longestFirst.remove(ALONE);
     for (String name : longestFirst) {
       boolean needsPostgres = Scenarios.named(name).orElseThrow().hasOwnDatabase();
       tests.add(
           needsPostgres
-              ? ifPostgresIsInstalled(name, () -> verify(name, name))
-              : started(name, () -> verify(name, name)));
+              ? ifPostgresIsInstalled(name, () -> verify(Cli.rangefence(), name, name))
+              : started(name, () -> verify(Cli.rangefence(), name, name)));
     }
     for (String name : ON_POSTGRES) {
       String title = name + "-on-postgres";
@@ -84,11 +97,20 @@ class ScenariosIT {
     try (PortClaim claim = PortClaim.any(1);
         LocalPostgres postgres =
             LocalPostgres.start(databases.resolve(title), claim.port(0), List.of())) {
-      verify(title, name, "--store", postgres.url());
+      verify(Cli.rangefence(), title, name, "--store", postgres.url());
     }
   }
 
-  private static void verify(String title, String name, String... flags) {
+  private static Cli onOneShareOfCores() {
+    String cores =
+        Cores.allowed().stream()
+            .limit(CORES_PER_SCENARIO)
+            .map(String::valueOf)
+            .collect(joining(","));
+    return Cli.rangefence().under("taskset", "--cpu-list", cores);
+  }
+
+  private static void verify(Cli cli, String title, String name, String... flags) {
     Path out = Cli.CHECKOUT.resolve("cli/target/scenarios").resolve(title);
     List<Object> words =
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
@@ -97,7 +119,7 @@ class ScenariosIT {
     TURN_TO_START.acquireUninterruptibly();
     CompletableFuture.delayedExecutor(BETWEEN_STARTS.toMillis(), TimeUnit.MILLISECONDS)
         .execute(TURN_TO_START::release);
-    JsonNode report = Cli.rangefence().ok(words.toArray()).json();
+    JsonNode report = cli.ok(words.toArray()).json();
 
     assertThat(report.get("ok").asBoolean()).isTrue();
     assertThat(report.get("promises")).hasSize(5);

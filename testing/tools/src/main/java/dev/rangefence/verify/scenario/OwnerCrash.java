@@ -10,6 +10,7 @@ import dev.rangefence.verify.load.Load;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The largest owner is slow, killed, paused and silently cut off. Reads go on, and writes resume.
@@ -18,7 +19,9 @@ final class OwnerCrash implements Scenario {
   private static final Duration SLOWNESS = Duration.ofMillis(70);
   private static final Duration READ_LIMIT = Duration.ofMillis(250);
 
-  /** If the server's silence is the only sign of trouble (L11). */
+  private static final List<NodeFault> SILENCES = List.of(NodeFault.PAUSE, NodeFault.ISOLATE);
+
+  /** If the server is dead, or its silence is the only sign of trouble (L11). */
   private static final Duration QUICK_WRITE_LIMIT = Duration.ofSeconds(3);
 
   private static final Duration WRITE_LIMIT = Duration.ofSeconds(8);
@@ -42,11 +45,11 @@ final class OwnerCrash implements Scenario {
     run.admin().setSharder(false).join();
     slowDown(run, ClusterQueries.largestOwner(run));
     do {
-      for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE, NodeFault.ISOLATE)) {
-        // The short form has no time for calm, and may share its machine.
-        boolean calm = !run.settings().isShort();
-        Waiting.sleep(calm && fault != NodeFault.KILL ? CALM : Duration.ZERO);
-        crash(run, ClusterQueries.largestOwner(run), fault, calm ? QUICK_WRITE_LIMIT : WRITE_LIMIT);
+      crash(run, NodeFault.KILL, QUICK_WRITE_LIMIT);
+      SILENCES.forEach(fault -> crash(run, fault, WRITE_LIMIT));
+      for (NodeFault fault : SILENCES) {
+        Waiting.sleep(CALM);
+        crash(run, fault, QUICK_WRITE_LIMIT);
       }
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
     if (!run.settings().isShort()) {
@@ -99,8 +102,9 @@ final class OwnerCrash implements Scenario {
     Waiting.sleep(Duration.ofMillis(500));
   }
 
-  private static void crash(Run run, LocalNode owner, NodeFault fault, Duration writeLimit) {
+  private static void crash(Run run, NodeFault fault, Duration writeLimit) {
     Load load = run.load();
+    LocalNode owner = ClusterQueries.largestOwner(run);
     Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
     List<Key> read = run.newKeys("read").filter(owned).limit(16).toList();
     List<Key> written = run.newKeys("written").filter(owned).limit(8).toList();
@@ -113,16 +117,19 @@ final class OwnerCrash implements Scenario {
 
     long faultNanos = fault.strike(run, owner);
     long struckNanos = run.recorder().nanos();
-    Waiting.sleep(writeLimit.plusSeconds(1));
+    Waiting.sleep(WRITE_LIMIT.plusSeconds(1));
     load.awaitRecovery();
     probes.forEach(load::cancel);
 
-    RecentOperations reads = RecentOperations.since(run.recorder(), struckNanos).reads().of(read);
+    // A kill takes time, and the owner may stop answering at either end of it.
     long silenceNanos =
-        reads.byClient().stream()
+        LongStream.of(faultNanos, struckNanos)
+            .mapToObj(from -> RecentOperations.since(run.recorder(), from).reads().of(read))
+            .flatMap(since -> since.byClient().stream())
             .mapToLong(client -> client.longestSilenceNanos(struckNanos + READ_WINDOW.toNanos()))
             .max()
             .orElseThrow();
+    RecentOperations reads = RecentOperations.since(run.recorder(), faultNanos).reads().of(read);
     long resumedNanos =
         RecentOperations.since(run.recorder(), struckNanos).writes().allAnsweredNanos(written);
     String what = fault.on(owner) + ": ";
