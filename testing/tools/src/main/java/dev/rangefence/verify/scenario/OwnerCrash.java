@@ -26,6 +26,13 @@ final class OwnerCrash implements Scenario {
 
   private static final Duration WRITE_LIMIT = Duration.ofSeconds(8);
 
+  private static final List<Duration> LIMITS_OF_A_KILL = List.of(QUICK_WRITE_LIMIT, WRITE_LIMIT);
+
+  /** The owner is back after its ranges were taken, but before a patient leader would take them. */
+  private static final Duration SHORT_ABSENCE = QUICK_WRITE_LIMIT.plusSeconds(1);
+
+  private static final Duration LONG_ABSENCE = WRITE_LIMIT.plusSeconds(1);
+
   /** After this, the leader has forgotten the last fault, and the start of the cluster. */
   private static final Duration CALM = Duration.ofSeconds(20);
 
@@ -44,13 +51,14 @@ final class OwnerCrash implements Scenario {
     // Ranges stay with the victim until the fault, so that the probes measure what they should.
     run.admin().setSharder(false).join();
     slowDown(run, ClusterQueries.largestOwner(run));
+    run.episode("cold", () -> crash(run, NodeFault.KILL, LONG_ABSENCE, LIMITS_OF_A_KILL));
     do {
-      crash(run, NodeFault.KILL, QUICK_WRITE_LIMIT);
-      SILENCES.forEach(fault -> crash(run, fault, WRITE_LIMIT));
+      SILENCES.forEach(fault -> crash(run, fault, LONG_ABSENCE, List.of(WRITE_LIMIT)));
       for (NodeFault fault : SILENCES) {
         Waiting.sleep(CALM);
-        crash(run, fault, QUICK_WRITE_LIMIT);
+        crash(run, fault, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
       }
+      crash(run, NodeFault.KILL, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
     } while (run.recorder().nanos() - startNanos < duration.toNanos());
     if (!run.settings().isShort()) {
       cutFrom(run, List.of("storage"));
@@ -102,7 +110,7 @@ final class OwnerCrash implements Scenario {
     Waiting.sleep(Duration.ofMillis(500));
   }
 
-  private static void crash(Run run, NodeFault fault, Duration writeLimit) {
+  private static void crash(Run run, NodeFault fault, Duration absence, List<Duration> writeLimits) {
     Load load = run.load();
     LocalNode owner = ClusterQueries.largestOwner(run);
     Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
@@ -117,7 +125,7 @@ final class OwnerCrash implements Scenario {
 
     long faultNanos = fault.strike(run, owner);
     long struckNanos = run.recorder().nanos();
-    Waiting.sleep(WRITE_LIMIT.plusSeconds(1));
+    Waiting.sleep(absence);
     load.awaitRecovery();
     probes.forEach(load::cancel);
 
@@ -138,10 +146,10 @@ final class OwnerCrash implements Scenario {
         what + "no read of its ranges fails",
         reads.failures() == 0,
         reads.failures() + " of " + reads.operations().size() + " failed");
-    run.expectWithin(
-        what + "writes resume within " + writeLimit.toSeconds() + " s",
-        writeLimit,
-        resumedNanos - faultNanos);
+    for (Duration limit : writeLimits) {
+      String claim = what + "writes resume within " + limit.toSeconds() + " s";
+      run.expectWithin(claim, limit, resumedNanos - faultNanos);
+    }
 
     fault.repair(run, owner);
     Waiting.sleep(Duration.ofSeconds(2));
