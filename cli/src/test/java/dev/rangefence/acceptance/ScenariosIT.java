@@ -2,6 +2,7 @@ package dev.rangefence.acceptance;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -44,9 +45,8 @@ class ScenariosIT {
    */
   private static final String ALONE = "owner-crash";
 
-  /** A known issue. The same writes must still resume within 8 s. */
-  private static final String EXPECTED_TO_FAIL_AT_TIMES =
-      "cold: kill \\S+: writes resume within 3 s";
+  private static final String FIRST_KILL = "cold: kill \\S+: writes resume within ";
+  private static final String EXPECTED_TO_FAIL_AT_TIMES = FIRST_KILL + "3 s";
 
   private static final List<String> LONGEST = List.of("traps", "chaos", "rebalance", "operators");
   private static final List<String> ON_POSTGRES =
@@ -67,10 +67,11 @@ class ScenariosIT {
   @TestFactory
   List<DynamicTest> everyScenarioKeepsThePromises() {
     List<DynamicTest> tests = new ArrayList<>();
-    CompletableFuture<Void> alone =
-        CompletableFuture.runAsync(() -> verify(onOneShareOfCores(), ALONE, ALONE), RUNS);
-    alone.exceptionally(_ -> null).join();
-    tests.add(dynamicTest(ALONE, alone::join));
+    CompletableFuture<List<JsonNode>> alone =
+        CompletableFuture.supplyAsync(() -> verify(onOneShareOfCores(), ALONE, ALONE), RUNS);
+    alone.exceptionally(_ -> List.of()).join();
+    tests.add(dynamicTest(ALONE, () -> only(alone.join(), FIRST_KILL + "8 s")));
+    tests.add(dynamicTest(ALONE + ", known issue", () -> showKnownIssue(alone.join())));
     Set<String> longestFirst = new LinkedHashSet<>(LONGEST);
     new Scenarios().forEach(longestFirst::add);
     longestFirst.remove(ALONE);
@@ -86,6 +87,25 @@ class ScenariosIT {
       tests.add(ifPostgresIsInstalled(title, () -> verifyOnPostgres(title, name)));
     }
     return tests;
+  }
+
+  private static JsonNode only(List<JsonNode> findings, String claim) {
+    List<JsonNode> found =
+        findings.stream().filter(finding -> claimOf(finding).matches(claim)).toList();
+    assertThat(found).as(claim).hasSize(1);
+    return found.getFirst();
+  }
+
+  private static String claimOf(JsonNode finding) {
+    return finding.get("claim").asText();
+  }
+
+  /** Like a test that is expected to fail, it ends as aborted when it does. */
+  private static void showKnownIssue(List<JsonNode> findings) {
+    JsonNode finding = only(findings, EXPECTED_TO_FAIL_AT_TIMES);
+    if (!finding.get("ok").asBoolean()) {
+      abort("writes resumed after " + finding.get("evidence").asText() + ", not within 3 s");
+    }
   }
 
   private static DynamicTest ifPostgresIsInstalled(String title, Runnable scenario) {
@@ -115,7 +135,8 @@ class ScenariosIT {
     return Cli.rangefence().under("taskset", "--cpu-list", cores);
   }
 
-  private static void verify(Cli cli, String title, String name, String... flags) {
+  /** Returns the lines of its report. */
+  private static List<JsonNode> verify(Cli cli, String title, String name, String... flags) {
     Path out = Cli.CHECKOUT.resolve("cli/target/scenarios").resolve(title);
     List<Object> words =
         new ArrayList<>(List.of("verify", name, "--short", "--seed", 1, "--json", "--out", out));
@@ -125,14 +146,15 @@ class ScenariosIT {
     CompletableFuture.delayedExecutor(BETWEEN_STARTS.toMillis(), TimeUnit.MILLISECONDS)
         .execute(TURN_TO_START::release);
     Cli.Result result = cli.run(words.toArray());
-    assertThat(result.exit()).as(result.err()).isIn(0, 1);
+    assertThat(result.bytes()).as(result.err()).isNotEmpty();
     JsonNode report = result.json();
 
+    List<JsonNode> findings =
+        Stream.of("promises", "checks").flatMap(part -> report.get(part).valueStream()).toList();
     List<String> failed =
-        Stream.of("promises", "checks")
-            .flatMap(part -> report.get(part).valueStream())
+        findings.stream()
             .filter(finding -> !finding.get("ok").asBoolean())
-            .map(finding -> finding.get("claim").asText())
+            .map(ScenariosIT::claimOf)
             .toList();
     assertThat(failed)
         .as("after:%n%s%s", result.out(), result.err())
@@ -142,5 +164,6 @@ class ScenariosIT {
     assertThat(report.get("promises")).hasSize(5);
     assertThat(report.get("operations").asLong()).isGreaterThan(10_000);
     assertThat(out.resolve("timeline.html")).isNotEmptyFile();
+    return findings;
   }
 }

@@ -46,23 +46,28 @@ final class OwnerCrash implements Scenario {
 
   @Override
   public void play(Run run) {
-    Duration duration = run.settings().duration(Duration.ofMinutes(2), Duration.ZERO);
+    Duration duration = run.settings().duration(Duration.ofMinutes(3), Duration.ZERO);
     long startNanos = run.recorder().nanos();
     // Ranges stay with the victim until the fault, so that the probes measure what they should.
     run.admin().setSharder(false).join();
     slowDown(run, ClusterQueries.largestOwner(run));
     run.episode("cold", () -> crash(run, NodeFault.KILL, LONG_ABSENCE, LIMITS_OF_A_KILL));
-    do {
-      SILENCES.forEach(fault -> crash(run, fault, LONG_ABSENCE, List.of(WRITE_LIMIT)));
-      for (NodeFault fault : SILENCES) {
-        Waiting.sleep(CALM);
-        crash(run, fault, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
-      }
+    silenceOwners(run);
+    while (run.recorder().nanos() - startNanos < duration.toNanos()) {
       crash(run, NodeFault.KILL, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
-    } while (run.recorder().nanos() - startNanos < duration.toNanos());
+      silenceOwners(run);
+    }
     if (!run.settings().isShort()) {
       cutFrom(run, List.of("storage"));
       cutFrom(run, List.of("storage", "controller"));
+    }
+  }
+
+  private static void silenceOwners(Run run) {
+    SILENCES.forEach(fault -> crash(run, fault, LONG_ABSENCE, List.of(WRITE_LIMIT)));
+    for (NodeFault fault : SILENCES) {
+      Waiting.sleep(CALM);
+      crash(run, fault, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
     }
   }
 
