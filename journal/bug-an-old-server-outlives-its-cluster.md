@@ -38,6 +38,9 @@ A cluster whose controllers are of an earlier release still promises its whole t
 `DiskDisastersTest.aClusterThatIsCreatedAnewOutwaitsAnOldServerThatIsCutOff`, with planted bugs that take the wait out and that promise the longest term.
 `LeaseTest.aLongTermKeepsTheRangesOfASilentServerButNotItsHits`. `founding.pml` has a planted bug for each of the three rules.
 
+The planted bug that takes the wait out had been caught by seeds with a 6 s term. With 2 s promised it needed a rare seed, and a full test run found none in 600.
+The story spent a second of the old lease on stopping storage. It now stops storage first, which leaves the real code a second less of slack.
+
 ## Cost
 
 A first start takes up to 2.6 s longer with the default term, less what storage needs to form meanwhile.

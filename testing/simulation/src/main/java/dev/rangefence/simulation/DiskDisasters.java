@@ -140,7 +140,10 @@ public final class DiskDisasters {
         rollBackTo(List.of(0L, 0L));
         cluster.controllers.forEach(cluster::forgetLabel);
       }
-      case RECREATED -> recreate();
+      case RECREATED -> {
+        stopStorage();
+        startOnNewDisks();
+      }
     }
     cluster.controllers.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
@@ -214,11 +217,13 @@ public final class DiskDisasters {
 
   private void recreateBesideAnOldServer(boolean newServers, boolean shorterTerm) {
     awaitService();
+    // Storage goes first, so that the old lease has all of its term left when the founding begins.
+    stopStorage();
     String former = pick(cluster.caches);
     world.wires().hold(former, "controller-*");
     world.wires().hold("controller-*", former);
     cluster.controllers.forEach(cluster::kill);
-    recreate();
+    startOnNewDisks();
     if (newServers) {
       List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
       others.forEach(cluster::kill);
@@ -244,9 +249,12 @@ public final class DiskDisasters {
     }
   }
 
-  private void recreate() {
+  private void stopStorage() {
     cluster.storage.forEach(cluster::kill);
     run(1000);
+  }
+
+  private void startOnNewDisks() {
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);
