@@ -147,7 +147,9 @@ public final class ImportCommand extends TargetedCommand {
           Exit.UNKNOWN,
           failure == null
               ? e.getMessage() + ". Some lines may be in. Go on with " + flagToGoOn
-              : failure + ". All lines before it are in, and some after it may be. Go on from there with " + flagToGoOn,
+              : failure
+                  + ". All lines before it are in, and some after it may be. Go on from there with "
+                  + flagToGoOn,
           e);
     } finally {
       progress.report();

@@ -128,9 +128,13 @@ class BulkWriterTest {
   @Test
   void soDoesACallbackThatThrows() {
     BulkWriter writer = BulkWriter.of(client);
-    writer.put(Key.of("a"), Bytes.EMPTY, Condition.always(), outcome -> {
-      throw new IllegalStateException("the caller's own");
-    });
+    writer.put(
+        Key.of("a"),
+        Bytes.EMPTY,
+        Condition.always(),
+        outcome -> {
+          throw new IllegalStateException("the caller's own");
+        });
     held = new CompletableFuture<>();
     writer.put(Key.of("b"), Bytes.EMPTY);
     held.completeOnTimeout(COMMITTED, 100, TimeUnit.MILLISECONDS);

@@ -54,9 +54,14 @@ class RetryAtAFullHeapTest {
                     cluster.app,
                     arguments == null
                         ? null
-                        : Arrays.stream(arguments).map(it -> it instanceof Loop ? real : it).toArray()));
+                        : Arrays.stream(arguments)
+                            .map(it -> it instanceof Loop ? real : it)
+                            .toArray()));
     RangefenceClient client =
-        RangefenceClient.builder(List.of(SimWorld.addressOf("a"))).loop(failing).network(network).build();
+        RangefenceClient.builder(List.of(SimWorld.addressOf("a")))
+            .loop(failing)
+            .network(network)
+            .build();
     cluster.world.await(client.ready());
     cluster.refusing.put("a", Refusal.UNAVAILABLE);
     client.write(X, Bytes.EMPTY, Condition.always());

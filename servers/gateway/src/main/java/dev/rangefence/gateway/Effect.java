@@ -20,7 +20,10 @@ import java.util.stream.Collectors;
 record Effect(Version version, BitSet set) {
   static Effect of(List<Key> named, Collection<Change> changes, Version version) {
     Set<Key> withValue =
-        changes.stream().filter(it -> it.value() != null).map(Change::key).collect(Collectors.toSet());
+        changes.stream()
+            .filter(it -> it.value() != null)
+            .map(Change::key)
+            .collect(Collectors.toSet());
     BitSet set = new BitSet();
     for (int place = 0; place < named.size(); place++) {
       set.set(place, withValue.contains(named.get(place)));

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class LastWrites {
   private static final int KEPT = 16;
   private static final String WHY =
-      "the same write was among the last on a connection that has ended, and its keys may have changed"
-          + " since, so it is not applied again: repeat it if it is a new one";
+      "the same write was among the last on a connection that has ended, and its keys may have"
+          + " changed since, so it is not applied again: repeat it if it is a new one";
 
   /** The effect is null if it must not run again at all. */
   private record Done(long hash, @Nullable Effect effect) {}

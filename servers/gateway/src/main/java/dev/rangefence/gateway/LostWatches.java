@@ -93,7 +93,8 @@ final class LostWatches {
     CompletableFuture<Resp> reply = transaction.apply(all, left);
     return lost.isEmpty()
         ? reply
-        : reply.thenCompose(it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
+        : reply.thenCompose(
+            it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
   }
 
   private CompletableFuture<Resp> tryAgain() {

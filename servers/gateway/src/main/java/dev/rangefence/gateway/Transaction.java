@@ -369,9 +369,7 @@ final class Transaction {
     CompletableFuture<Resp> reply =
         writes()
             ? from.lastWrites()
-                .run(
-                    DataCommand.writtenKeys(queued),
-                    unchanged -> run(from, unchanged, timeout))
+                .run(DataCommand.writtenKeys(queued), unchanged -> run(from, unchanged, timeout))
             : run(from, Watches.NONE, timeout);
     return reply.whenComplete((_, _) -> clear());
   }
@@ -380,7 +378,10 @@ final class Transaction {
     Watches own = watches();
     List<DataCommand> commands = List.copyOf(queued);
     BiFunction<Watches, Duration, CompletableFuture<Resp>> run =
-        (watches, time) -> watches.agreeWith(unchanged) ? new Execution(from, commands, watches.plus(unchanged), time).start() : CompletableFuture.completedFuture(new Resp.NullArray());
+        (watches, time) ->
+            watches.agreeWith(unchanged)
+                ? new Execution(from, commands, watches.plus(unchanged), time).start()
+                : CompletableFuture.completedFuture(new Resp.NullArray());
     if (sawAChange) {
       return CompletableFuture.completedFuture(new Resp.NullArray());
     } else if (mayBeResumed && caller.mayGoOnAfterABreak()) {

@@ -115,7 +115,8 @@ final class OwnerCrash implements Scenario {
     Waiting.sleep(Duration.ofMillis(500));
   }
 
-  private static void crash(Run run, NodeFault fault, Duration absence, List<Duration> writeLimits) {
+  private static void crash(
+      Run run, NodeFault fault, Duration absence, List<Duration> writeLimits) {
     Load load = run.load();
     LocalNode owner = ClusterQueries.largestOwner(run);
     Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
