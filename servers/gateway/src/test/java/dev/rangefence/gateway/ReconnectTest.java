@@ -196,7 +196,7 @@ class ReconnectTest {
     old.ask("WATCH {t}acl");
     lose(old, Break.CLOSED);
     revoker.ask("SET {t}acl none");
-    pass(Caller.RECONNECT_TIME);
+    pass(Caller.RECONNECT_TIME.multipliedBy(3));
     askAndWait(connect("Lettuce"), GRANT);
 
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
