@@ -190,8 +190,7 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("a client that comes back after its WATCH's mark has gone commits without it")
-  void aLostWatchCountsHoweverLateItsClientComesBack() {
+  void aLostWatchStillCountsAtAnotherGatewayMinutesLater() {
     Rig old = connect("Lettuce");
     old.ask("WATCH {t}acl");
     lose(old, Break.CLOSED);
