@@ -134,6 +134,9 @@ public final class BulkWriter implements AutoCloseable {
     } catch (WriteException e) {
       awaitOpenWrites();
       throw new Stopped(write.key, e);
+    } catch (Throwable fromCallback) {
+      awaitOpenWrites();
+      throw fromCallback;
     }
   }
 

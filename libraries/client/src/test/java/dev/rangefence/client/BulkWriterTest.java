@@ -126,6 +126,20 @@ class BulkWriterTest {
   }
 
   @Test
+  void soDoesACallbackThatThrows() {
+    BulkWriter writer = BulkWriter.of(client);
+    writer.put(Key.of("a"), Bytes.EMPTY, Condition.always(), outcome -> {
+      throw new IllegalStateException("the caller's own");
+    });
+    held = new CompletableFuture<>();
+    writer.put(Key.of("b"), Bytes.EMPTY);
+    held.completeOnTimeout(COMMITTED, 100, TimeUnit.MILLISECONDS);
+
+    assertThatThrownBy(writer::close).hasMessage("the caller's own");
+    assertThat(held).isDone();
+  }
+
+  @Test
   void aRefusalThatCannotPassStopsIt() {
     script.add(new WriteOutcome.Refused(Reason.DENIED, "no right"));
 
