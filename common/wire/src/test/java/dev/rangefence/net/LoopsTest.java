@@ -1,5 +1,13 @@
 package dev.rangefence.net;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.channel.nio.NioEventLoopGroup;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.time.Loop;
@@ -24,5 +32,30 @@ class LoopsTest {
 
     assertThat(wasOpen).isCompletedWithValue(true);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** Of the kind that {@link Sockets} makes on Netty 4.1. */
+  @Test
+  @ExpectedToFail("on Netty 4.1, a full heap inside Netty's own loop ends that loop and its clients")
+  @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"})
+  void aLoopOfTheOlderKindOutlivesAFullHeap() throws InterruptedException {
+    CompletableFuture<Boolean> struck = new CompletableFuture<>();
+    SelectStrategy failsOnce =
+        (select, hasTasks) -> {
+          if (struck.complete(true)) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          return hasTasks ? select.get() : SelectStrategy.SELECT;
+        };
+    EventLoopGroup group =
+        new NioEventLoopGroup(1, (Executor) null, SelectorProvider.provider(), () -> failsOnce);
+    try {
+      group.execute(() -> {});
+      struck.join();
+
+      assertThat(group.awaitTermination(5, TimeUnit.SECONDS)).as("it has ended").isFalse();
+    } finally {
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
   }
 }

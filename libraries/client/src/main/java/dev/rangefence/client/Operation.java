@@ -80,6 +80,7 @@ abstract class Operation<T> {
       if (future.completeExceptionally(thrown)) {
         onEnd(thrown);
       }
+      mend();
     } finally {
       keepIfUntold(open);
     }
@@ -92,9 +93,21 @@ abstract class Operation<T> {
       if (future.complete(result)) {
         onEnd(null);
       }
+      mend();
     } finally {
       keepIfUntold(open);
     }
+  }
+
+  private void mend() {
+    if (future.isTorn()) {
+      future.mend(untold(Failure.NO_MEMORY));
+    }
+  }
+
+  /** What a stage fails with if it could not be told the result. */
+  Exception untold(Failure why) {
+    return why.toReadException();
   }
 
   /** From now on it can only fail. This allocates nothing, where telling its caller does. */
@@ -104,7 +117,7 @@ abstract class Operation<T> {
 
   /** With no memory to tell its caller, it stays open, and the next sweep tries again. */
   private void keepIfUntold(@Nullable OpenOperations open) {
-    if (open != null && owner == null && !future.isDone()) {
+    if (open != null && owner == null && (!future.isDone() || future.isTorn())) {
       doom();
       open.takeBack(this);
     }
