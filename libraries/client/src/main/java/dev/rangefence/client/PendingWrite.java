@@ -214,7 +214,7 @@ final class PendingWrite<T> extends Operation<T> {
     /** Whether it only asks for room, which puts nothing in doubt. */
     private final boolean asking;
 
-    /** Whether it was asking, and another attempt has taken over. */
+    /** Whether another attempt takes over, as this one was refused or only asking. */
     private boolean replaced;
 
     private @Nullable ServerTime deadline;
@@ -322,6 +322,7 @@ final class PendingWrite<T> extends Operation<T> {
       if (replaced || (asking && reply instanceof Reply.Pong)) {
         connection.writes().ended(this);
         if (!replaced) {
+          replaced = true;
           connection.restartWrite(new Attempt(connection, false));
         }
         return true;
@@ -347,6 +348,7 @@ final class PendingWrite<T> extends Operation<T> {
 
     private void onRefused(Reply.Refused refused) {
       Failure failure = Failure.of(connection.address(), refused.why()).causedBy(refused.cause());
+      replaced = true; // First: a full heap may yet end the link, which must start no second retry.
       inDoubt = false;
       obstacle = failure;
       heldAt = refused.why() == Refusal.OVERLOADED ? heldAt : null;

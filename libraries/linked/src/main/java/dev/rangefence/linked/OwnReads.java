@@ -96,7 +96,12 @@ final class OwnReads {
 
   private void sweepSoon() {
     if (!sweeping.get() && sweeping.compareAndSet(false, true)) {
-      loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
+      try {
+        loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
+      } catch (OutOfMemoryError full) {
+        sweeping.set(false);
+        throw full;
+      }
     }
   }
 
