@@ -1,5 +1,7 @@
 package dev.rangefence.client;
 
+import java.net.ServerSocket;
+import java.net.InetAddress;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -43,8 +45,10 @@ class OwnProcessTest {
   static final class OnlyBuilds {
     private OnlyBuilds() {}
 
-    public static void main(String[] arguments) {
-      RangefenceClient.builder("127.0.0.1:1").build().close();
+    public static void main(String[] arguments) throws IOException {
+      try (ServerSocket silent = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"))) {
+        RangefenceClient.builder("127.0.0.1:" + silent.getLocalPort()).build().close();
+      }
     }
   }
 

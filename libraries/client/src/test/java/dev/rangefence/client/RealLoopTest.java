@@ -1,5 +1,9 @@
 package dev.rangefence.client;
 
+import org.junit.jupiter.api.BeforeEach;
+import java.net.ServerSocket;
+import java.net.InetAddress;
+import java.io.IOException;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,24 +19,36 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** What other threads see of a client whose real loop is held up. It has no server to reach. */
+/** What other threads see of a client whose real loop is held up. Its server never answers. */
 class RealLoopTest {
   private static final Key X = Key.of("x");
 
+  private final ServerSocket silent = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+  private final Address address = Address.parse("127.0.0.1:" + silent.getLocalPort());
   private final Loops loops = new Loops("held", 1);
   private final CompletableFuture<Boolean> released = new CompletableFuture<>();
   private final RangefenceClient client =
-      RangefenceClient.builder(List.of(Address.parse("127.0.0.1:1")))
+      RangefenceClient.builder(List.of(address))
           .loop(loops.next())
           .readTimeout(ofMillis(50))
           .writeTimeout(ofMillis(50))
           .build();
 
+  RealLoopTest() throws IOException {}
+
+  /** So that no later limit is spent on loading classes. */
+  @BeforeEach
+  void failOnce() {
+    reasonOf(client.snapshotAsync(view -> view.getAsync(X))).join();
+    client.write(X, Bytes.EMPTY, Condition.always()).join();
+  }
+
   @AfterEach
-  void end() {
+  void end() throws IOException {
     released.complete(true);
     client.close();
     loops.close();
+    silent.close();
   }
 
   private void holdTheLoop() {
@@ -48,12 +64,12 @@ class RealLoopTest {
   void aFutureEndsByItsTimeoutThoughTheLoopStandsStill() {
     holdTheLoop();
 
-    assertThat(reasonOf(client.getAsync(X))).succeedsWithin(ofSeconds(5)).isEqualTo(Reason.TIMEOUT);
+    assertThat(reasonOf(client.getAsync(X))).succeedsWithin(ofMillis(300)).isEqualTo(Reason.TIMEOUT);
     assertThat(reasonOf(client.snapshotAsync(view -> view.getAsync(X))))
-        .succeedsWithin(ofSeconds(5))
+        .succeedsWithin(ofMillis(300))
         .isEqualTo(Reason.TIMEOUT);
     assertThat(client.write(X, Bytes.EMPTY, Condition.always()))
-        .succeedsWithin(ofSeconds(5))
+        .succeedsWithin(ofMillis(300))
         .isInstanceOf(WriteOutcome.Refused.class);
   }
 
@@ -64,13 +80,13 @@ class RealLoopTest {
         client.write(X, Bytes.EMPTY, Condition.always(), ofMillis(300));
     holdTheLoop();
 
-    assertThat(reasonOf(read)).succeedsWithin(ofSeconds(5));
-    assertThat(write).succeedsWithin(ofSeconds(5)).isInstanceOf(WriteOutcome.Refused.class);
+    assertThat(reasonOf(read)).succeedsWithin(ofMillis(550));
+    assertThat(write).succeedsWithin(ofMillis(550)).isInstanceOf(WriteOutcome.Refused.class);
   }
 
   @Test
   void closeWaitsForTheLoopThoughItsThreadIsInterrupted() {
-    RangefenceClient patient = RangefenceClient.builder("127.0.0.1:1").loop(loops.next()).build();
+    RangefenceClient patient = RangefenceClient.builder(List.of(address)).loop(loops.next()).build();
     CompletableFuture<WriteOutcome> write = patient.write(X, Bytes.EMPTY, Condition.always());
     CompletableFuture<Boolean> held = new CompletableFuture<>();
     loops.next().execute(() -> held.complete(true));
