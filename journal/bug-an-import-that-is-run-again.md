@@ -14,6 +14,9 @@ Found by a model that listed the manual's caveats. After a failed import the man
 
 A deleted key leaves no lasting trace. So an import that the operator forces with either flag brings it back, as does one all of whose earlier keys were deleted.
 
+**What failed.** The manual first said to go on with `--if-absent` after any run. A model that read the fix saw that this keeps a grant which a later line of the file revokes, and drops the rest of a run with `--overwrite`.
+Now a checked run writes only each key's last line, and a run that stops names the flag that fits it.
+
 **Test.** `WholeJobIT.anImportThatIsRunAgainUndoesNoRevocation`.
 
 **Cost.** Scripts that import over existing keys need `--overwrite`. Otherwise an import into a cluster with keys reads each key once, and copies a pipe to a file first.

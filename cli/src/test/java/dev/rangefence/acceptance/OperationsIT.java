@@ -112,7 +112,7 @@ class OperationsIT {
             + "{\"key_base64\": \"YnVsazr/\", \"value_base64\": \"AP8=\"}\n"
             + "{\"key\": \"bulk:é\", \"value\": \"\"}\n";
     assertThat(cli.ok("import", Files.writeString(folder.resolve("in.jsonl"), lines)).err())
-        .contains("imported 3,002 keys");
+        .contains("imported 2,002 keys");
     cli.reading("{\"key\": \"bulk:7\", \"value\": \"late\"}".getBytes(UTF_8))
         .ok("import", "--if-absent");
 

@@ -80,7 +80,7 @@ public final class ImportCommand extends TargetedCommand {
     } else if (ifAbsent || needsNewKeys()) {
       checkAndWriteCopyOf(given);
     } else {
-      write(given, 0, _ -> true);
+      write(given, 0, _ -> true, "--overwrite");
     }
   }
 
@@ -109,21 +109,24 @@ public final class ImportCommand extends TargetedCommand {
   private void checkAndWrite(Input input) throws IOException {
     long total = read(input, _ -> {}, NOTHING_WRITTEN);
     Predicate<Entry> counts = _ -> true;
-    if (ifAbsent) {
+    if (!overwrite) {
+      // A run that stops then leaves no value that the file replaces, for --if-absent to keep.
       LastLines last = new LastLines(total);
       read(input, last::note, NOTHING_WRITTEN);
       counts = last::isLast;
-    } else if (needsNewKeys()) {
+    }
+    if (!ifAbsent && needsNewKeys()) {
       NewKeys keys = new NewKeys(client());
       read(input, keys::require, NOTHING_WRITTEN);
       keys.finish();
     }
-    if (write(input, total, counts) != total) {
+    if (write(input, total, counts, overwrite ? "--overwrite" : "--if-absent") != total) {
       throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
     }
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
+  private long write(Input input, long total, Predicate<Entry> counts, String flagToGoOn)
+      throws IOException {
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
@@ -143,8 +146,8 @@ public final class ImportCommand extends TargetedCommand {
       throw new CommandFailure(
           Exit.UNKNOWN,
           failure == null
-              ? e.getMessage() + ". Some lines may be in."
-              : failure + ". All lines before it are in, and some after it may be.",
+              ? e.getMessage() + ". Some lines may be in. Go on with " + flagToGoOn
+              : failure + ". All lines before it are in, and some after it may be. Go on from there with " + flagToGoOn,
           e);
     } finally {
       progress.report();

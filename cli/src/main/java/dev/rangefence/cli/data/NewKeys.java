@@ -50,7 +50,7 @@ final class NewKeys {
             "the key of line %d has a value already, which may be newer. Nothing was written."
                     .formatted(unchecked.get(i).line())
                 + " Add --if-absent to keep such values, or --overwrite to replace them. Either"
-                + " brings back keys that were deleted since the file was made");
+                + " brings back keys that were deleted since the file was made. After a run that stopped, add the one that it named");
       }
     }
     unchecked.clear();
