@@ -1,6 +1,6 @@
 # A restart of the gateway let a transaction commit without its `WATCH`
 
-Found by a user's report. It is fixed for a restart or a crash at the same address, and open otherwise.
+Found by a user's report. Release 0.3.0 fixed it for a restart at the same address, and [a second attempt](#the-second-attempt-marks-in-the-cluster) for most other cases.
 
 SIGTERM closed each connection after its last reply. ioredis and Lettuce reconnected by themselves. A watched grant then undid a revocation, and half of a `MULTI` was applied as plain writes.
 
