@@ -14,6 +14,7 @@ import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
@@ -312,7 +313,16 @@ final class Execution {
 
   private boolean isAbsent(Key deleted) {
     Version watched = watches.keys().get(deleted);
-    return watched == null ? absent != null && absent.contains(deleted) : watched.isAbsent();
+    if (watched != null) {
+      return watched.isAbsent();
+    }
+    // A conflict at the very key of a watched prefix is taken for that watch's.
+    for (Map.Entry<Prefix, Listing> watch : watches.prefixes().entrySet()) {
+      if (watch.getKey().asKey().equals(deleted)) {
+        return !watch.getValue().keys().contains(deleted);
+      }
+    }
+    return absent != null && absent.contains(deleted);
   }
 
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */

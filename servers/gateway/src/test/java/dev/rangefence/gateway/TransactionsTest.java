@@ -129,7 +129,8 @@ class TransactionsTest {
     "DEL {t}k {t}none,:0|",
     "MULTI;DEL {t}k;EXEC,*1|:0|",
     "MULTI;EXISTS {t}k;DEL {t}k {t}x;EXEC,*2|:0|:1|",
-    "WATCH {t}k;MULTI;DEL {t}k;DEL {t}x;EXEC,*2|:0|:1|"
+    "WATCH {t}k;MULTI;DEL {t}k;DEL {t}x;EXEC,*2|:0|:1|",
+    "RF.WATCH {t}k;MULTI;DEL {t}k;EXEC,*1|:0|"
   })
   void aDeleteOfAKeyWithNoValueBreaksNoWatch(String commands, String reply) {
     rig.ask("SET {t}x v", "WATCH {t}k");
