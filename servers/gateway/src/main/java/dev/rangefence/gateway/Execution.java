@@ -110,6 +110,12 @@ final class Execution {
     counted.removeAll(inSnapshot);
   }
 
+  /** Whether a transaction has changed nothing because a watch is broken, or may be. */
+  static boolean isStoppedByAWatch(Resp reply) {
+    return reply instanceof Resp.NullArray
+        || (reply instanceof Resp.Problem(String text) && text.endsWith(WATCH_MOVED));
+  }
+
   /** The future never fails. */
   CompletableFuture<Resp> start() {
     if (!written.isEmpty()) {

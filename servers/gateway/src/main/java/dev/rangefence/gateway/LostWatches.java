@@ -87,7 +87,7 @@ final class LostWatches {
     CompletableFuture<Resp> reply = transaction.apply(own.plus(lost), left);
     return lost.isEmpty()
         ? reply
-        : reply.thenCompose(it -> it instanceof Resp.NullArray ? tryAgain() : completedFuture(it));
+        : reply.thenCompose(it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
   }
 
   private CompletableFuture<Resp> tryAgain() {

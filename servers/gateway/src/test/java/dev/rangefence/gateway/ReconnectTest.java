@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -133,6 +135,18 @@ class ReconnectTest {
     assertThat(revoker.marks.table).isEmpty();
   }
 
+  @Test
+  void soDoesOneOfAnAbsentKeyWhoseRangeHasMoved() {
+    Rig watcher = connect("Lettuce");
+    watcher.ask("WATCH {t}acl");
+    revoker.client.stamps.put(Key.of("{t}acl"), Version.of(new Token(9), 0));
+    Rig innocent = connect("Lettuce");
+    innocent.ask(GRANT);
+    watcher.ask("UNWATCH");
+
+    assertThat(askAndWait(innocent)).isEqualTo(COMMITTED);
+  }
+
   @ParameterizedTest
   @EnumSource(names = "UNSEEN", mode = EnumSource.Mode.EXCLUDE)
   void theRestOfAMultiIsRefusedHoweverSlowlyItComes(Break how) {
@@ -164,6 +178,19 @@ class ReconnectTest {
   @ExpectedToFail("the rest of a MULTI is applied while a gateway takes its connection to be open")
   void soIsItIfTheGatewayHasNotHeardOfTheBreak() {
     theRestOfAMultiIsRefusedHoweverSlowlyItComes(Break.UNSEEN);
+  }
+
+  @Test
+  @ExpectedToFail("a client that comes back after its WATCH's mark has gone commits without it")
+  void aLostWatchCountsHoweverLateItsClientComesBack() {
+    Rig old = connect("Lettuce");
+    old.ask("WATCH {t}acl");
+    lose(old, Break.CLOSED);
+    revoker.ask("SET {t}acl none");
+    pass(Caller.RECONNECT_TIME);
+    askAndWait(connect("Lettuce"), GRANT);
+
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
   }
 
   @Test

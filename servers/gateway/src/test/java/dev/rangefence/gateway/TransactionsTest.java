@@ -123,6 +123,12 @@ class TransactionsTest {
     assertThat(rig.ask(nameAndStep[1], "MULTI", "SET {a}x 1", "EXEC")).endsWith("*1|+OK|");
   }
 
+  @Test
+  @ExpectedToFail("a failed WATCH fails a pool's next transaction under its tag, for most clients")
+  void norThatOfAnyOtherNextUser() {
+    norThatOfOneUnderTheSameTagOnceTheFailureHasBeenHeeded("Lettuce;GET b");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "DEL {t}k {t}x,:1|",
