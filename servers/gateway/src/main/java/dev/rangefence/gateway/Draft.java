@@ -134,7 +134,7 @@ final class Draft {
   }
 
   /** The changes, with a check of each key that they depend on and that is not {@code watched}. */
-  Batch batch(Set<Key> watched) {
+  Batch batch(Set<Key> watched, boolean checksDeletes) {
     Batch batch = new Batch();
     List<Key> seen =
         needs.all.stream()
@@ -146,10 +146,10 @@ final class Draft {
     changes().forEach(change -> add(batch, change));
     int room = Limits.MAX_BATCH_KEYS - watched.size() - seen.size() - absences.size();
     for (Key key : needs.deleted.stream().filter(not(watched::contains)).toList()) {
-      if (room-- > 0) {
+      if (checksDeletes && room-- > 0) {
         batch.check(key, absent.test(key) ? Condition.ifAbsent() : Condition.ifPresent());
       } else {
-        batch.delete(key); // With no room for a check, this is right in either case.
+        batch.delete(key); // This is right in either case, but may break a watch of its absence.
       }
     }
     return batch;

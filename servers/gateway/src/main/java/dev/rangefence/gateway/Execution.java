@@ -68,6 +68,7 @@ final class Execution {
   private final Set<Key> inSnapshot;
   private final Set<Key> counted;
   private boolean hasTurn;
+  private boolean deletesRaced;
 
   /** Of the keys that are only deleted, those with no value. At first all are taken to have one. */
   private @Nullable Set<Key> absent;
@@ -294,7 +295,7 @@ final class Execution {
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
               case BatchOutcome.Conflict conflict when needs.deleted().contains(conflict.key()) ->
-                  attemptKnowingAbsences(conflict.key());
+                  attemptKnowingAbsences();
               case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
               case BatchOutcome.Refused refused ->
                   completedFuture(Failures.refused(refused.detail()));
@@ -304,15 +305,18 @@ final class Execution {
   }
 
   /** The owner says which keys have a value, without sending any. */
-  private CompletableFuture<Resp> attemptKnowingAbsences(Key contested) {
-    boolean raced = absent != null;
+  private CompletableFuture<Resp> attemptKnowingAbsences() {
+    if (absent != null) {
+      deletesRaced = true; // Keys that come and go must not starve a delete.
+      return attempt();
+    }
     return Probes.withValue(context, needs.deleted(), deadlineNanos)
         .handle((present, failure) -> {
           if (failure != null) {
             return completedFuture(failed(failure));
           }
           absent = needs.deleted().stream().filter(not(present::contains)).collect(toSet());
-          return raced ? attemptInTurn(contested) : attempt();
+          return attempt();
         })
         .thenCompose(reply -> reply);
   }
@@ -333,7 +337,7 @@ final class Execution {
 
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */
   private Batch guarded(Draft draft) {
-    Batch batch = draft.batch(watches.keys().keySet());
+    Batch batch = draft.batch(watches.keys().keySet(), !deletesRaced);
     watches
         .keys()
         .forEach((key, version) -> {

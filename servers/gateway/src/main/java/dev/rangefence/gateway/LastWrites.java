@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class LastWrites {
   private static final int KEPT = 16;
   private static final String WHY =
-      "the same write was among the last on a connection that has ended, and its keys have changed"
+      "the same write was among the last on a connection that has ended, and its keys may have changed"
           + " since, so it is not applied again: repeat it if it is a new one";
 
   /** The effect is null if it must not run again at all. */
@@ -86,7 +86,7 @@ final class LastWrites {
         .apply(unchanged)
         .thenApply(reply -> {
           boolean watchBroke = reply instanceof Resp.NullArray;
-          if (watchBroke && !unchanged.isEmpty()) {
+          if (!unchanged.isEmpty() && (watchBroke || Failures.isFailure(reply))) {
             return Failures.unknown(WHY);
           } else if (watchBroke || Failures.isUnknown(reply)) {
             keep(null);
@@ -108,9 +108,16 @@ final class LastWrites {
     }
   }
 
-  /** The connection has ended, and not by {@code QUIT}. */
-  void onBreak() {
+  /**
+   * The connection has ended, and not by {@code QUIT}.
+   *
+   * @param inDoubt false if its client is taken to have had every reply so far
+   */
+  void onBreak(boolean inDoubt) {
     broken = true;
+    if (!inDoubt) {
+      recent.clear();
+    }
     while (!recent.isEmpty()) {
       Done done = recent.remove();
       Resends.End end = recent.isEmpty() && endsWithAWrite ? Resends.End.LAST : Resends.End.NEAR;

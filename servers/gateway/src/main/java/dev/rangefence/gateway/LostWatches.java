@@ -3,6 +3,7 @@ package dev.rangefence.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -83,8 +84,13 @@ final class LostWatches {
       }
       lost = lost.plus(more);
     }
+    Watches all = own.plus(lost);
+    if (all.keys().size() > Limits.MAX_BATCH_KEYS
+        || all.prefixes().size() > Limits.MAX_BATCH_PREFIXES) {
+      return tryAgain();
+    }
     Duration left = Duration.ofNanos(deadlineNanos - context.clock().nanos());
-    CompletableFuture<Resp> reply = transaction.apply(own.plus(lost), left);
+    CompletableFuture<Resp> reply = transaction.apply(all, left);
     return lost.isEmpty()
         ? reply
         : reply.thenCompose(it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));

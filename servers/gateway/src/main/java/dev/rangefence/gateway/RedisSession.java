@@ -55,6 +55,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   /** How long a drain waits for a transaction to end. A process has 30 s for its drain. */
   static final Duration DRAIN_LIMIT = Duration.ofSeconds(20);
 
+  /** A client that closes this soon after the reply to its last write has read it. */
+  static final Duration PROMPT_CLOSE = Duration.ofMillis(250);
+
   private static final Logger LOG = System.getLogger(RedisSession.class.getName());
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final long HELD_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -104,10 +107,13 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private long lateSinceNanos;
   private @Nullable Queued runningWrite;
   private long lastInputNanos;
+  private final long openedNanos;
+  private long lastWriteEndNanos;
 
   private RedisSession(Channel channel, LoopContext shard, long id) {
     this.channel = channel;
     this.shard = shard;
+    this.openedNanos = shard.clock().nanos();
     this.memory = shard.memory().newAccount();
     this.conversation = new Conversation(shard, memory, channel, id);
     this.reader = new CommandReader(memory, conversation::loggedIn);
@@ -371,6 +377,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (!advancing && !Failures.isFailure(reply)) {
       excuseProgress();
     }
+    if (ofWrite) {
+      lastWriteEndNanos = shard.clock().nanos();
+    }
     running--;
     runningWrite = null;
     alone = false;
@@ -441,10 +450,19 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     advance();
   }
 
+  /** Scripts and Spring's pipelines open a connection, and close it upon their last reply. */
+  private boolean seemsDone() {
+    long nowNanos = shard.clock().nanos();
+    return running == 0
+        && queue.isEmpty()
+        && nowNanos - openedNanos < Caller.RECONNECT_TIME.toNanos()
+        && nowNanos - lastWriteEndNanos < PROMPT_CLOSE.toNanos();
+  }
+
   private void noteUnanswered() {
     conversation.transaction().noticeBreak();
     if (!conversation.over()) {
-      conversation.lastWrites().onBreak();
+      conversation.lastWrites().onBreak(!seemsDone());
     }
     Queued write = runningWrite;
     runningWrite = null;

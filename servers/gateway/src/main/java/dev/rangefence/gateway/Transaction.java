@@ -200,12 +200,10 @@ final class Transaction {
     if (cameWhole) {
       return CompletableFuture.completedFuture(Resp.Status.OK);
     }
+    // After an error, Lettuce would never end this transaction. The mark's beats try again.
     return trail
         .markMulti(context.clock().nanos() + timeout.toNanos())
-        .handle((_, failure) -> {
-          multiFailed = failure != null;
-          return failure == null ? Resp.Status.OK : breakWith(Failures.ofRead(failure));
-        });
+        .handle((_, _) -> Resp.Status.OK);
   }
 
   /** Stands for the commands with keys that are queued. */
@@ -373,15 +371,16 @@ final class Transaction {
             ? from.lastWrites()
                 .run(
                     DataCommand.writtenKeys(queued),
-                    unchanged -> run(from, watches().plus(unchanged), timeout))
-            : run(from, watches(), timeout);
+                    unchanged -> run(from, unchanged, timeout))
+            : run(from, Watches.NONE, timeout);
     return reply.whenComplete((_, _) -> clear());
   }
 
-  private CompletableFuture<Resp> run(Conversation from, Watches own, Duration timeout) {
+  private CompletableFuture<Resp> run(Conversation from, Watches unchanged, Duration timeout) {
+    Watches own = watches();
     List<DataCommand> commands = List.copyOf(queued);
     BiFunction<Watches, Duration, CompletableFuture<Resp>> run =
-        (watches, time) -> new Execution(from, commands, watches, time).start();
+        (watches, time) -> watches.agreeWith(unchanged) ? new Execution(from, commands, watches.plus(unchanged), time).start() : CompletableFuture.completedFuture(new Resp.NullArray());
     if (sawAChange) {
       return CompletableFuture.completedFuture(new Resp.NullArray());
     } else if (mayBeResumed && caller.mayGoOnAfterABreak()) {

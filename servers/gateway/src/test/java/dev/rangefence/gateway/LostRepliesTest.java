@@ -22,6 +22,7 @@ class LostRepliesTest {
   private String askAndClose(String... commands) {
     Rig rig = connect();
     String replies = rig.ask(commands);
+    rig.pass(RedisSession.PROMPT_CLOSE);
     rig.channel.close();
     return replies;
   }
@@ -84,6 +85,7 @@ class LostRepliesTest {
     old.ask("WATCH {t}acl");
     revoker.ask("SET {t}acl none");
     old.ask("MULTI", GRANT, "EXEC");
+    old.pass(RedisSession.PROMPT_CLOSE);
     old.channel.close();
 
     assertThat(connect().ask("MULTI", GRANT, "EXEC")).contains("-UNKNOWN");
@@ -100,6 +102,53 @@ class LostRepliesTest {
   }
 
   @Test
+  void aPipelineOnAConnectionOfItsOwnCanBeRepeated() {
+    for (int round = 0; round < 3; round++) {
+      revoker.ask("MSET {t}a v {t}b v");
+      Rig spring = connect();
+      assertThat(spring.ask("DEL {t}a", "DEL {t}b")).isEqualTo(":1|:1|");
+      spring.channel.close();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a young connection that breaks just after a reply passes for one that is done")
+  void aBreakJustAfterAReplyIsRecognisedToo() {
+    Rig old = connect();
+    old.ask(GRANT);
+    old.channel.close();
+    revoker.ask("SET {t}acl none");
+    connect().ask(GRANT);
+
+    assertRevoked();
+  }
+
+  @Test
+  void aResendDeletesNoKeyThatHadNoValueAtFirst() {
+    askAndClose("MULTI", "DEL {t}deny", GRANT, "EXEC");
+    revoker.ask("SET {t}deny banned");
+
+    assertThat(connect().ask("MULTI", "DEL {t}deny", GRANT, "EXEC")).contains("-UNKNOWN");
+    assertThat(revoker.ask("EXISTS {t}deny")).isEqualTo(":1|");
+  }
+
+  @Test
+  void aRivalsUnansweredTransactionReplacesNoWatch() {
+    revoker.ask("SET c 5");
+    Rig killed = connect();
+    Rig rival = connect();
+    killed.ask("WATCH c");
+    rival.ask("WATCH c");
+    killed.client.holding = true;
+    killed.ask("MULTI", "SET c 6", "EXEC");
+    killed.channel.pipeline().fireChannelInactive();
+    killed.client.holding = false;
+    killed.finish(0, ZERO);
+
+    assertThat(rival.ask("MULTI", "SET c 6", "EXEC")).contains("-UNKNOWN");
+  }
+
+  @Test
   void aProgramThatRunsAgainIsServedIfNothingCameBetween() {
     for (int run = 0; run < 3; run++) {
       assertThat(askAndClose(GRANT)).isEqualTo("+OK|");
@@ -112,6 +161,7 @@ class LostRepliesTest {
     Rig stepwise = connect();
     stepwise.ask(GRANT);
     stepwise.ask("GET y");
+    stepwise.pass(RedisSession.PROMPT_CLOSE);
     stepwise.channel.close();
     revoker.ask("SET {t}acl none");
     assertThat(askAndClose(GRANT)).as("that was not its last command").isEqualTo("+OK|");

@@ -30,6 +30,8 @@ class ReconnectTest {
   /** Those whose gateways are running. */
   private final List<Rig> rigs = new ArrayList<>();
 
+  private Duration age = Caller.RECONNECT_TIME;
+
   enum Break {
     CLOSED,
     /** The gateway has not heard of it. */
@@ -40,7 +42,7 @@ class ReconnectTest {
 
   /** Each connection is to a gateway of its own. */
   private Rig connect(String library) {
-    Rig rig = new Rig(revoker, Caller.RECONNECT_TIME);
+    Rig rig = new Rig(revoker, age);
     rigs.add(rig);
     return library.isEmpty() ? rig : rig.as(library);
   }
@@ -88,6 +90,13 @@ class ReconnectTest {
       assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
       assertThat(unguarded.ask(GRANT)).as("it has been told").endsWith(COMMITTED);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norDoesOneAtAGatewayThatHasJustStarted(Break how) {
+    age = ZERO;
+    aGrantThatLostItsWatchUndoesNoRevocation(how);
   }
 
   @ParameterizedTest
@@ -254,7 +263,7 @@ class ReconnectTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"WATCH {t}acl;MULTI", "RF.WATCH {t};MULTI", "MULTI"})
+  @ValueSource(strings = {"WATCH {t}acl;MULTI", "RF.WATCH {t};MULTI"})
   void whatCannotBeMarkedFailsItsTransaction(String beginning) {
     Rig rig = connect("Lettuce");
     rig.marks.failingAll = new WriteOutcome.Unknown(Reason.TIMEOUT, "no reply");
@@ -266,6 +275,18 @@ class ReconnectTest {
 
     assertThat(rig.ask("SET {t}acl editor", "EXEC")).contains("-EXECABORT");
     assertThat(rig.client.table).doesNotContainKey(Key.of("{t}acl"));
+  }
+
+  @Test
+  void butAMultiGoesOnAndIsMarkedAtItsNextBeat() {
+    Rig rig = connect("Lettuce");
+    rig.marks.failingAll = new WriteOutcome.Refused(Reason.TIMEOUT, "no owner");
+    assertThat(rig.ask("MULTI")).isEqualTo("+OK|");
+    rig.marks.failingAll = null;
+    pass(ofMillis(200));
+
+    assertThat(rig.marks.table).hasSize(1);
+    assertThat(rig.ask("SET k v", "EXEC")).endsWith(COMMITTED);
   }
 
   @Test

@@ -116,6 +116,18 @@ class RestartTest {
   }
 
   @Test
+  @ExpectedToFail("a client with no handshake that lost a reply sends the write again, unnoticed")
+  void norDoesOneWhoseReplyWasLostOnItsWay() {
+    Rig reconnected = new Rig(old);
+    old.ask("SET acl editor");
+    old.channel.close();
+    new Rig(old).ask("SET acl none");
+    reconnected.ask("SET acl editor");
+
+    assertThat(reconnected.ask("GET acl")).isEqualTo("$4|none|");
+  }
+
+  @Test
   @ExpectedToFail("a client with no handshake has the rest of a cut MULTI applied if EXEC is late")
   void theRestOfACutTransactionIsRefusedHoweverLateItsEndComes() {
     next.ask("SET {t}b v");

@@ -158,6 +158,23 @@ class TransactionsTest {
   }
 
   @Test
+  void keysThatComeAndGoStarveNoDelete() {
+    rig.client.holding = true;
+    String reply = rig.ask("DEL {t}a {t}b");
+    while (reply.isEmpty()) {
+      // A commit fails, both keys are probed, and then one flips.
+      for (int step = 0; step < 3 && reply.isEmpty(); step++) {
+        reply = rig.finish(0, ofMillis(10));
+      }
+      rig.client.holding = false;
+      other.ask(rig.client.table.isEmpty() ? "SET {t}a v" : "DEL {t}a");
+      rig.client.holding = true;
+    }
+
+    assertThat(reply).startsWith(":");
+  }
+
+  @Test
   void aDeleteOfTheMostKeysFitsBesideAWatch() {
     String keys = IntStream.range(0, 1024).mapToObj(i -> " {t}" + i).collect(joining());
 
