@@ -50,11 +50,6 @@ public final class BackupCommand extends TargetedCommand {
           "The most to read from each storage group in a second (default: ${DEFAULT-VALUE}).")
   private long bytesPerSecond;
 
-  @Option(
-      names = "--without-missing",
-      description = "Leave out storage groups that have no leader, and mark the backup so.")
-  private boolean withoutMissing;
-
   @Override
   protected void run() throws IOException {
     if (bytesPerSecond <= 0) {
@@ -71,9 +66,7 @@ public final class BackupCommand extends TargetedCommand {
       draft.dropDamagedParts();
       Manifest manifest = copyUntilWhole(draft);
       System.out.println("saved " + manifest.describe(draft.number));
-      if (manifest.missing().isEmpty()) {
-        tellCluster(manifest);
-      }
+      tellCluster(manifest);
     }
   }
 
@@ -110,8 +103,7 @@ public final class BackupCommand extends TargetedCommand {
   private Manifest copy(Draft draft, Stall stall) throws IOException {
     ClusterAccess access = target.access();
     StorageOverview overview = target.storage().overview().join();
-    ClusterView view =
-        ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
+    ClusterView view = ClusterView.open(access.network(), access.loop(), overview).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
     long openedNanos = System.nanoTime();
@@ -128,7 +120,7 @@ public final class BackupCommand extends TargetedCommand {
             progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
           });
       progress.report();
-      return draft.finish(instant, view.missing());
+      return draft.finish(instant);
     } finally {
       stall.noteAnswers(openedNanos, source.activeNanos());
       view.close().join();

@@ -1,7 +1,6 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Part;
-import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +56,7 @@ final class Draft {
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
   synchronized void begin() throws IOException {
-    folder.deleteLeftovers(number, unfinished()); // They may have filled the disk.
-    folder.saveDraft(number, unfinished());
+    folder.saveDraft(number, manifest(""));
   }
 
   synchronized Part part(int index) {
@@ -71,7 +69,7 @@ final class Draft {
     copied.set(index);
     if (now - savedNanos > SAVE_NANOS) {
       savedNanos = now;
-      folder.saveDraft(number, unfinished());
+      folder.saveDraft(number, manifest(""));
     }
   }
 
@@ -82,18 +80,13 @@ final class Draft {
 
   /** Call it once every part has been copied from the view of {@code instant}. */
   synchronized Manifest finish(String instant) throws IOException {
-    return finish(instant, List.of());
-  }
-
-  /** The same for a view that lacks some positions. */
-  synchronized Manifest finish(String instant, List<Interval> missing) throws IOException {
-    Manifest manifest = Manifest.of(cluster, instant, List.copyOf(parts), missing);
+    Manifest manifest = manifest(instant);
     folder.finish(number, manifest);
     return manifest;
   }
 
-  private Manifest unfinished() {
-    return Manifest.of(cluster, "", List.copyOf(parts), List.of());
+  private Manifest manifest(String instant) {
+    return new Manifest(Manifest.FORMAT, cluster, instant, List.copyOf(parts));
   }
 
   /** Versions mean nothing from one cluster to the next, so another cluster's is no base. */

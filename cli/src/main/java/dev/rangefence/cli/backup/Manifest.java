@@ -1,10 +1,8 @@
 package dev.rangefence.cli.backup;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.rangefence.core.Interval;
-import dev.rangefence.store.directory.Reconciliation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -14,18 +12,10 @@ import java.util.Locale;
  * stack of layers, of which later backups share the lower ones.
  *
  * @param instant when the view was opened, by the clock of the machine that took the backup
- * @param missing the positions that had no storage group, and of whose keys it has none
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-record Manifest(
-    int format,
-    String clusterId,
-    String instant,
-    List<Part> parts,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> missing) {
-  /** Only a backup with missing positions has it, so that an earlier release refuses just those. */
-  static final int FORMAT = 2;
-
+record Manifest(int format, String clusterId, String instant, List<Part> parts) {
+  static final int FORMAT = 1;
   static final List<Interval> PARTS = Interval.ALL.divide(256);
 
   /**
@@ -56,11 +46,7 @@ record Manifest(
   }
 
   static Manifest empty(String clusterId) {
-    return of(clusterId, "", Collections.nCopies(PARTS.size(), Part.EMPTY), List.of());
-  }
-
-  static Manifest of(String clusterId, String instant, List<Part> parts, List<Interval> missing) {
-    return new Manifest(missing.isEmpty() ? 1 : FORMAT, clusterId, instant, parts, missing);
+    return new Manifest(FORMAT, clusterId, "", Collections.nCopies(PARTS.size(), Part.EMPTY));
   }
 
   long keys() {
@@ -78,11 +64,10 @@ record Manifest(
   String describe(int number) {
     return String.format(
         Locale.ROOT,
-        "backup %d: %,d keys, %.1f MB, as of %s%s",
+        "backup %d: %,d keys, %.1f MB, as of %s",
         number,
         keys(),
         bytes() / 1e6,
-        instant,
-        missing.isEmpty() ? "" : ", WITHOUT " + Reconciliation.describe(missing));
+        instant);
   }
 }

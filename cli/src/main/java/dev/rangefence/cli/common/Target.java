@@ -111,8 +111,7 @@ public final class Target {
 
   /**
    * A client for a process that ends soon, and so must hold no lease that a writer waits for. It
-   * stays with the cluster that the command began on. The process waits for its writes, also after
-   * a signal.
+   * stays with the cluster that the command began on.
    */
   public RangefenceClient client(Duration timeout) {
     requireRunning();
@@ -121,10 +120,7 @@ public final class Target {
     }
     ClientBuilder builder = access().clientBuilder();
     access().clusterId().ifPresent(builder::onlyClusterId);
-    RangefenceClient client =
-        builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
-    Runtime.getRuntime().addShutdownHook(new Thread(client::close, "close"));
-    return client;
+    return builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
   }
 
   private void requireRunning() {

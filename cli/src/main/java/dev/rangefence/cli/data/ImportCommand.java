@@ -27,10 +27,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/**
- * Checks a whole file before it writes any of it. A pipe can be read only once. Unless told what to
- * do with keys that exist, it writes nothing if one does: the file may be older than their values.
- */
+/** Checks a whole file before it writes any of it. A pipe can be read only once. */
 @Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
 public final class ImportCommand extends TargetedCommand {
   private static final String NOTHING_WRITTEN = "Nothing was written";
@@ -47,9 +44,6 @@ public final class ImportCommand extends TargetedCommand {
   @Option(names = "--if-absent", description = "Leave alone the keys that have a value.")
   private boolean ifAbsent;
 
-  @Option(names = "--overwrite", description = "Replace the values of the keys that have one.")
-  private boolean overwrite;
-
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
@@ -57,10 +51,9 @@ public final class ImportCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
-  @Option(names = "--partial", description = "Accept empty input, or an export that lacks lines.")
+  @Option(names = "--partial", description = "Accept empty input, or an export without its end.")
   private boolean partial;
 
-  private @Nullable RangefenceClient client;
   private long leftAlone;
   private @Nullable String failure;
 
@@ -71,32 +64,17 @@ public final class ImportCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
-    if (ifAbsent && overwrite) {
-      throw new IllegalArgumentException("give either --if-absent or --overwrite, not both");
-    }
     Input given = () -> isPiped() ? System.in : Files.newInputStream(file);
     if (!isPiped() && Files.isRegularFile(file)) {
       checkAndWrite(given);
-    } else if (ifAbsent || needsNewKeys()) {
+    } else if (ifAbsent) {
       checkAndWriteCopyOf(given);
     } else {
-      write(given, 0, _ -> true, "--overwrite");
+      write(given, 0, _ -> true);
     }
   }
 
-  /** An empty cluster spares the check, so that a pipe of any size can fill it. */
-  private boolean needsNewKeys() {
-    return !overwrite && !NewKeys.isEmpty(client());
-  }
-
-  private RangefenceClient client() {
-    if (client == null) {
-      client = target.client(timeout);
-    }
-    return client;
-  }
-
-  /** For when a pipe's end must be seen before its start is written. */
+  /** With --if-absent a key is written once, so a pipe's end must be seen before its start is. */
   private void checkAndWriteCopyOf(Input pipe) throws IOException {
     Path scratch = Files.createTempFile("rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
@@ -109,27 +87,21 @@ public final class ImportCommand extends TargetedCommand {
   private void checkAndWrite(Input input) throws IOException {
     long total = read(input, _ -> {}, NOTHING_WRITTEN);
     Predicate<Entry> counts = _ -> true;
-    if (!overwrite) {
-      // A run that stops then leaves no value that the file replaces, for --if-absent to keep.
+    if (ifAbsent) {
       LastLines last = new LastLines(total);
       read(input, last::note, NOTHING_WRITTEN);
       counts = last::isLast;
     }
-    if (!ifAbsent && needsNewKeys()) {
-      NewKeys keys = new NewKeys(client());
-      read(input, keys::require, NOTHING_WRITTEN);
-      keys.finish();
-    }
-    if (write(input, total, counts, overwrite ? "--overwrite" : "--if-absent") != total) {
+    if (write(input, total, counts) != total) {
       throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
     }
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts, String flagToGoOn)
-      throws IOException {
+  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
     Progress progress = new Progress("imported", total);
-    try (BulkWriter writer = BulkWriter.of(client())) {
+    RangefenceClient client = target.client(timeout);
+    try (BulkWriter writer = BulkWriter.of(client)) {
       return read(
           input,
           entry -> {
@@ -146,10 +118,8 @@ public final class ImportCommand extends TargetedCommand {
       throw new CommandFailure(
           Exit.UNKNOWN,
           failure == null
-              ? e.getMessage() + ". Some lines may be in. Go on with " + flagToGoOn
-              : failure
-                  + ". All lines before it are in, and some after it may be. Go on from there with "
-                  + flagToGoOn,
+              ? e.getMessage() + ". Some lines may be in."
+              : failure + ". All lines before it are in, and some after it may be.",
           e);
     } finally {
       progress.report();

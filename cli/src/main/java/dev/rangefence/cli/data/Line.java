@@ -19,29 +19,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One key in JSON. Bytes that are not UTF-8 go into the field's base64 twin. The version is a
  * string, since many JSON readers round numbers of its size.
- *
- * @param keys how many the export has, on the line that ends it. Releases up to 0.3.0 did not say.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-@JsonPropertyOrder({
-  "key",
-  "key_base64",
-  "value",
-  "value_base64",
-  "version",
-  "absence",
-  "export",
-  "keys"
-})
+@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "export"})
 record Line(
     @Nullable String key,
     @JsonProperty("key_base64") @Nullable String keyBase64,
     @JsonDeserialize(using = ValueText.class) @Nullable String value,
     @JsonProperty("value_base64") @Nullable String valueBase64,
     @Nullable String version,
-    @Nullable String absence,
-    @Nullable String export,
-    @Nullable Long keys) {
+    @Nullable String export) {
   /** The marks of an export's first and last line. */
   static final String BEGIN = "begin";
 
@@ -51,7 +38,7 @@ record Line(
   static final String WHOLE = "whole";
 
   /** The export of a cluster without keys. An export that failed early leaves no line at all. */
-  static final Line NO_KEYS = new Line(null, null, null, null, null, null, WHOLE, null);
+  static final Line NO_KEYS = new Line(null, null, null, null, null, WHOLE);
 
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
@@ -62,23 +49,17 @@ record Line(
         valueText,
         valueText == null ? base64(value) : null,
         version.toString(),
-        null,
-        null,
         null);
   }
 
   /** A line without a value. */
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
-    String absence = version.isAbsent() ? Long.toString(version.encode()) : null;
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null);
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version, null);
   }
 
-  /** This line as number {@code number} of an export, counted from 1. */
-  Line exported(long number, boolean last) {
-    String mark = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);
-    Long count = END.equals(mark) ? number : null;
-    return new Line(key, keyBase64, value, valueBase64, version, absence, mark, count);
+  Line marked(@Nullable String mark) {
+    return new Line(key, keyBase64, value, valueBase64, version, mark);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */
@@ -91,7 +72,7 @@ record Line(
 
   static Version versionOf(@Nullable String text) {
     try {
-      return Version.decode(Long.parseLong(String.valueOf(text)));
+      return new Version(Long.parseLong(String.valueOf(text)));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("not a version: " + text, e);
     }

@@ -52,13 +52,14 @@ final class LineReader {
   private final String source;
   private final boolean mayBePartial;
   private final MappingIterator<Line> lines;
-  private final ExportMarks marks = new ExportMarks();
+  private boolean sawLine;
   private long entries;
+  private int openExports;
 
   /**
    * Reads plain or gzip input.
    *
-   * @param mayBePartial whether to accept input that is empty, or an export that lacks lines
+   * @param mayBePartial whether to accept input that is empty, or an export without its end
    */
   LineReader(String source, InputStream in, boolean mayBePartial) throws IOException {
     this.source = source;
@@ -81,7 +82,12 @@ final class LineReader {
         if (fields == null) {
           throw new IllegalArgumentException("expected an object, not null");
         }
-        marks.note(fields);
+        sawLine = true;
+        if (Line.BEGIN.equals(fields.export())) {
+          openExports++;
+        } else if (Line.END.equals(fields.export())) {
+          openExports = Math.max(0, openExports - 1);
+        }
         if (!fields.equals(Line.NO_KEYS)) {
           entries++;
           return new Entry(fields.toKey(), fields.toValue(), line, entries);
@@ -98,9 +104,12 @@ final class LineReader {
     } catch (IllegalArgumentException e) {
       throw wrong(line, String.valueOf(e.getMessage()), e);
     }
-    String lack = mayBePartial ? null : marks.lack();
-    if (lack != null) {
-      throw new Partial(source + " " + lack);
+    if (!mayBePartial && (!sawLine || openExports > 0)) {
+      throw new Partial(
+          source
+              + (sawLine
+                  ? " is an export that was cut short"
+                  : " is empty, as a failed export or query leaves it"));
     }
     return null;
   }

@@ -19,10 +19,7 @@ public sealed interface Condition {
     }
   }
 
-  /**
-   * With {@link Version#ABSENT}, the key must have no value. If that absence has a bound, storage's
-   * stamp decides (C12).
-   */
+  /** With {@link Version#ABSENT}, the key must have no value. */
   @Tag(3)
   record IfVersion(Version version) implements Condition {
     @Override

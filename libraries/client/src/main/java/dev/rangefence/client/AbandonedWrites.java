@@ -31,17 +31,13 @@ final class AbandonedWrites {
     inbox.add(write);
   }
 
-  private void fileNewOnes() {
+  boolean holdUp(PendingWrite<?> later) {
     for (PendingWrite<?> write = inbox.poll(); write != null; write = inbox.poll()) {
       byPosition
           .computeIfAbsent(
               write.position(), at -> new PriorityQueue<>(comparingLong(PendingWrite::number)))
           .add(write);
     }
-  }
-
-  boolean holdUp(PendingWrite<?> later) {
-    fileNewOnes();
     if (byPosition.isEmpty()) {
       return false;
     }
@@ -59,12 +55,5 @@ final class AbandonedWrites {
       writes.remove();
     }
     return writes.isEmpty();
-  }
-
-  /** Whether no owner can take up any of them. */
-  boolean haveAllSettled() {
-    fileNewOnes();
-    byPosition.values().removeIf(AbandonedWrites::haveSettled);
-    return byPosition.isEmpty();
   }
 }

@@ -294,7 +294,7 @@ final class CopyTable {
    */
   boolean learn(
       Key key,
-      long encodedVersion,
+      long version,
       Payload value,
       boolean lent,
       float earlierReads,
@@ -306,7 +306,6 @@ final class CopyTable {
       return false;
     }
     CopyShard shard = shardOf(key.hashCode());
-    long version = Math.max(0, encodedVersion);
     int slot = shard.find(key);
     if (slot == CopySlots.NONE) {
       slot = admit(key, version, value, lent, earlierReads * popularity.unit(), arrivedNanos);
@@ -324,7 +323,7 @@ final class CopyTable {
     shard.cells().confirm(shard.slots().cell(slot), source.opened());
     if (granted != null) {
       granted.markUsed();
-      shard.lease(slot, granted, encodedVersion, arrivedNanos);
+      shard.lease(slot, granted, arrivedNanos);
     }
     shard.read(slot, into);
     return true;

@@ -202,12 +202,7 @@ final class Router implements ConnectionListener {
    */
   @Nullable CacheServer locate(Key key) {
     if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
-      try {
-        loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
-      } catch (OutOfMemoryError full) {
-        refreshDue.set(false);
-        throw full;
-      }
+      loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
     }
     return map.ownerAt(key.position());
   }

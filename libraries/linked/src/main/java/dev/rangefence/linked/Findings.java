@@ -58,10 +58,10 @@ final class Findings {
     Arrays.fill(numbers, 0, size * STRIDE, 0);
   }
 
-  void set(int index, Entry entry, long encodedVersion) {
+  void set(int index, Entry entry) {
     numbers[index * STRIDE + ADDRESS] = entry.valueAddress();
     numbers[index * STRIDE + LENGTH] = entry.length();
-    numbers[index * STRIDE + VERSION] = encodedVersion;
+    numbers[index * STRIDE + VERSION] = entry.version().value();
   }
 
   boolean isHit(int index) {
@@ -69,7 +69,7 @@ final class Findings {
   }
 
   Version version(int index) {
-    return Version.decode(numbers[index * STRIDE + VERSION]);
+    return new Version(numbers[index * STRIDE + VERSION]);
   }
 
   MemorySegment value(int index) {
@@ -78,7 +78,7 @@ final class Findings {
 
   Versioned copy(int index) {
     return version(index).isAbsent()
-        ? new Versioned(Bytes.EMPTY, version(index))
+        ? Versioned.ABSENT
         : new Versioned(Bytes.wrap(value(index).toArray(ValueLayout.JAVA_BYTE)), version(index));
   }
 }

@@ -7,8 +7,6 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
-import dev.rangefence.net.internal.Sockets;
-import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -30,25 +28,22 @@ final class Conversation {
   private Set<Right> rights;
   private Predicate<Key> keys = Peer.ALL_KEYS;
   private String user = "";
-  private final Caller caller;
-  private final LastWrites lastWrites;
+  private String sender;
   private final Set<String> denied = new HashSet<>();
   private @Nullable Bytes name;
   private int failedLogins;
   private boolean resp3;
   private boolean wantsOtherDatabase;
   private boolean wantedOtherDatabaseAtMulti;
-  private boolean handshaking = true;
   private boolean over;
 
-  Conversation(LoopContext shard, MemoryPool.Account memory, Channel channel, long id) {
-    this.host = Sockets.remoteHost(channel);
-    this.caller = new Caller(channel.remoteAddress());
-    this.lastWrites = new LastWrites(shard.resends(), caller);
-    this.reads = new KeyReads(channel, shard, memory);
+  Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id, String host) {
+    this.host = host;
+    this.sender = host;
+    this.reads = reads;
     this.memory = memory;
     this.shard = shard;
-    this.transaction = new Transaction(shard, memory, reads, caller);
+    this.transaction = new Transaction(shard, memory, reads);
     this.id = id;
     this.rights = rightsWithNoLogin(shard);
   }
@@ -94,16 +89,9 @@ final class Conversation {
     return new BadCommand("NOPERM this user has no right to " + right);
   }
 
-  Caller caller() {
-    return caller;
-  }
-
-  LastWrites lastWrites() {
-    return lastWrites;
-  }
-
-  MemoryPool.Account memory() {
-    return memory;
+  /** Who is at the other end, as far as that lasts from one connection to the next. */
+  String sender() {
+    return sender;
   }
 
   boolean resp3() {
@@ -131,12 +119,7 @@ final class Conversation {
     if (!transaction.isOpen()) {
       wantedOtherDatabaseAtMulti = wantsOtherDatabase;
     }
-    String verb = command.keyword(0);
-    if (handshaking && (verb.equals("HELLO") || verb.equals("INFO"))) {
-      caller.noticeGreeting();
-    }
-    handshaking &= verb.equals("AUTH") || verb.equals("SELECT") || verb.equals("CLIENT");
-    if (verb.equals("SELECT")) {
+    if (command.keyword(0).equals("SELECT")) {
       wantsOtherDatabase =
           command.size() != 2 || !command.keyword(1).equals("0") || selectIsHeldBack();
     }
@@ -161,7 +144,6 @@ final class Conversation {
   }
 
   Resp end(Resp lastReply) {
-    transaction.clear();
     over = true;
     return lastReply;
   }
@@ -226,7 +208,7 @@ final class Conversation {
     rights = granted;
     keys = accounts.keysOf(login);
     user = login.user();
-    caller.setUser(user);
+    sender = host + " " + user;
     denied.clear();
     memory.assignTo(login.user());
   }
@@ -243,9 +225,6 @@ final class Conversation {
   Resp client(Command command) {
     String what = command.keyword(1);
     if (what.equals("SETINFO") && command.size() == 4) {
-      if (command.keyword(2).equals("LIB-NAME")) {
-        caller.setLibrary(command.keyword(3));
-      }
       return Resp.Status.OK;
     } else if (what.equals("SETNAME") && command.size() == 3) {
       name = checkedName(command.bytes(2));

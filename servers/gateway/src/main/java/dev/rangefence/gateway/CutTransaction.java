@@ -3,8 +3,7 @@ package dev.rangefence.gateway;
 import java.time.Duration;
 
 /**
- * Recognises the rest of a transaction whose beginning was lost with an earlier connection, where
- * that left no mark for {@link LostMulti} to find.
+ * Recognises the rest of a transaction whose beginning was lost with an earlier connection.
  *
  * <p>Some clients reconnect by themselves and go on where they were. The writes that they take to
  * be queued would then be applied one by one. Only the {@code EXEC} or {@code DISCARD} at their end
@@ -35,8 +34,8 @@ final class CutTransaction {
   private boolean mayWait;
   private boolean waiting;
 
-  CutTransaction(Duration ageOfGateway) {
-    this.mayWait = ageOfGateway.compareTo(Caller.RECONNECT_TIME) < 0;
+  CutTransaction(boolean gatewayJustStarted) {
+    this.mayWait = gatewayJustStarted;
   }
 
   Step onArrival(Verb verb, Command command) {

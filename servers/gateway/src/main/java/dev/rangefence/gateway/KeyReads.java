@@ -3,7 +3,6 @@ package dev.rangefence.gateway;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.rangefence.client.LentValue;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -161,20 +160,15 @@ final class KeyReads {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      foundToKeep(index, version, toHeap(value));
-    }
-
-    @Override
-    public void foundInPlace(int index, Version version, LentValue value) {
-      if (!admit(index, version, value.length())) {
+      if (!admit(index, version, value.remaining())) {
         return;
       }
-      if (value.length() >= LargeReads.LARGE_BYTES) {
-        share(index, version, value::copy);
-      } else if (value.length() >= OWN_BUFFER_BYTES) {
+      if (value.remaining() >= LargeReads.LARGE_BYTES) {
+        share(index, version, () -> toHeap(value));
+      } else if (value.remaining() >= OWN_BUFFER_BYTES) {
         values[index] = Resp.Encoded.bulk(value, channel.alloc());
       } else {
-        values[index] = new Resp.Bulk(value.copy());
+        values[index] = new Resp.Bulk(toHeap(value));
       }
     }
 

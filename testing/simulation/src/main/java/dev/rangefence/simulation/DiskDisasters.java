@@ -92,17 +92,12 @@ public final class DiskDisasters {
    * For a cluster that is created anew with new cache servers, beside an old one that is cut off.
    */
   public static @Nullable String failureWithNewServers(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, false));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
   }
 
-  /** For a cluster that is created anew with a shorter term, and that the other servers follow. */
+  /** For a cluster that is created anew with a shorter term, which its founding cannot outwait. */
   public static @Nullable String failureWithAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(false, true));
-  }
-
-  /** The same with new cache servers, so that no process knows of the longer term. */
-  public static @Nullable String failureWithNewServersAndAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, true));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(false));
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -140,10 +135,7 @@ public final class DiskDisasters {
         rollBackTo(List.of(0L, 0L));
         cluster.controllers.forEach(cluster::forgetLabel);
       }
-      case RECREATED -> {
-        stopStorage();
-        startOnNewDisks();
-      }
+      case RECREATED -> recreate();
     }
     cluster.controllers.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
@@ -215,21 +207,18 @@ public final class DiskDisasters {
     awaitService();
   }
 
-  private void recreateBesideAnOldServer(boolean newServers, boolean shorterTerm) {
+  private void recreateBesideAnOldServer(boolean newServers) {
     awaitService();
-    // Storage goes first, so that the old lease has all of its term left when the founding begins.
-    stopStorage();
     String former = pick(cluster.caches);
     world.wires().hold(former, "controller-*");
     world.wires().hold("controller-*", former);
     cluster.controllers.forEach(cluster::kill);
-    startOnNewDisks();
+    recreate();
     if (newServers) {
       List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
       others.forEach(cluster::kill);
       others.forEach(cluster::start);
-    }
-    if (shorterTerm) {
+    } else {
       cluster.useShortestLeaseTerm();
     }
     cluster.controllers.forEach(cluster::start);
@@ -249,12 +238,9 @@ public final class DiskDisasters {
     }
   }
 
-  private void stopStorage() {
+  private void recreate() {
     cluster.storage.forEach(cluster::kill);
     run(1000);
-  }
-
-  private void startOnNewDisks() {
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);

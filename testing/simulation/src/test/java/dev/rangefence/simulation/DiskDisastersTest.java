@@ -2,7 +2,6 @@ package dev.rangefence.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Token;
 import dev.rangefence.mutation.Mutant;
 import java.lang.classfile.CodeBuilder;
@@ -120,14 +119,14 @@ class DiskDisastersTest {
   }
 
   @Test
-  void withALongTermPromisedAnOldServerOutlastsAFoundingWithAShorterOne() {
+  void withNoWaitBeforeFollowingASuccessorAPeerThatIsCutOffGoesOnServing() {
     ClassDesc duration = describe(Duration.class);
     assertCaught(
-        "failureWithNewServersAndAShorterTerm",
+        "failureWithAShorterTerm",
         "SINGLE_OWNER",
-        "controller.leader.LeaseSession",
-        "promisedTerm",
-        code -> code.getstatic(describe(ControllerSettings.class), "MAX_TERM", duration).areturn());
+        "cache.ClusterMember",
+        "patience",
+        code -> code.getstatic(duration, "ZERO", duration).areturn());
   }
 
   @Test
@@ -139,8 +138,7 @@ class DiskDisastersTest {
                 .flatMap(seed ->
                     Stream.of(
                         DiskDisasters.failureWithNewServers(seed),
-                        DiskDisasters.failureWithAShorterTerm(seed),
-                        DiskDisasters.failureWithNewServersAndAShorterTerm(seed))))
+                        DiskDisasters.failureWithAShorterTerm(seed))))
         .containsOnlyNulls();
   }
 

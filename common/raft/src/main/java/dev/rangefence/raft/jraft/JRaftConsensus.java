@@ -12,7 +12,6 @@ import dev.rangefence.raft.Names;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
-import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.Throttle;
@@ -94,10 +93,8 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
-            Workers.orStop(
-                Executors.newCachedThreadPool(
-                    Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
-                loop),
+            Executors.newCachedThreadPool(
+                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
@@ -115,7 +112,7 @@ public final class JRaftConsensus implements Consensus {
 
   @Override
   public long spareBytes() {
-    return context.disk().spareBytes();
+    return context.disk().freeBytes() - context.disk().reserveBytes();
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
-import dev.rangefence.raft.admission.Copies;
 import dev.rangefence.raft.history.Sequence.Prefix;
 import dev.rangefence.raft.history.Sequence.Write;
 import java.io.IOException;
@@ -170,16 +169,12 @@ public final class Trial implements AutoCloseable {
     return seat(member.name(), newFolder());
   }
 
-  /**
-   * Starts a second process on a copy of the member's folder, which cannot tell that it has moved.
-   */
+  /** Starts a second process on a copy of the member's folder, at an address of its own. */
   NodeProcess twin(NodeProcess member, DiskImage image) throws IOException {
     note("copy " + member);
     Path copy = newFolder();
     image.restoreTo(copy, false);
-    Address address = newAddress();
-    Copies.settle(copy, new Member(member.name(), address));
-    return launch(member.name(), address, copy);
+    return launch(member.name(), newAddress(), copy);
   }
 
   /** Makes {@code process} the one of its name that the operator means to keep. */

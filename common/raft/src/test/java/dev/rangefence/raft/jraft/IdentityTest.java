@@ -3,7 +3,6 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.Outcome;
-import dev.rangefence.raft.admission.Copies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,7 +37,7 @@ class IdentityTest {
 
       second.kill();
       replacement.kill();
-      third.startOnTheSamePort();
+      third.start();
       old.frozen = false;
       group.await("the predecessor to learn", () -> old.trouble() != null);
       group.assertNobodyLeads();
@@ -84,7 +83,6 @@ class IdentityTest {
       old.frozen = true;
       third.frozen = true;
       TestNode twin = group.newNode(old.name, old.backUp());
-      Copies.settle(twin.folder, twin.member);
       twin.open(group.founders());
       group.write(5, 10);
 
@@ -98,26 +96,6 @@ class IdentityTest {
       group.await("it to wait", () -> String.valueOf(outdated.trouble()).contains("newer data"));
 
       second.start();
-      group.write(5, 10);
-      group.awaitAgreement();
-    }
-  }
-
-  @Test
-  void aTwinAtAnotherAddressMakesNoMajorityWhileAVoterIsMissing() throws IOException {
-    try (TestGroup group = new TestGroup(root)) {
-      group.write(5, 10);
-      group.awaitAgreement();
-      TestNode old = group.nodes.get(0);
-      TestNode third = group.nodes.get(2);
-      old.frozen = true;
-      third.frozen = true;
-      TestNode twin = group.newNode(old.name, old.backUp());
-      twin.open(group.founders());
-
-      group.await("it to wait", () -> String.valueOf(twin.trouble()).contains("may be a copy"));
-
-      third.frozen = false;
       group.write(5, 10);
       group.awaitAgreement();
     }
@@ -143,7 +121,7 @@ class IdentityTest {
 
       keeper.frozen = true;
       forgetful.rollBackTo(earlierDisk);
-      forgetful.startOnTheSamePort();
+      forgetful.start();
       laggard.frozen = false;
       group.write(5, 10);
 
@@ -165,7 +143,7 @@ class IdentityTest {
       group.await("it to wait", () -> mistake.trouble().contains("outdated disks"));
       mistake.kill();
 
-      followers.getFirst().startOnTheSamePort();
+      followers.getFirst().start();
       group.write(5, 10);
     }
   }

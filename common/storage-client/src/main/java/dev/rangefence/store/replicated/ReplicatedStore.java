@@ -183,13 +183,8 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
-    return writeSoon(write, PendingRequest.PATIENCE_NANOS);
-  }
-
-  @Override
-  public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
     return router
-        .send(write.position(), new Apply(write), withinNanos)
+        .send(write.position(), new Apply(write))
         .thenApply(reply ->
             switch (reply) {
               case Written(WriteResult result) -> result;

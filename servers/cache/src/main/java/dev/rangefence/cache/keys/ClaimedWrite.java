@@ -4,7 +4,6 @@ import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
-import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
@@ -109,9 +108,7 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   @Override
   public void failed(Key key, Version current) {
     if (mayGoOn()) {
-      long bound = shard.ownership().lastVersion(write.position());
-      write.reply(
-          new Reply.Conflict(key, current.isAbsent() ? Absence.of(current, bound) : current));
+      write.reply(new Reply.Conflict(key, current));
       release();
     }
   }

@@ -112,11 +112,10 @@ public final class OwnerAgent implements Ownership {
             fallbacks);
     this.audit = new GuardAudit(store, keeper::holder, holdings, loop.clock(), links);
     this.offers =
-        new GuardOffers(
-            network, server, loop, keeper, holdings, fallbacks, maps, relay, this::applyMap);
+        new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
     this.history =
         store instanceof RestorableStore database
-            ? new HistoryFollower(database, loop, keeper, holdings::releaseAll)
+            ? new HistoryFollower(database, keeper, holdings::releaseAll)
             : null;
   }
 
@@ -150,7 +149,7 @@ public final class OwnerAgent implements Ownership {
     loop.execute(() -> {
       keeper.start();
       if (history != null) {
-        history.start();
+        history.start(loop);
       }
       sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
     });
@@ -165,6 +164,11 @@ public final class OwnerAgent implements Ownership {
   public Optional<String> storageTrouble() {
     return Optional.of("it does not answer this server, for some keys or all")
         .filter(_ -> storageWatch.hasLastingTrouble());
+  }
+
+  /** The term of the latest renewal, or zero. For any thread. */
+  public Duration leaseTerm() {
+    return keeper.term();
   }
 
   /** Throws unless ranges, tenures and the map are consistent. On the agent's loop. */
@@ -210,11 +214,6 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
-  public long lastVersion(long position) {
-    return holdings.lastVersion(position);
-  }
-
-  @Override
   public void runAside(Runnable task) {
     loop.execute(task);
   }
@@ -237,11 +236,6 @@ public final class OwnerAgent implements Ownership {
   @Override
   public void guardRefused(long position, Token token) {
     holdings.guardsRefused(Interval.at(position), token);
-  }
-
-  @Override
-  public void retireToken(long position, Token token) {
-    loop.execute(() -> holdings.retireToken(position, token));
   }
 
   @Override
@@ -381,7 +375,6 @@ public final class OwnerAgent implements Ownership {
                   keeper.renewNow();
                 });
         case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
-        case LeaseMessage.Recorded recorded when history != null -> history.onRecorded(recorded);
         case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }

@@ -2,7 +2,8 @@ package dev.rangefence.launcher.roles;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
-import dev.rangefence.node.HostSettings;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,7 +32,8 @@ abstract class MemberCommand extends NodeCommand {
   @Override
   final Address advertised(Address listening) {
     Address address = Objects.requireNonNullElse(advertise, listening);
-    if (HostSettings.isWildcard(address)) {
+    InetAddress host = new InetSocketAddress(address.host(), address.port()).getAddress();
+    if (host != null && host.isAnyLocalAddress()) {
       throw new IllegalArgumentException(
           "others cannot reach "
               + address

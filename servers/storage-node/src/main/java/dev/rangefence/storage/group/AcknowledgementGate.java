@@ -11,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
 /**
  * Holds back a leader's acknowledgements until no single rollback could hide them (G11): until the
@@ -35,7 +34,6 @@ final class AcknowledgementGate {
   private final Loop loop;
   private final Replica<?, ?> replica;
   private final PlacementQueries placement;
-  private final Consumer<GroupMark> onRecord;
   private final Deque<Held> held = new ArrayDeque<>();
   private long graceNanos;
   private boolean watching;
@@ -43,13 +41,7 @@ final class AcknowledgementGate {
   private boolean saving;
   private volatile boolean stuck;
 
-  AcknowledgementGate(
-      int group,
-      Loop loop,
-      Replica<?, ?> replica,
-      PlacementQueries placement,
-      Consumer<GroupMark> onRecord) {
-    this.onRecord = onRecord;
+  AcknowledgementGate(int group, Loop loop, Replica<?, ?> replica, PlacementQueries placement) {
     this.group = group;
     this.loop = loop;
     this.replica = replica;
@@ -70,10 +62,6 @@ final class AcknowledgementGate {
     held.add(entry);
     advance();
     return entry.released();
-  }
-
-  boolean isIdle() {
-    return held.isEmpty();
   }
 
   /** Says so if acknowledgements have been held back for seconds. For any thread. */
@@ -143,9 +131,6 @@ final class AcknowledgementGate {
   }
 
   private void release(GroupMark through, boolean acknowledged) {
-    if (acknowledged) {
-      onRecord.accept(through);
-    }
     while (!held.isEmpty() && through.reaches(held.element().position())) {
       stuck = false;
       held.remove().released().complete(acknowledged);
