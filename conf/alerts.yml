@@ -31,7 +31,7 @@ groups:
         expr: max by (cluster) (rangefence_controller_groups_leaderless) > 0
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} have no leader"}
+        annotations: {summary: "{{ $value }} storage groups of {{ $labels.cluster }} have no leader that reports"}
 
       - alert: GroupWithoutSpare
         expr: max by (cluster) (rangefence_controller_groups_degraded) > 0

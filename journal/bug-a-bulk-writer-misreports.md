@@ -9,3 +9,11 @@ A writer that stopped forgot its other open writes, and 50 rows were written sec
 Cancelling them would be quicker, but one that has left could still be taken up afterwards.
 
 Tests: `BulkWriterTest`.
+
+## An interrupt
+
+A model that tested the client interrupted a loader while its writes waited for a new owner. `close()` returned at once, and the writes left 2.4 s later and undid 25 revocations.
+Each wait gave up on the interrupt flag, and cancelled only a stage that was derived from the write's future.
+
+A `BulkWriter` now waits whatever the flag says, and stops at the next `put`. It also waits when a callback throws, which the same model found next. The same mistake was in `putAsync` and in an observed client's `put`: cancelling any derived stage now stops a write that has not been sent.
+Tests: `BulkWriterTest.anInterruptStopsItOnlyOnceItsWritesHaveEnded` and `WriteStoriesTest.aGrantThatIsCancelledBeforeItIsSentNeverLeaves`.

@@ -14,3 +14,7 @@ Reading every allocation for the same mistake found two more ways to a wrong ans
 `FullHeapTest` puts a check before each allocation in the client's and the protocol's bytecode, and fails each in turn: once, for 30 ms, and with the link left open.
 Frames are overwritten after use. It requires that no answer is wrong, that every call ends, and that the client works again 100 ms later.
 It does not reach allocations inside the JDK's collections or Netty, beyond the calls that it names.
+
+Later we found that it never showed the wrong value itself. We first blamed the way in which it tells places apart. In fact none of its reads had to wait for a second server.
+The story now divides its keys between two, and `aValueThatIsLeftInItsFrameShowsOtherBytes` takes both fixes out and requires a wrong read.
+That found one more bug: a read that could not allocate its second round counted the round all the same, and then threw whenever a link looked at it.

@@ -19,7 +19,10 @@ A model that tested the fix found that linked mode made futures of its own, with
 
 Other tests: `CarelessCallersTest`, `OutOfMemoryTest` and `LinkedModeIT`.
 
-A future is still ended by the loop, so it is late while that is held up. In a new process, loading classes on a busy machine did so for up to 4.7 s.
+A future was still ended only by the loop, and so was late while that was held up. In a new process, loading classes on a busy machine did so for up to 4.7 s.
+A timer for each future would take a lock for each call. So a `Watchdog` looks every 50 ms, and only once the loop has missed three looks does it end what is overdue, as a cancel would.
+It leaves alone the calls that were made on the loop, whose callbacks may rely on running there. A write that it finds unsent is refused: if the loop sends it after all, it has expired (C10).
+The test that showed this used the simulated loop, whose clock stands still with it, so no fix that keeps simulations repeatable could pass it. `RealLoopTest` holds up a real one.
 
-Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its blocking calls time out. A linked server notices, and stops.
+Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its calls time out. A linked server notices, and stops.
 A loop waits for up to 5 s for the memory to set a timer, which holds up whatever shares it.

@@ -17,17 +17,22 @@ A model that tested ownership found four ways in which one range took no writes 
 
 ## Fix
 
-The first four are fixed.
+All but the versions are fixed.
 
 - A fenced grant over ranges that have all served here can fall back under its new token.
 - A target that is late releases the range, and falls back as any owner does.
 - A released range's write is resent without a lease. Its guard decides.
 - A marked range gets a fresh token before it is asked to release. We first gave it one right after each election, and two tests rightly objected that owners must notice nothing of a takeover.
   Letting the fallback accept any guard in its lease's name would be unsafe: the range may have gone to another server and come back.
+- The old owner asks the other servers for their maps before it answers an offer, for 300 ms at most. If one has heard of the commit, the offer is turned down by the rule that was there.
+  That changes no safety argument, since a map may arrive at any time.
+
+One more case came from reading, and a story then showed it. A grant that was split around a silent storage group was no longer known as a move, so its token was never offered.
+The halves now remember their grant, and the target offers the whole if it has heard neither half recorded. The old owner has heard of no split, and teaching it one would have changed what a fallback is.
 
 ## Tests
 
-`FallbackTest` has a story for each but the third, which is `WritesTest.aReleasedRangesDoubtfulWriteIsSeenThroughWithNoLease`. The last two are marked as expected to fail.
+`FallbackTest` has a story for each but the third, which is `WritesTest.aReleasedRangesDoubtfulWriteIsSeenThroughWithNoLease`. That of the versions is marked as expected to fail.
 `fallback.pml` has the fresh token, with a planted bug that does not install it.
 The real second case can no longer be staged as it was, since a target that hears nothing from storage is not given the range.
 
@@ -36,4 +41,9 @@ The real second case can no longer be staged as it was, since a target that hear
 **Versions that run out.** At least a million writes to one range fit in an outage, and up to 16 million. A spare token for each range would only double that.
 Borrowing another range's higher token needs a shared counter, and the range with the highest has none to borrow.
 
-**The third server.** Clients that took its map go to the target until the controllers are back. The two servers would have to ask every other before they settle.
+Letting an owner raise its own token would end the limit, but storage's highest token is the only sign that controllers were restored (I4), and an owner's token would look like a forgotten one.
+Reserving a block with every grant keeps that sign, but 64,000 busy ranges use 213 tokens a second, and blocks of 16 would use up all 39 bits in under four years.
+
+**The third server,** in a cluster of over 32, or if its answer takes over 300 ms. Asking a thousand servers would hold up the lease's loop with handshakes just when it renews ten times a second.
+
+**A split move** of which one half was recorded. The other half waits for the controllers.

@@ -39,5 +39,4 @@ Every group that had no say is ended. We first let such a group return and cede,
 
 ## What is left
 
-- Between the loss and the recovery, `backup` and `export` still stop at the hole.
 - One group that is blank while another is wholly down and unknown, in a cluster that has grown past `initial-storage`, passes for certain loss. The question names the share of keys, which would be too large.

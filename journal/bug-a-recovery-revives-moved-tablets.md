@@ -39,5 +39,21 @@ A tablet that arrived under an older release has no such row, and then the gener
 A recovery listens for 2 s before it decides. It now waits for every group that has files, even if the others cover all positions; `--without-missing` overrides that.
 
 - Nothing can list the writes that a group lost by going back, since whoever remembered them was emptied.
-- If a receiver goes back to the middle of a copy while its sender still waits to activate it, the tablet is activated with part of its records.
-  Copying everything again before each late activation would cure it, but would keep a large tablet out for minutes after any change of leader. A test that is expected to fail shows it.
+
+## A receiver that went back to the middle of a copy
+
+Its sender still waited to activate the tablet, did so, and dropped its own copy. The receiver then served part of the records, and the rest read as absent. The sender's word that the copy was whole had outlasted the copy.
+
+| Option | Why, or why not |
+|---|---|
+| Copy everything again before each late activation | A large tablet would be out for minutes after any change of leader |
+| Compare the tablets' sizes | They are estimates after a split, and an older value may have the same length |
+| Compare a digest of every version | Two scans of the tablet while it is out |
+| Name the receiver's log position in the hand-over | A log that went back passes that index again with other entries |
+| **A `Seal` in the receiver's log, after the last records** | Chosen. A log that has it has them all |
+
+An activation without a seal is refused. The sender then copies its frozen tablet again, so nothing is lost. The seal comes before the hand-over: side by side they would be quicker, but a change of leader between them would cost a whole copy with reads out.
+Old logs have activations with no seal, which keep their tag and their meaning.
+
+It costs one more commit while a tablet is frozen. Replicas of the release before cannot apply the new entries, so Raft's protocol has a new version.
+`LostDisksStoriesTest.aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords` shows it, as does `BUG_ACTIVATION_NEEDS_NO_SEAL` in the model.

@@ -28,7 +28,29 @@ Its witness is always heard. A real one is dropped after 6 s of silence, and has
 Placement now refuses a mark from below the promised term, and the leader answers that the write is in doubt. So a write is acknowledged only if it is on every voter, or if the controllers have checked the promise.
 `WitnessStoriesTest.aLeaderThatWasCutOffWithItsCacheServerGetsNoMarkKeptAfterThePromise` shows it. It costs nothing: a witness that is heard refused such an answer already.
 
-## What is left
+## The loss with a second disk
 
 If the third voter's disk is then rolled back, and it joins the side that is cut off, that side has a process for every name. It acknowledges without the controllers, to a cache server that they do not hear.
-To those four processes this is exactly one restart during an outage of the controllers, in which writes are promised to go on. No rule can refuse the one and serve the other, so it stays an assumption in promises.md.
+`AdmissionTest` now shows that. Even without the rollback, that side confirms reads and guards, so its cache server serves old values for as long as the cut lasts.
+
+To those four processes it is exactly one restart during an outage of the controllers, in which reads and writes are promised to go on. We had stopped there, and overlooked that the *other* side can refuse.
+It forms only because the copy is let in while a voter is missing. And a copy that runs beside its original nearly always has another address.
+
+| Option | Why, or why not |
+|---|---|
+| A voter that has restarted counts only once the controllers have heard of it | It breaks the promise that writes go on, after any restart in their outage, and leaves the stale reads |
+| The controllers tell the two lives apart | They do, by the promised term. But they are the ones that the old side does not hear |
+| Notice a copy by its inodes | A cloned disk has the same ones |
+| **A disk at a new address counts only once every voter has answered** | Chosen. Some member of every majority then knows of the new life |
+
+The roster keeps the address at which the disk was last a full member, so a second start at the new one changes nothing. No stored format changed.
+In Spin, `TWIN ELSEWHERE NO_WITNESSES` holds (1.2 million states), and loses a write if the moved disk counts. So such a twin is safe with no witness at all.
+
+## Cost
+
+A node that changes its address while another voter of three is down stays out, and so does the group, until that voter is back. If it is gone for good, an empty folder under its name will do. Health says so.
+
+## What is left
+
+A copy that has its original's address too, in a network that is cut from the original's. To each side that is one plain restart, beside a dead voter on one side and dead controllers on the other.
+Both are promised to go on, and no message passes between them, so no rule can refuse either. `AdmissionTest.aCopyAtTheSameAddressAndASecondDiskThatGoesBackLoseNothing` is expected to fail.

@@ -25,9 +25,28 @@ They replace a test that required the old behaviour. On real processes the write
 With all controllers and one voter down, that group takes no writes. If a machine with both a storage node and placement's leader dies, writes wait for placement's election, where they waited 500 ms.
 With all controllers down, a slow voter sets the pace of its group's writes.
 
-## What is left
+## Reads were not held
 
-The gate does not hold reads. So a write that is committed on two disks but never acknowledged can be read, and then lost by the same three faults.
-Holding every read behind the gate would end all of that group's misses in such an outage, for the sake of the few writes that entered its log.
-Holding only the reads of those keys means that a read waits for a commit, which C5 exists to avoid. It would also miss the entries of an earlier leader.
-`aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord` is marked as expected to fail.
+So a write that was committed on two disks, but never acknowledged, could be read, and then lost by the same three faults. On real processes a reader saw `revoked`, and later `allowed` again.
+
+| Option | Why, or why not |
+|---|---|
+| Hold every read behind the gate | It ends all of a group's misses in such an outage, which are promised to go on |
+| Answer with the value from before the write | It needs a view of RocksDB for each entry, and a new leader cannot know that the write was not acknowledged |
+| Hold the reads of keys that this leader has written, and all reads of a new leader until its first entry is on record | If the node that died was the leader, the new one puts nothing on record, and serves nothing |
+| Log how far the record reaches | One more sync after each burst of writes |
+| **Every replica notes where it has applied writes, and the leader tells its followers how far the record reaches** | Chosen |
+
+`Unrecorded` has those positions. A read is made as before, and `HeldReplies` keeps its reply until the last write that it shows is on record. It never waits for an entry that is not applied yet, so a busy key starves nobody.
+Questions about guards are not held: an owner serves only after its install was acknowledged, and hits must go on. A backup's view is confirmed only if it is on record.
+
+We first sent the news on the leader's tick, every 50 ms. An older test then failed: it pauses the leader, kills the controllers and reads a key in the very instant of its acknowledgement. The news now leaves before the acknowledgement, one message at a time for each follower.
+
+`WitnessStoriesTest` has four tests, for each kind of read and for the next leader. `model/on-record.pml` has the gate for writes and reads, with three planted bugs.
+
+### Cost
+
+- A read of a key or tag that has just been written waits as long as the write does: for the last voter, or for the controllers.
+- Up to two small messages and their replies for each entry, and a hash table's insert and removal for each write on each replica.
+- With all controllers and a voter down, storage answers no read of the keys whose writes were under way, or have entered the log since. Neither value would be safe.
+- A replica that has restarted, and leads before any leader has told it anything, answers no read until one entry is on record.

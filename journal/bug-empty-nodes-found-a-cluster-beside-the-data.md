@@ -23,5 +23,18 @@ A cache server that is turned away tells every controller the addresses in its l
 
 To create a cluster anew on other or fewer nodes, the cache servers must be restarted. The controller's health says so.
 
-If no cache server survived either, nothing that runs knows of the data, and the two cases cannot be told apart. The old disks are not touched, so emptying the controllers and the spares brings the keys back.
-The runbook now gives the order in which to start.
+If no cache server survived either, nothing that runs knows of the data. The old disks are not touched, so emptying the controllers and the spares brings the keys back.
+The runbook gives the order in which to start. `FoundingTest` shows the case, and is expected to fail.
+
+## Why the rest has no fix inside the cluster
+
+A process acts on its folder, its settings and its messages. Here every folder that runs is empty, every message comes from such a process, and the settings are those of the manual's first start.
+So each step that this run can take is one that a first start takes, and a rule that refuses one refuses both. Only an input that differs can help:
+
+| Input | Why not |
+|---|---|
+| An operator's word at the first start | It works, and is the cure to take in a release that may break things. Every script, unit and container that creates a cluster would hang until it is changed |
+| A setting that is removed after the first start | The default stays unsafe, or else it is the row above |
+| A mark outside the data folder | It goes with the machine or the container, and it stops "Create the cluster anew" wherever it survives |
+| Waiting longer before founding | The nodes with data can be down for longer, and every first start pays |
+| Halting when the nodes with data return | The wrong answers have been given by then, and a stranger that takes a controller's address could stop any cluster |

@@ -28,3 +28,21 @@ It also made a second round trip where there was no standby to ask. On a machine
 **Tests.** `PromotionsTest.aFormerPrimaryAnswersNoServerThatNoControllerWaitsFor`, `withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt`, `HistoryTest.aServerThatTheControllersNoLongerWaitForShowsNothingWithoutProof`, and `model/promotion.pml` with four planted bugs.
 
 **Cost.** While no controller answers, each read from the database takes one more round trip, and waits for a commit or for the other hosts if there are any. If a standby or a named host is away as well, the server stops.
+
+## Behind one name
+
+Two cases were left, both with one host in the address.
+
+**After `accept-loss`.** The manual told the operator to stop the former primary first. Now a server that hears no controller stops if the database has had a standby that its commits do not wait for, since it can prove nothing.
+The remedy is to name the standbys. Watching them through the primary was the other option. But a promoted standby's row stays in `pg_stat_replication` for `wal_sender_timeout`, which each standby may set to never.
+
+**A standby that is fed from the archive.** A model that tested the operator's tools showed that such a standby never appears to the primary, so the exemption for databases without one let a forgotten server read on. The exemption is gone.
+
+**What no fix can close.** A backup is started on another machine, and the operator accepts the doubt while the former primary runs on with a cut-off server.
+That server sees a database that nobody follows, and no controller: just what it sees in an outage of the controllers, when it must go on. The same holds for a standby's own standby.
+
+**Why servers stop if the controllers and a standby are both away.** That is just what a server sees when both are on the other side of a partition, where the standby has been promoted.
+
+**Tests.** `PromotionsTest.aStandbyThatIsNeitherAwaitedNorNamedStopsSuchAServer` and `withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt`, and `BUG_UNNAMED_STANDBY_IGNORED` in the model.
+
+**Cost.** With one host in the address and an asynchronous standby, an outage of all controllers stops the cluster. With one host, a cut-off server that has lost its ranges answers no reads from the database.

@@ -26,3 +26,12 @@ Tests: `LineReaderTest`, which cuts a gzip file at every byte, `LastLinesTest`, 
 Marks on lines of their own would have been simpler than marks on the first and last key. But programs that count or parse an export's lines would have broken.
 
 A stopped import used to exit with 3, "certainly not applied", although earlier lines were in. It now exits with 4.
+
+## Later: an export without its first lines
+
+An end without a beginning was let through, because 0.2.0 marked an export's only line as its end. Now that is accepted only if no unmarked line comes before it.
+The last line also has the number of keys, so lines that are missing in the middle show too. What is left: the last line alone of a 0.3.0 export, and any export that has lost both ends, look like files that must import.
+
+Gzip that `dd` or a tape had padded with zeros was refused. Zeros are skipped after a member, if nothing else follows.
+
+Tests: `LineReaderTest.anExportThatLacksAnyOfItsLinesIsNotEither`, `anEarlierReleasesExportIsRefusedOnlyWithoutItsStart` and `gzipMayEndInZerosButNotHaveThemInside`.

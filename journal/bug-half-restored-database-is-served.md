@@ -19,8 +19,28 @@ The record includes the server's identifier, since a fresh server may give a tab
 **Tests.** `RestoresTest.soIsOneOfTheObjectsAlone`, `RestoresTest.aRestoreThatLeftATableEmptyIsUnfit` and `soIsOneThatAViewKeptFromDroppingATable`, and `MigrationTest.anOldDumpThatWasRestoredWithoutItsRowsIsNotMigrated`.
 
 **Options.** A count of rows in `slots` would also catch a dump made with `--inserts` of which only some rows load. It needs a `count(*)` of the whole table at the upgrade, with writes held, and at each restore,
-and a drift of one would refuse a good backup for ever. It was not built, and that case is still open (`RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`).
+and a drift of one would refuse a good backup for ever. It was not built then.
 
 **What failed.** The row first had version 0, and a test's `check (version % 2 = 1)` could no longer be added. Users' constraints do see this row.
 
 **Cost.** One index probe in each look. A dump of an earlier release that really had no keys is refused, with the remedy.
+
+## Rows that load one by one
+
+The count of rows was built after all, without a drift that could last.
+
+**Fix.** Each write adds the rows that it inserted to a number of its slot, and each sweep those that it removed, in the same commit. Whenever `origin()` has changed, one node counts `objects` and records the difference, so a restart costs nothing.
+Tables with no numbers, which are new or from an earlier release, get their present count. That is also the operator's way past a wrong number: delete the numbers.
+
+A model that tested the first fix emptied `objects` and reloaded only its rows. The table kept its number, and with as many keys as before the count agrees too.
+So a count also records which transaction wrote the witness row. It is a defect if that has changed while the table was not rewritten and `slots` was not reloaded.
+
+**Options.** New columns or a new table would be plainer than further rows of `slots`, but stop every logical subscriber of all tables, as the new columns of `meta` did in 0.3.0.
+A new function would make `pg_restore --clean` of a 0.3.0 dump fail at `drop schema`. Counting live keys only would spare the sweeps, but an upsert cannot return the former value.
+Telling a reload by the trigger's row, as the model proposed, would refuse for good a table whose trigger was only switched off and on.
+
+**What no fix can close.** A dump from 0.3.0 or earlier holds no number to compare with.
+
+**Tests.** `RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`, `aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps` and `andOneOfItsRowsAlone`.
+
+**Cost.** One more small update in a commit that adds keys. One `count(*)` of `objects` at the upgrade, with writes held, and after each reload.

@@ -9,3 +9,6 @@ Found by a model that tested the operator's tools. The tests are in `WholeJobIT`
 | After an interrupted `cluster add controller`, `cluster up` waits 2 minutes and fails | The node was in the layout, but never became a voter | A file marks the addition, and the next command finishes it |
 
 We first meant `cluster up` to add every controller that is no voter. That would undo an operator's `controllers remove`.
+
+Knowing a process by its working folder had a side effect: `cluster up` on a renamed folder took the nodes for running, and waited for them in vain, since they use the old path.
+It now says at once that `cluster down` must come first.

@@ -12,3 +12,8 @@ Letting every write pass would have cut all pauses to 0.9 s, and slow readers wo
 While a long check runs, other writes under its prefix wait, and retry.
 
 Tests: `WriteStoriesTest`, and the cache's `ReadsTest` and `WritePausesTest`.
+
+## A large write on a slow link
+
+A write's deadline allowed for 250 KB a second, but its link was replaced after 5 s of silence, and a ping stands behind the write. So a write that needed longer was always unknown.
+A link is now kept for as long as a write on it may need at that pace. Other calls go to backups and relays meanwhile, as before. Test: `WriteStoriesTest.aLargeWriteOutlastsTheSilenceOfASlowLink`.

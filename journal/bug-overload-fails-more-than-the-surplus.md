@@ -1,6 +1,6 @@
 # Overload fails more than the surplus
 
-Found by a model that tested flow control. **Not fixed.** `OverloadTest` shows the first two, with tests that are expected to fail. Our one attempt to show the third in the simulation passed, so it has no test.
+Found by a model that tested flow control. The first two are fixed for replicated storage, and `OverloadTest` shows them. Our one attempt to show the third in the simulation passed, so it has no test.
 
 | How it shows | Cause |
 |---|---|
@@ -10,3 +10,19 @@ Found by a model that tested flow control. **Not fixed.** `OverloadTest` shows t
 
 The unreleased tree has a flow control that passes these cases ([for reads](flow-control-for-reads.md)). It replaces most of the client and of the owner's queues, and we did not port it.
 A lower limit in the gate would cost throughput on distant storage, and we had no quiet machine to measure that on.
+
+## Writes in a hurry
+
+We had blamed the owner's gate. But the queue that mattered was the store's own, for each group: 2 s of patience in the order of arrival, and then a window that allowed 250 ms at storage.
+A write in that queue has not left, so it can still pass others, or be refused for certain. The owner now tells the store of a write that has under a second left. Other writes, on their own, meet no change.
+
+The light writer of `OverloadTest`, of 100 writes with a timeout of 300 ms beside a flood:
+
+| Step | Committed |
+|---|---|
+| Such writes get every other turn, and are refused if storage's last answer took longer than they have. Their own slow answers shrink the window | 5. None was unknown any longer, but a refused write told the window nothing |
+| Any slow answer shrinks the window, for a second after such a write | 89. The first window alone held 700 writes |
+| The window then also starts at 32 KiB | 100, and the flood committed 9,594 where the first step left it 9,604 |
+
+Cost: while such writes come, a store whose storage takes over a third of their time keeps only 16 KiB on their way to each group.
+PostgreSQL's store has its own queues, and is unchanged. A write can still be unknown if storage turns slow after it has left.

@@ -13,12 +13,15 @@ A server counted as fit if it renewed its lease, had reported no failure of stor
 
 - A target answers a prefetch only once storage has answered it, and a new server reports trouble until then ([moving-only-to-a-fit-server.md](moving-only-to-a-fit-server.md)).
 - A server is kept waiting while a live lease has its address.
+- If the wrong one joined first, the right one waited for ever. Now the leader tells the holder of the address that another asks for it. The holder dials the address, and if another server answers, gives up its lease and stays away for 3 s.
+  Checking at every start would have refused hosts that cannot dial their own outer address, and would miss a rightful server that starts later.
+- A linked server refuses to advertise `0.0.0.0`, as the command did already.
 - A server whose round trips to both the controllers and storage take over 300 ms for about 5 s complains of itself, and is treated like one that its clients cannot reach.
   Storage's alone would not do: a busy or distant store is slow for all, and noise would then pick servers to empty.
 
 ## Tests
 
-`FitTargetTest`, and `OperatorOrdersTest.aServerThatAdvertisesTheAddressOfAnotherGetsNoLease`.
+`FitTargetTest`, and `OperatorOrdersTest.aServerThatAdvertisesTheAddressOfAnotherGetsNoLease` and `aServerThatRestartsIsNotKeptOutByOneThatAdvertisesItsAddress`, and `LinkedBuilderTest`.
 
 ## Cost
 
@@ -26,4 +29,4 @@ Each move begins with a read of storage.
 
 ## What is left
 
-If the server with the wrong address joins first, it is the right one that waits. A server that is slow only to its clients keeps its ranges.
+A server that cannot dial the address that it wrongly advertises does not give way. A server that is slow only to its clients keeps its ranges.

@@ -26,3 +26,23 @@ A crash of the gateway is the same, with less to go by.
 `RF.CAS` carries what is missing, a version, and is applied once at most.
 
 Tests: `RestartTest.aWriteThatIsSentAgainAfterItsConnectionBrokeUndoesNoRevocation`, and `norDoesOneWhoseReplyWasLostOnItsWay`, which is expected to fail.
+
+## A second look
+
+The argument shows that no server is right in both histories. It does not show that a wrong answer must be given: in the second, an error is allowed, and one error is enough, since the person then repeats the write.
+And both histories agree unless the key has changed in between. So a gateway now keeps a library's last 16 writes when its connection ends, each with the version that it left. A new connection that begins with one runs it on condition of that version.
+
+A resend comes first on its connection, and brings all that followed it at once. So a write that was not the last command counts only with another behind it, and a transaction only if it came in one piece.
+That last rule keeps Spring out, which opens a connection for each transaction and would have hidden the error of an honest "revoke, grant, revoke". Jedis and `redis-cli` resend nothing, and are left alone.
+A lost null is covered too: the transaction would have come again without its watch.
+
+A model that tested the clients found that the 20 ms counted from the last command of any kind, so a busy connection never had a break, and that queued writes were not noted. Libraries do not half-close, so every end of their input now counts, for the queue too.
+
+Still open: a resend to another gateway, after a restart, or while the old connection seems open. The first two would need a second commit before every write. The last is what two connections of one pool do all day.
+
+Tests: `LostRepliesTest`, where these are expected to fail. On real processes, Lettuce and ioredis behind a proxy that swallowed a reply undid the revocation on 0.3.0, and now get `UNKNOWN`.
+
+## A first grant
+
+The Java client's absences now have versions that never hold again. `RF.GET` cannot simply give them: it promises `0`, and recorders that we have seen test for it. Remembering what each caller last read would refuse honest writes in a pool.
+So `RF.GET key EXACT` gives it, the manual's recipe uses that, and `RF.CAS key 0` stays what `SETNX` is. Test: `GatewayTransactionsIT.aLateFirstGrantUndoesNoRevocationByDelete`.

@@ -24,6 +24,11 @@ Our first version read those records anew for each question. A model that tested
 
 A new leader waits until the keys of the tablets without a floor have been read once. A floor that is lost just after an election comes back up to 2.6 s later.
 
-## What is left
+## A group that is silent as well
 
-A group that is silent to the leader (I7) can fetch a floor before its records have been looked at. The Spin model has no lost floors.
+A group that was silent to the leader (I7) could fetch a floor before its records had been looked at, and the floor then hid their tokens.
+Adding lost floors to `witness.pml` showed that as a stale hit (`BUG_FLOOR_IN_DOUBT`), and one more: a forgotten owner serves on storage's word for 540 ms after the guards are lost,
+which a leader that has waited long for that group did not outwait (`BUG_FLOOR_OUTWAITS_ONLY_TERMS`).
+
+A leader now gives a floor only once every group has answered it, and 600 ms after the last did. So a tablet without a floor waits while another group has been silent since the election.
+`SilentGroupTest.aSilentTabletGetsAFloorOnlyOnceItHasAnsweredAndThenHaltsNobody` and `WitnessTest.controllersThatHaveLongWaitedForStorageGiveNoFloorUntilItsLastWordHasRunOut` show the two.

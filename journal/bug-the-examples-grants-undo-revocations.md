@@ -13,7 +13,7 @@ The service read the version when it finally handled the request, and so read th
 The catalog's methods take the version that the decision rests on.
 
 `ifVersion(ABSENT)` holds again after a delete, where `Condition` said that a version never does. We corrected the text and the recipes, and not the behaviour:
-to tell one absence from another, every read would need a tombstone's version, and storage would have to keep those for ever.
+to tell one absence from another, every read would need a tombstone's version, and storage would have to keep those for ever. That was wrong: see [the later fix](bug-a-first-grant-undoes-a-delete.md).
 
 The catalog also could not drop a table with more grants than a batch holds. It now deletes the table first, after which nothing leads to its grants.
 

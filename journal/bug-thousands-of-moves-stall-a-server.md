@@ -14,4 +14,5 @@ Arrivals and write logs are kept by slice, and an arrival settles only its own s
 
 ## Tests
 
-`BySliceTest` covers the table. Only the real case shows the stall, since the simulation's clock does not count work.
+`BySliceTest` covers the table. The simulation's clock does not count work, so `ManyMovesTest` counts bytes allocated: an arrival among 2,000 must cost less than twice one among 100.
+With the old look at every waiting set put back, it costs 378 KB and the test fails. A search that allocates nothing would escape it.

@@ -20,3 +20,18 @@ redis-py sends no `UNWATCH` after an error, and the next transaction on that con
 A transaction now runs if it began after the error had left, and uses none of the watched tags. One that writes under other tags could never have had that watch. The next user of the same tag still fails once.
 
 Test: `TransactionsTest`.
+
+## What was left of them
+
+A transaction that shows a value lost to every plain write that came between its read and its commit. The gateway's plain writes now wait for those in line at their key, without joining it, so that they still share commits.
+Writers at other gateways or in Java can still starve it. Only the owner could stop that, by running the reads under its claim.
+
+A failed `WATCH` is now forgotten once the client has had the error and either watches the same again, or is Jedis or redis-py, which throw at it. Other clients may not have waited for the reply, so their next user of that tag still fails once.
+
+## A `DEL` of nothing broke a watch
+
+Listed by a review. A batch's delete always leaves a tombstone, which raises the key's stamp, so the watcher of an absent key got null where Redis commits.
+The owner cannot just drop such deletes, since in Java they fence a late first grant. Reading each key first would fetch values only to delete them.
+So the gateway checks that each has a value. If one has none, it asks the owner about all of them by checks alone, and commits again with those only checked. Keys past a batch's 1,024 checks are still deleted blindly.
+
+Tests: `TransactionsTest`.

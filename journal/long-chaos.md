@@ -1,6 +1,6 @@
 # A long run of chaos: its memory, and steps of the wall clock
 
-**Not shipped.** This entry describes the tree of 03daedd8, which was never released.
+**Partly not shipped.** The recorder's pages are in the product. The rest describes the tree of 03daedd8, which was never released.
 
 Evidence: `OperationLogTest`, `WallClocksTest`, and the runs below.
 

@@ -1,6 +1,6 @@
 # Transactions that lose their connection, and Spring's lost errors
 
-This entry describes the tree of 03daedd8, which was never released. All of it ships but the early `CROSSSLOT`. [A note between gateways](bug-restart-loses-a-watch.md) has since covered the bold cells.
+This entry describes the tree of 03daedd8, which was never released. All of it ships but the early `CROSSSLOT`. [Marks in the cluster](bug-restart-loses-a-watch.md#the-second-attempt-marks-in-the-cluster) have since covered the bold cells.
 
 Evidence: `RestartTest`, `RevocationTest`, and runs with Lettuce 7.9, Jedis 8.0, ioredis 6.2, node-redis 6.4 and Spring Data Redis 4.2.
 

@@ -12,6 +12,7 @@
  *
  *   ROLLBACK         a process restarts on an earlier copy of its disk
  *   TWIN             the second process starts on such a copy
+ *   ELSEWHERE        it has another address than the first
  *   WIPE, REPLACE    the same two with an empty folder
  *   SECOND_ROLLBACK  C returns to its first disk. With TWIN that is two bad disks: too many states
  *   NO_WITNESSES     the witnesses remember and refuse nothing
@@ -55,7 +56,7 @@
 #define contains(all, some) (((all) & (some)) == (some))
 
 mtype = { Absent, Starting, Invited, Drawn, Claiming, Follower, Candidate, Leader };
-mtype = { New, Intact, Behind };
+mtype = { New, Intact, Behind, Moved };
 
 /* ---- Entries, by number. A log is known by its last entry, and 0 is the empty log. ---- */
 byte entries = 1;
@@ -489,7 +490,9 @@ end:
   :: d_step { starts < STARTS ->
        copy(blank, disk[2]); disk[2].state = Intact; disk[2].term = 1; disk[2].last = 1; start(2) }
 #endif
-#ifdef TWIN
+#if defined(ELSEWHERE) && !defined(BUG_MOVED_DISK_COUNTS)
+  :: d_step { starts < STARTS -> copy(backup, disk[3]); disk[3].state = Moved; start(3) }
+#elif defined(TWIN)
   :: d_step { starts < STARTS -> copy(backup, disk[3]); start(3) }
 #endif
 #ifdef WIPE

@@ -2,19 +2,22 @@
  * One tablet that moves between two groups, of which one then goes on from an older log, while the
  * directory is rebuilt: rules G7 and G15 of docs/protocol.md.
  *
- * Each step is one entry of one group's log. The tablet's content is the number of its last write.
+ * Each step is one entry of one group's log. The tablet's content is the number of its last write,
+ * or PARTIAL while it is being copied.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
 #define MOVES 3
 #define WRITES 2
+#define PARTIAL 255
 
 mtype = { None, Serving, Copying, HandedOver, Incoming };
 
 typedef Copy {
   mtype phase;
   byte generation, arrival, content;
+  bool sealed;
   byte forward                /* the generation at which it was last sent away */
 }
 Copy at[2];
@@ -27,6 +30,12 @@ bool mustKeep;                /* the group that had the tablet lost nothing */
 #define arriving(g) (at[1 - g].phase == Incoming && at[1 - g].generation == at[g].generation)
 #define moving(g) (at[g].phase == Copying || at[g].phase == HandedOver && arriving(g))
 
+#ifdef BUG_ACTIVATION_NEEDS_NO_SEAL
+#define mayActivate(g) true
+#else
+#define mayActivate(g) at[g].sealed
+#endif
+
 #ifdef BUG_GENERATION_DECIDES
 #define newer(g) (at[g].generation > at[1 - g].generation || \
     at[g].generation == at[1 - g].generation && g == 1)
@@ -36,7 +45,7 @@ bool mustKeep;                /* the group that had the tablet lost nothing */
 
 inline copy(from, to) {
   to.phase = from.phase; to.generation = from.generation; to.arrival = from.arrival;
-  to.content = from.content; to.forward = from.forward
+  to.content = from.content; to.sealed = from.sealed; to.forward = from.forward
 }
 
 active [2] proctype Group() {
@@ -47,13 +56,17 @@ end:
   :: d_step { !lost && at[g].phase == Serving && moves < MOVES ->
        moves++; at[g].phase = Copying; at[g].generation++ }
   :: d_step { !lost && at[g].phase == Copying && !owns(1 - g) && !arriving(g) ->
-       at[1 - g].phase = Incoming; at[1 - g].generation = at[g].generation }
+       at[1 - g].phase = Incoming; at[1 - g].generation = at[g].generation;
+       at[1 - g].content = PARTIAL; at[1 - g].sealed = false }
   :: d_step { !lost && at[g].phase == Copying && arriving(g) ->
-       at[1 - g].content = at[g].content; at[g].phase = HandedOver;
+       at[1 - g].content = at[g].content; at[1 - g].sealed = true; at[g].phase = HandedOver;
        at[g].forward = at[g].generation + 1 }
-  /* A leader takes these three steps by itself, also after the loss. */
+  /* A leader takes these four steps by itself, also after the loss. */
   :: d_step { at[g].phase == Copying -> at[g].phase = Serving; at[g].generation++ }
-  :: d_step { at[g].phase == HandedOver && arriving(g) ->
+  :: d_step { at[g].phase == HandedOver && arriving(g) && !at[1 - g].sealed ->
+       at[1 - g].content = at[g].content; at[1 - g].sealed = true }
+  :: d_step { at[g].phase == HandedOver && arriving(g) && mayActivate(1 - g) ->
+       assert(at[1 - g].content != PARTIAL);
        at[1 - g].phase = Serving; at[1 - g].generation++;
        at[1 - g].arrival = at[1 - g].generation }
   :: d_step { at[g].phase == HandedOver &&

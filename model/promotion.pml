@@ -2,16 +2,17 @@
  * A standby is promoted while the former primary may run on, with one cache server that may be dead
  * or cut off from the controller: rules H6 and H7 of docs/protocol.md. history.pml has the rest.
  *
- * The standby is one of three kinds. The server can reach the primary throughout, and the store's
+ * The standby is one of four kinds. The server can reach the primary throughout, and the store's
  * address names both hosts. An operator may accept the doubt without stopping anything.
- * With ONE_NAME the address names one host, so nobody can be asked, and no operator acts.
+ * With ONE_NAME the address names one host, so nobody can be asked. Only then may the standby be
+ * UNSEEN by the primary, and for that one the operator does not accept.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
 #define WRITES 2
 
-mtype = { AWAITED, SPARE, UNAWAITED };  /* SPARE: commits wait, but for another standby */
+mtype = { AWAITED, SPARE, UNAWAITED, UNSEEN };  /* SPARE: commits wait, but for another standby */
 
 /* ---- Database ---- */
 mtype kind;
@@ -42,9 +43,11 @@ byte acknowledged;
 #ifdef BUG_ONLY_COMMITS_PROVE
 #define proof (kind != AWAITED || !promoted)
 #elif defined(BUG_FENCED_SERVER_READS)
-#define proof true
+#define proof (kind == UNSEEN || (kind == AWAITED && !promoted))
+#elif defined(BUG_UNNAMED_STANDBY_IGNORED)
+#define proof (!fenced && (kind != AWAITED || !promoted))
 #elif defined(ONE_NAME)
-#define proof (!fenced)
+#define proof (!fenced && (kind == UNSEEN || (kind == AWAITED && !promoted)))
 #else
 #define proof (!promoted)
 #endif
@@ -91,9 +94,7 @@ end:
   do
   :: d_step { !inTerm -> leaseEnded = true }
   :: d_step { leaseEnded && !newLife && !fenced -> fenced = true; mark = onPrimary }
-#ifndef ONE_NAME
-  :: d_step { promoted && leaseEnded && !newLife -> accepted = true }
-#endif
+  :: d_step { promoted && leaseEnded && !newLife && kind != UNSEEN -> accepted = true }
   :: d_step { promoted && !newLife && (answered || leaseEnded) &&
          (accepted || (onStandby >= mark && vouched)) ->
        newLife = true; assert(accepted || acknowledged <= onStandby) }
@@ -108,6 +109,9 @@ init {
     :: kind = AWAITED
     :: kind = SPARE
     :: kind = UNAWAITED
+#ifdef ONE_NAME
+    :: kind = UNSEEN
+#endif
     fi;
     run Database(); run Server(); run Controller()
   }

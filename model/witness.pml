@@ -13,6 +13,9 @@
  * They cannot wait for one that they have forgotten, except in a recovery, which outwaits any lease.
  * With WORD, a server may also serve on storage's word (L10), which the grace of a fence outlasts.
  *
+ * With FLOORS, the last tablet may lose its guard and its floor once (G6). It then knows only the
+ * tokens of its records, and takes no guard until a leader has given it a floor.
+ *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
 
@@ -72,6 +75,11 @@ byte joins = 2;
 /* ---- Storage ---- */
 byte guard[N];
 byte guardLease[N];
+byte written[N];              /* the highest token of any record */
+byte floor[N];
+bool floorless[N];
+bool floorWasLost;
+bool ownFloor;                /* it was given since the last restore */
 bool moved;                   /* the second tablet has gone from group 1 to group 0 */
 #define groupOf(p) (moved -> 0 : p)
 
@@ -90,6 +98,7 @@ byte started;
 byte lease[2];
 bool running[2] = true;       /* the term, by the holder's clocks */
 bool word[2];                 /* L10 */
+bool inherited[2];            /* the term that is running was granted by an earlier leader */
 #define mine(p) holdings[_pid * N + (p)]
 #define other(p) holdings[(1 - _pid) * N + (p)]
 
@@ -143,14 +152,37 @@ bool word[2];                 /* L10 */
 #define limit(p) (live.doubt[p] -> live.doubt[p] : live.last)
 #endif
 
+#ifdef BUG_RECORDS_NOT_SHOWN
+#define recorded(p) 0
+#else
+#define recorded(p) written[p]
+#endif
+
+/* A leader outwaits the terms of earlier ones, and storage's word from before its last answer. */
+#ifdef BUG_FLOOR_DOES_NOT_WAIT
+#define outlasted(s) true
+#elif defined(BUG_FLOOR_OUTWAITS_ONLY_TERMS)
+#define outlasted(s) (!inherited[s])
+#else
+#define outlasted(s) (!inherited[s] && !(word[s] && holdings[s * N + LAST].unfenced))
+#endif
+
+#ifdef BUG_FLOOR_IN_DOUBT
+#define mayGiveFloor (phase == Acting)
+#else
+#define mayGiveFloor vouched
+#endif
+
 #ifdef BUG_TABLET_JUDGED_BY_ITS_GROUP
 #define highest(p) (moved && guard[LAST - p] > guard[p] -> guard[LAST - p] : guard[p])
 #else
-#define highest(p) guard[p]
+#define highest(p) (floorless[p] -> recorded(p) : (floor[p] > guard[p] -> floor[p] : guard[p]))
 #endif
 
 #ifdef BUG_WITNESS_IGNORED
 #define behind(p) false
+#elif defined(BUG_FLOOR_IN_DOUBT)
+#define behind(p) (highest(p) > limit(p) && !(ownFloor && highest(p) == floor[p]))
 #else
 #define behind(p) (highest(p) > limit(p))
 #endif
@@ -167,7 +199,8 @@ inline drop(p) {
 }
 
 inline giveUpLease() {
-  each(drop); lease[_pid] = 0; running[_pid] = false; word[_pid] = false; highestGranted = 0
+  each(drop); lease[_pid] = 0; running[_pid] = false; word[_pid] = false; highestGranted = 0;
+  inherited[_pid] = false
 }
 
 /* I5: a server gives up a lease whose grants go backwards. */
@@ -216,10 +249,19 @@ inline issue(p) {
   tokens++; live.last++; live.token[p] = live.last; live.token[end(p)] = live.last
 }
 
-#define mayInstall(p, token, holder) (token > guard[p] || token == guard[p] && guardLease[p] == holder)
+#define raises(p, token) (token > guard[p] && token > floor[p] && !floorless[p])
+#define mayInstall(p, token, holder) (raises(p, token) || token == guard[p] && guardLease[p] == holder)
 #define isIn(p) (guard[p] == live.token[p] && guardLease[p] == live.lease[_pid])
 #define inGrace(p) (word[1 - _pid] && other(p).unfenced)
 #define owns(p) (phase == Acting && isRange(p) && live.owner[p] == _pid)
+
+#ifdef FLOORS
+#define noteWritten(p) written[p] = guard[p]
+#define inherit(s) inherited[s] = running[s]
+#else
+#define noteWritten(p) skip
+#define inherit(s) skip
+#endif
 
 #define STEPS_AT(p) \
   :: d_step { mine(p).token > 0 && !mine(p).guardIn &&            /* installs, however late */ \
@@ -230,14 +272,14 @@ inline issue(p) {
   :: d_step { running[_pid] && mine(p).serving && mine(p).suspended && stands(p) -> \
        mine(p).suspended = false }                                /* L12: resumes */ \
   :: d_step { serves(p) && guard[p] == mine(p).token && stands(p) ->       /* writes */ \
-       other(p).stale = other(p).serving } \
+       other(p).stale = other(p).serving; noteWritten(p) } \
   :: d_step { serves(p) -> assert(!mine(p).stale) }               /* a hit */ \
   :: d_step { phase == Acting && isRange(p) && live.owner[p] == NOBODY && live.lease[_pid] && \
               tokens < TOKENS && mayGrant(p) ->                   /* is granted the range */ \
        issue(p); live.owner[p] = _pid; live.owner[end(p)] = _pid } \
   :: d_step { owns(p) && tokens < TOKENS && mayRefresh(p) -> issue(p) }    /* a fresh token */ \
   :: d_step { owns(p) && trusted(p) && !live.fenced[p] &&         /* L7: the leader installs */ \
-              live.token[p] > guard[p] && live.token[p] > guard[end(p)] -> \
+              raises(p, live.token[p]) && raises(end(p), live.token[p]) -> \
        guard[p] = live.token[p]; guardLease[p] = live.lease[_pid]; \
        guard[end(p)] = live.token[p]; guardLease[end(p)] = live.lease[_pid] } \
   :: d_step { owns(p) && !live.fenced[p] && !inGrace(p) && !inGrace(end(p)) && \
@@ -267,10 +309,11 @@ end:
               lease[_pid] && live.lease[_pid] == lease[_pid] ->
        if
        :: isPast(0) || isPast(LAST) -> giveUpLease()
-       :: else -> each(hear); running[_pid] = true; word[_pid] = false;
+       :: else -> each(hear); running[_pid] = true; word[_pid] = false; inherited[_pid] = false;
             mine(0).unfenced = false; mine(LAST).unfenced = false
        fi }
-  :: d_step { running[_pid] -> running[_pid] = false }            /* its term ends */
+  :: d_step { running[_pid] -> running[_pid] = false;             /* its term ends */
+       inherited[_pid] = false }
   :: d_step { phase == Acting && live.lease[_pid] && !running[_pid] ->     /* its lease is ended */
        live.lease[_pid] = 0; each(free) }
 #ifdef WORD
@@ -288,7 +331,7 @@ end:
 }
 
 inline newLeader() {
-  phase = Looking; answered[0] = false; answered[LAST] = false;
+  phase = Looking; answered[0] = false; answered[LAST] = false; inherit(0); inherit(1);
 #ifdef BUG_DOUBT_ENDS_WITH_ITS_LEADER
   live.doubt[0] = 0; live.doubt[LAST] = 0
 #endif
@@ -332,19 +375,26 @@ end:
   :: d_step { phase == Acting && restores < RESTORES && !copied && tokens <= COPY_BY ->
        assign(copy, live); copied = true }
   :: d_step { restores < RESTORES && copied -> restores++; assign(live, copy); newLeader();
+       ownFloor = false;
        copied = (restores < RESTORES);
        if :: !copied -> assign(copy, wiped) :: else fi }
   :: d_step { elections < ELECTIONS && phase == Acting -> elections++; newLeader() }
   :: look(0)
   :: d_step { phase == Looking && answered[0] ->                  /* I4, I5, I7 */
        each(settle); live.last = live.last + SKIP; phase = Acting }
+#ifdef FLOORS
+  :: d_step { !floorWasLost -> floorWasLost = true; floorless[LAST] = true;
+       guard[LAST] = 0; guardLease[LAST] = 0 }
+  :: d_step { floorless[LAST] && mayGiveFloor && outlasted(0) && outlasted(1) ->
+       live.last++; floor[LAST] = live.last; floorless[LAST] = false; ownFloor = true }
+#endif
 #ifdef GROUPS
   :: look(1)
   :: d_step { phase == Acting && live.straddles -> live.straddles = false }    /* a split, or I7's cut */
 #ifdef TABLETS_MOVE
   :: d_step { !moved -> moved = true }
 #endif
-#else
+#elif !defined(FLOORS)
   :: d_step { restores < RESTORES -> restores++; assign(live, wiped); newLeader() }
   :: d_step { phase == Halted ->                                  /* recover: the fence */
        guard[0] = guard[0] + SKIP; guardLease[0] = 0; phase = Recovering }

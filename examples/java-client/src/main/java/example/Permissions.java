@@ -15,7 +15,6 @@ import dev.rangefence.core.Version;
 public final class Permissions {
   private static final Key ALICE = Key.of("acl:{report-7}:alice");
   private static final Bytes EDITOR = Bytes.utf8("editor");
-  private static final Bytes NONE = Bytes.utf8("none");
 
   private Permissions() {}
 
@@ -37,8 +36,7 @@ public final class Permissions {
       System.out.println(
           "allowed " + allowed + " times, of which " + server.stats().local() + " with no message");
 
-      // An overwrite, not a delete: a key that is absent again would let a late first grant in.
-      admin.put(ALICE, NONE);
+      admin.delete(ALICE);
       System.out.println("after the revocation, allowed: " + mayEdit(server));
       System.out.println("the same grant again: " + grant(admin, seen));
     }

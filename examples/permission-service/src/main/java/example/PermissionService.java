@@ -31,7 +31,7 @@ public final class PermissionService {
   private static final String NAME_PREFIX = "permissions-";
   private static final Pattern PATH = Pattern.compile("/(\\w{1,64})/(\\w{1,64})");
 
-  private static final Pattern ETAG = Pattern.compile("\"([0-7][0-9a-f]{15})\"");
+  private static final Pattern ETAG = Pattern.compile("\"([0-9a-f]{16})\"");
 
   /** The document that stands for all of a user's, for administrators. */
   private static final String EVERYTHING = "all";
@@ -127,7 +127,7 @@ public final class PermissionService {
     String seen = exchange.getRequestHeaders().getFirst("If-Match");
     Matcher tag = ETAG.matcher(seen == null ? etag(Version.ABSENT) : seen);
     if (tag.matches()) {
-      Version version = new Version(Long.parseLong(tag.group(1), 16));
+      Version version = Version.decode(Long.parseUnsignedLong(tag.group(1), 16));
       write(exchange, key, Bytes.copyOf(new byte[] {ALLOW}), Condition.ifVersion(version));
     } else {
       reply(exchange, 400, "If-Match must be the ETag of a GET");
@@ -135,7 +135,7 @@ public final class PermissionService {
   }
 
   private static String etag(Version version) {
-    return "\"%016x\"".formatted(version.value());
+    return "\"%016x\"".formatted(version.encode());
   }
 
   private void write(HttpExchange exchange, Key key, Bytes value, Condition condition)

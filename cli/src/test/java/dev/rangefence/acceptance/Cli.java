@@ -65,6 +65,12 @@ public record Cli(List<String> program, Map<String, String> environment, byte[] 
     return new Cli(program, more, input);
   }
 
+  public Cli under(String... launcher) {
+    List<String> both = new ArrayList<>(List.of(launcher));
+    both.addAll(program);
+    return new Cli(both, environment, input);
+  }
+
   public Cli reading(byte[] standardInput) {
     return new Cli(program, environment, standardInput);
   }

@@ -62,10 +62,15 @@ class CommandLineIT {
     cli.ok("batch", "--if-unchanged", "{b}/", listed, "--delete", "{b}/2");
     cli.run("batch", "--if-unchanged", "{b}/", listed, "--delete", "{b}/1").fails(1, "conflict");
 
-    assertThat(cli.ok("get-all", "{b}/1", "{b}/2").out().lines())
+    String both = cli.ok("get-all", "{b}/1", "{b}/2").out();
+    String absence = both.replaceAll("(?s).*\"absence\":\"(-\\d+)\".*", "$1");
+    assertThat(both.lines())
         .containsExactly(
             "{\"key\":\"{b}/1\",\"value\":\"-1\",\"version\":\"" + version + "\"}",
-            "{\"key\":\"{b}/2\",\"version\":\"0\"}");
+            "{\"key\":\"{b}/2\",\"version\":\"0\",\"absence\":\"" + absence + "\"}");
+    cli.ok("delete", "{b}/2");
+    cli.run("put", "{b}/2", "late", "--if-version", absence).fails(1, "conflict");
+    cli.run("batch", "--if-version", "{b}/2", absence).fails(1, "conflict");
   }
 
   @Test

@@ -112,7 +112,7 @@ class OperationsIT {
             + "{\"key_base64\": \"YnVsazr/\", \"value_base64\": \"AP8=\"}\n"
             + "{\"key\": \"bulk:é\", \"value\": \"\"}\n";
     assertThat(cli.ok("import", Files.writeString(folder.resolve("in.jsonl"), lines)).err())
-        .contains("imported 3,002 keys");
+        .contains("imported 2,002 of 3,002 keys");
     cli.reading("{\"key\": \"bulk:7\", \"value\": \"late\"}".getBytes(UTF_8))
         .ok("import", "--if-absent");
 
@@ -125,19 +125,20 @@ class OperationsIT {
             line -> line.startsWith("{\"key_base64\":\"YnVsazr/\",\"value_base64\":\"AP8=\","));
 
     cli.ok("delete", "bulk:é");
-    cli.ok("import", exported);
+    cli.ok("import", exported, "--overwrite");
     assertThat(cli.with("LC_ALL", "C").ok("get", "bulk:é").out()).isEmpty();
 
     Path cut = Files.write(folder.resolve("cut.jsonl"), Files.readAllLines(exported).subList(0, 9));
     cli.run("import", cut).fails(2, "cut short", "Nothing was written");
     cli.reading(Files.readAllBytes(cut)).run("import").fails(2, "cut short");
-    cli.ok("import", cut, "--partial");
+    cli.ok("import", cut, "--partial", "--overwrite");
 
     ByteArrayOutputStream zipped = new ByteArrayOutputStream();
     try (OutputStream out = new GZIPOutputStream(zipped)) {
       Files.copy(exported, out);
     }
-    assertThat(cli.reading(zipped.toByteArray()).ok("import").err()).contains("2,002 keys");
+    assertThat(cli.reading(zipped.toByteArray()).ok("import", "--overwrite").err())
+        .contains("2,002 keys");
     byte[] torn = Arrays.copyOf(zipped.toByteArray(), zipped.size() - 1);
     cli.run("import", Files.write(folder.resolve("cut.gz"), torn)).fails(2, "cut short");
   }

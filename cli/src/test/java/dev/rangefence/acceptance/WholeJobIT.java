@@ -88,7 +88,7 @@ class WholeJobIT {
     String lines = line("small", "v") + line("large", "x".repeat(15 << 20));
     real.with("RANGEFENCE_JAVA_OPTS", "-Xmx32m")
         .reading(lines.getBytes(UTF_8))
-        .run("import")
+        .run("import", "--overwrite")
         .exits(4);
   }
 
@@ -103,6 +103,20 @@ class WholeJobIT {
       assertThat(real.ok("get", key).out()).isEqualTo("revoked");
     }
     assertThat(real.ok("get", "kept").out()).isEqualTo("mine");
+  }
+
+  @Test
+  void anImportThatIsRunAgainUndoesNoRevocation() throws IOException {
+    String lines = line("ada", "editor") + line("bob", "editor");
+    Path file = Files.writeString(folder.resolve("grants"), lines);
+    real.ok("import", file);
+    real.ok("delete", "ada");
+    real.ok("put", "bob", "revoked");
+
+    real.run("import", file).fails(3, "line 2", "--overwrite", "Nothing was written");
+    real.reading(lines.getBytes(UTF_8)).run("import").fails(3, "line 2");
+    real.run("get", "ada").exits(1);
+    assertThat(real.ok("get", "bob").out()).isEqualTo("revoked");
   }
 
   @Test
@@ -175,6 +189,7 @@ class WholeJobIT {
       assertThat(cluster.admin().status().join().controllers()).hasSize(2);
 
       Files.move(first, second);
+      cli.run("cluster", "up", "--dir", second).fails(3, "renamed", "cluster down");
       cli.ok("cluster", "down", "--dir", second);
       assertThat(processes()).isEmpty();
     } finally {

@@ -7,6 +7,7 @@ import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
 import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.control.admin.ExpiredServer;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
@@ -33,12 +34,14 @@ import picocli.CommandLine.Option;
 @Command(name = "status", description = "Show the nodes, and count ranges, tablets and moves.")
 public final class StatusCommand extends TargetedCommand {
   private static final Duration PATIENCE = Duration.ofSeconds(8);
+  private static final String EXPIRED = "expired";
 
   @Option(names = "--json", description = "Print JSON.")
   private boolean json;
 
   private @Nullable ClusterStatus control;
   private @Nullable StorageOverview storage;
+  private List<ExpiredServer> expired = List.of();
   private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
@@ -120,6 +123,9 @@ public final class StatusCommand extends TargetedCommand {
                 .toList())
         .ifPresent(
             zone -> problems.add("without zone " + zone + " the controllers have no majority"));
+    nodes.stream()
+        .filter(node -> node.state().equals(EXPIRED))
+        .forEach(node -> problems.add(node.name() + " has lost its lease, and is not back"));
     complaints.forEach((node, lines) ->
         lines.stream()
             .filter(line -> problems.stream().noneMatch(line::endsWith))
@@ -131,6 +137,14 @@ public final class StatusCommand extends TargetedCommand {
   private void askControllers() {
     try {
       control = target.admin().withTimeout(PATIENCE).status().join();
+      // Controllers of earlier releases do not know this request.
+      expired =
+          target
+              .admin()
+              .withTimeout(Duration.ofSeconds(1))
+              .expiredServers()
+              .exceptionally(_ -> List.of())
+              .join();
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
     } catch (CompletionException e) {
@@ -172,6 +186,10 @@ public final class StatusCommand extends TargetedCommand {
       storage.nodes().forEach(node -> asked.add(ask(node.name(), Role.STORAGE, node.address())));
     }
     status.servers().forEach(server -> asked.add(ask(server.name(), Role.CACHE, server.address())));
+    expired.stream()
+        .filter(it -> status.servers().stream().noneMatch(has -> has.name().equals(it.name())))
+        .map(it -> describe(it.name(), Role.CACHE, it.address(), "", null, EXPIRED, null))
+        .forEach(node -> asked.add(CompletableFuture.completedFuture(node)));
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
@@ -224,6 +242,9 @@ public final class StatusCommand extends TargetedCommand {
         seen = label(node.state());
         zone = node.zone();
       }
+    }
+    if (ranges == null && expired.stream().anyMatch(server -> server.name().equals(name))) {
+      seen = EXPIRED;
     }
     String state = own.equals(NodeState.UP.label()) ? seen : own;
     boolean leader = control != null && control.leader().equals(address);

@@ -16,9 +16,6 @@ import java.util.stream.Collectors;
 
 /** The part of a recovery in which storage has lost something too, and an operator must agree. */
 final class StorageLosses {
-  /** Longer than groups take to elect their leaders after every node has been started. */
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(25).toNanos();
-
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private final StorageAdmin storage;
@@ -26,7 +23,7 @@ final class StorageLosses {
   private final BooleanSupplier agrees;
   private final Set<String> printed = new LinkedHashSet<>();
   private List<Interval> givenUp = List.of();
-  private long calmNanos = System.nanoTime();
+  private final Standstill standstill = new Standstill();
 
   StorageLosses(StorageAdmin storage, boolean withoutMissing, BooleanSupplier agrees) {
     this.storage = storage;
@@ -56,16 +53,20 @@ final class StorageLosses {
   private boolean settle(Reconciliation state) {
     state.changes().stream().filter(printed::add).forEach(System.out::println);
     boolean inDoubt = !state.doubts().isEmpty();
-    if (!inDoubt) {
-      calmNanos = System.nanoTime();
-    }
-    if (state.isStuck() && (!inDoubt || System.nanoTime() - calmNanos > PATIENCE_NANOS)) {
+    boolean lasting = standstill.hasLasted(state, System.nanoTime());
+    if (state.isStuck() && (!inDoubt || lasting)) {
       if (inDoubt && !withoutMissing) {
         throw new CommandFailure(
             Exit.REFUSED,
             String.join("; ", state.doubts())
                 + ". The recovery goes on once they are back. If their data is gone for good, run"
                 + " it again with --without-missing");
+      }
+      if (state.unowned().contains(Interval.ALL)) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            "no storage group answers: start its nodes. If every disk is gone, create the cluster"
+                + " anew, and restore a backup");
       }
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       requireConsent(state.unowned());

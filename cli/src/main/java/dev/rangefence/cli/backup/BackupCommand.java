@@ -50,6 +50,11 @@ public final class BackupCommand extends TargetedCommand {
           "The most to read from each storage group in a second (default: ${DEFAULT-VALUE}).")
   private long bytesPerSecond;
 
+  @Option(
+      names = "--without-missing",
+      description = "Leave out storage groups that have no leader, and mark the backup so.")
+  private boolean withoutMissing;
+
   @Override
   protected void run() throws IOException {
     if (bytesPerSecond <= 0) {
@@ -66,7 +71,9 @@ public final class BackupCommand extends TargetedCommand {
       draft.dropDamagedParts();
       Manifest manifest = copyUntilWhole(draft);
       System.out.println("saved " + manifest.describe(draft.number));
-      tellCluster(manifest);
+      if (manifest.missing().isEmpty()) {
+        tellCluster(manifest);
+      }
     }
   }
 
@@ -103,7 +110,8 @@ public final class BackupCommand extends TargetedCommand {
   private Manifest copy(Draft draft, Stall stall) throws IOException {
     ClusterAccess access = target.access();
     StorageOverview overview = target.storage().overview().join();
-    ClusterView view = ClusterView.open(access.network(), access.loop(), overview).join();
+    ClusterView view =
+        ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();
     System.err.println("writes waited for at most " + (view.pause().toMillis() + 1) + " ms");
     long openedNanos = System.nanoTime();
@@ -120,7 +128,7 @@ public final class BackupCommand extends TargetedCommand {
             progress.setPercent(100 * done.incrementAndGet() / Manifest.PARTS.size());
           });
       progress.report();
-      return draft.finish(instant);
+      return draft.finish(instant, view.missing());
     } finally {
       stall.noteAnswers(openedNanos, source.activeNanos());
       view.close().join();

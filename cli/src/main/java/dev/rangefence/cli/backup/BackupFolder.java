@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.rangefence.cli.backup.Manifest.Checksummed;
 import dev.rangefence.raft.Folders;
 import java.io.IOException;
@@ -140,8 +141,17 @@ final class BackupFolder {
     write(number, DRAFT, draft);
   }
 
-  /** Also deletes what failed attempts at this backup have left. */
   void finish(int number, Manifest manifest) throws IOException {
+    deleteLeftovers(number, manifest);
+    write(number, MANIFEST, manifest);
+    Files.deleteIfExists(folderOf(number).resolve(DRAFT));
+  }
+
+  /** Deletes the layers of an unfinished backup that {@code manifest} does not name. */
+  void deleteLeftovers(int number, Manifest manifest) throws IOException {
+    if (!Files.exists(folderOf(number))) {
+      return;
+    }
     List<Path> needed =
         manifest.layers().stream()
             .flatMap(layer -> List.of(layer.keys(), layer.values()).stream())
@@ -152,8 +162,6 @@ final class BackupFolder {
         Files.delete(file);
       }
     }
-    write(number, MANIFEST, manifest);
-    Files.deleteIfExists(folderOf(number).resolve(DRAFT));
   }
 
   /** The start of the names of a layer's files, which no earlier attempt has used. */
@@ -210,10 +218,12 @@ final class BackupFolder {
     }
     try {
       JsonNode tree = JSON.readTree(file.toFile());
-      if (!tree.isObject()) {
+      if (!(tree instanceof ObjectNode fields)) {
         throw new DamagedBackup(file, "is not a manifest");
       } else if (tree.path("format").asInt() > Manifest.FORMAT) {
         throw new IOException(file + " is in a later format than this release reads");
+      } else if (tree.path("format").asInt() == 1) {
+        fields.putArray("missing");
       }
       return Optional.of(JSON.treeToValue(tree, Manifest.class));
     } catch (JsonProcessingException e) {

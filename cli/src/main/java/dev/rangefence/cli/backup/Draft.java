@@ -1,6 +1,7 @@
 package dev.rangefence.cli.backup;
 
 import dev.rangefence.cli.backup.Manifest.Part;
+import dev.rangefence.core.Interval;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -56,7 +57,8 @@ final class Draft {
 
   /** Makes its folder. A run that is refused before this leaves no unfinished backup behind. */
   synchronized void begin() throws IOException {
-    folder.saveDraft(number, manifest(""));
+    folder.deleteLeftovers(number, unfinished()); // They may have filled the disk.
+    folder.saveDraft(number, unfinished());
   }
 
   synchronized Part part(int index) {
@@ -69,7 +71,7 @@ final class Draft {
     copied.set(index);
     if (now - savedNanos > SAVE_NANOS) {
       savedNanos = now;
-      folder.saveDraft(number, manifest(""));
+      folder.saveDraft(number, unfinished());
     }
   }
 
@@ -80,13 +82,18 @@ final class Draft {
 
   /** Call it once every part has been copied from the view of {@code instant}. */
   synchronized Manifest finish(String instant) throws IOException {
-    Manifest manifest = manifest(instant);
+    return finish(instant, List.of());
+  }
+
+  /** The same for a view that lacks some positions. */
+  synchronized Manifest finish(String instant, List<Interval> missing) throws IOException {
+    Manifest manifest = Manifest.of(cluster, instant, List.copyOf(parts), missing);
     folder.finish(number, manifest);
     return manifest;
   }
 
-  private Manifest manifest(String instant) {
-    return new Manifest(Manifest.FORMAT, cluster, instant, List.copyOf(parts));
+  private Manifest unfinished() {
+    return Manifest.of(cluster, "", List.copyOf(parts), List.of());
   }
 
   /** Versions mean nothing from one cluster to the next, so another cluster's is no base. */

@@ -1,8 +1,10 @@
 package dev.rangefence.cli.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import dev.rangefence.core.Interval;
+import dev.rangefence.store.directory.Reconciliation;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -12,10 +14,18 @@ import java.util.Locale;
  * stack of layers, of which later backups share the lower ones.
  *
  * @param instant when the view was opened, by the clock of the machine that took the backup
+ * @param missing the positions that had no storage group, and of whose keys it has none
  */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
-record Manifest(int format, String clusterId, String instant, List<Part> parts) {
-  static final int FORMAT = 1;
+record Manifest(
+    int format,
+    String clusterId,
+    String instant,
+    List<Part> parts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Interval> missing) {
+  /** Only a backup with missing positions has it, so that an earlier release refuses just those. */
+  static final int FORMAT = 2;
+
   static final List<Interval> PARTS = Interval.ALL.divide(256);
 
   /**
@@ -46,7 +56,11 @@ record Manifest(int format, String clusterId, String instant, List<Part> parts) 
   }
 
   static Manifest empty(String clusterId) {
-    return new Manifest(FORMAT, clusterId, "", Collections.nCopies(PARTS.size(), Part.EMPTY));
+    return of(clusterId, "", Collections.nCopies(PARTS.size(), Part.EMPTY), List.of());
+  }
+
+  static Manifest of(String clusterId, String instant, List<Part> parts, List<Interval> missing) {
+    return new Manifest(missing.isEmpty() ? 1 : FORMAT, clusterId, instant, parts, missing);
   }
 
   long keys() {
@@ -64,10 +78,11 @@ record Manifest(int format, String clusterId, String instant, List<Part> parts) 
   String describe(int number) {
     return String.format(
         Locale.ROOT,
-        "backup %d: %,d keys, %.1f MB, as of %s",
+        "backup %d: %,d keys, %.1f MB, as of %s%s",
         number,
         keys(),
         bytes() / 1e6,
-        instant);
+        instant,
+        missing.isEmpty() ? "" : ", WITHOUT " + Reconciliation.describe(missing));
   }
 }

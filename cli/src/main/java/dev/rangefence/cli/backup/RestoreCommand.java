@@ -14,6 +14,7 @@ import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
+import dev.rangefence.store.directory.Reconciliation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -50,12 +51,18 @@ public final class RestoreCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
+  @Option(
+      names = "--without-missing",
+      description = "Accept a backup that lacks the keys of lost storage groups.")
+  private boolean withoutMissing;
+
   @Override
   protected void run() throws IOException {
     BackupFolder folder = new BackupFolder(path);
     try {
       int number = choose(folder);
       Manifest manifest = folder.manifest(number).orElseThrow();
+      requireEveryPosition(folder, number, manifest);
       if (checkOnly) {
         check(folder, manifest);
       } else {
@@ -83,6 +90,21 @@ public final class RestoreCommand extends TargetedCommand {
               + (whole.isEmpty() ? "" : ". The last whole one is --number " + whole.getLast()));
     }
     return number;
+  }
+
+  private void requireEveryPosition(BackupFolder folder, int number, Manifest manifest)
+      throws IOException {
+    if (!manifest.missing().isEmpty() && !withoutMissing) {
+      throw new DamagedBackup(
+          "backup " + number + " in " + folder,
+          "lacks %s, which would read as absent. Add --without-missing to accept that%s"
+              .formatted(
+                  Reconciliation.describe(manifest.missing()),
+                  folder
+                      .lastWhole(it -> it.missing().isEmpty())
+                      .map(whole -> ". The last whole one is --number " + whole)
+                      .orElse("")));
+    }
   }
 
   /** A scheduled backup may have caught the cluster before its restore, or in the middle of it. */
@@ -151,7 +173,6 @@ public final class RestoreCommand extends TargetedCommand {
       outlastEarlierWrites(startNanos);
     }
     Progress progress = new Progress("restored", manifest.keys());
-    Condition condition = resume ? Condition.ifAbsent() : Condition.always();
     try {
       Parts.forEach(
           THREADS,
@@ -163,7 +184,7 @@ public final class RestoreCommand extends TargetedCommand {
                 writer.put(
                     entry.key(),
                     value,
-                    condition,
+                    Condition.ifAbsent(), // Whatever an application has written is newer.
                     outcome -> {
                       if (outcome instanceof WriteOutcome.Committed) {
                         progress.add(value.length());

@@ -111,7 +111,8 @@ public final class Target {
 
   /**
    * A client for a process that ends soon, and so must hold no lease that a writer waits for. It
-   * stays with the cluster that the command began on.
+   * stays with the cluster that the command began on. The process waits for its writes, also after
+   * a signal.
    */
   public RangefenceClient client(Duration timeout) {
     requireRunning();
@@ -120,7 +121,10 @@ public final class Target {
     }
     ClientBuilder builder = access().clientBuilder();
     access().clusterId().ifPresent(builder::onlyClusterId);
-    return builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
+    RangefenceClient client =
+        builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();
+    Runtime.getRuntime().addShutdownHook(new Thread(client::close, "close"));
+    return client;
   }
 
   private void requireRunning() {

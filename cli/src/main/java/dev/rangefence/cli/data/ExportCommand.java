@@ -3,8 +3,11 @@ package dev.rangefence.cli.data;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
-import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.raft.Folders;
+import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.Reconciliation;
+import dev.rangefence.store.directory.StorageOverview;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -16,6 +19,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -38,6 +43,11 @@ public final class ExportCommand extends TargetedCommand {
       defaultValue = "30s",
       description = "How long to try each page of keys (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
+
+  @Option(
+      names = "--without-missing",
+      description = "Leave out storage groups that have no leader. Import then needs --partial.")
+  private boolean withoutMissing;
 
   @Override
   protected void run() throws IOException {
@@ -88,26 +98,39 @@ public final class ExportCommand extends TargetedCommand {
   }
 
   private void export(OutputStream sink) throws IOException {
-    RangefenceClient client = target.client(timeout);
+    StorageOverview overview =
+        withoutMissing ? target.storage().overview().join() : StorageOverview.EMPTY;
+    if (overview.leaderless().isEmpty()) {
+      export(new Scan(target.client(timeout))::next, true, sink);
+      return;
+    }
+    ClusterAccess access = target.access();
+    ClusterView view = ClusterView.open(access.network(), access.loop(), overview, true).join();
+    try {
+      export(new ViewScan(view)::next, view.missing().isEmpty(), sink);
+      System.err.println("the export lacks " + Reconciliation.describe(view.missing()));
+    } finally {
+      view.close().join();
+    }
+  }
+
+  /** An export that is not {@code whole} gets no mark at its end, like one that was cut short. */
+  private static void export(Supplier<Page.@Nullable Item> scan, boolean whole, OutputStream sink)
+      throws IOException {
     ObjectMapper json = new ObjectMapper();
     OutputStream out = new BufferedOutputStream(sink, 1 << 16);
     Progress progress = new Progress("exported", 0);
-    Scan scan = new Scan(client);
-    String mark = Line.BEGIN;
-    String lastMark = Line.WHOLE;
-    Page.Item item = scan.next();
-    if (item == null) {
+    Page.Item item = scan.get();
+    if (item == null && whole) {
       out.write(json.writeValueAsBytes(Line.NO_KEYS));
       out.write('\n');
     }
-    while (item != null) {
-      Page.Item next = scan.next();
+    for (long number = 1; item != null; number++) {
+      Page.Item next = scan.get();
       Line line = Line.of(item.key(), item.value(), item.version());
-      out.write(json.writeValueAsBytes(line.marked(next == null ? lastMark : mark)));
+      out.write(json.writeValueAsBytes(line.exported(number, next == null && whole)));
       out.write('\n');
       progress.add(item.value().length());
-      mark = null;
-      lastMark = Line.END;
       item = next;
     }
     out.flush();

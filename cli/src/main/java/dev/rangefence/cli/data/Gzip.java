@@ -26,6 +26,7 @@ final class Gzip {
           GzipCompressorInputStream.builder()
               .setInputStream(in)
               .setDecompressConcatenated(true)
+              .setOnMemberEnd(_ -> skipPadding(in))
               .get()) {
         @Override
         protected void handleIOException(IOException e) throws IOException {
@@ -34,6 +35,22 @@ final class Gzip {
       };
     } catch (IOException e) {
       throw damaged(e);
+    }
+  }
+
+  /** Tapes and dd fill a file's last block with zeros. Nothing may follow them. */
+  private static void skipPadding(InputStream in) throws IOException {
+    in.mark(1);
+    int next = in.read();
+    if (next != 0) {
+      in.reset();
+      return;
+    }
+    while (next == 0) {
+      next = in.read();
+    }
+    if (next > 0) {
+      throw new IOException("zeros stand in the place of a member");
     }
   }
 

@@ -27,7 +27,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks a whole file before it writes any of it. A pipe can be read only once. */
+/**
+ * Checks a whole file before it writes any of it. A pipe can be read only once. Unless told what to
+ * do with keys that exist, it writes nothing if one does: the file may be older than their values.
+ */
 @Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
 public final class ImportCommand extends TargetedCommand {
   private static final String NOTHING_WRITTEN = "Nothing was written";
@@ -44,6 +47,9 @@ public final class ImportCommand extends TargetedCommand {
   @Option(names = "--if-absent", description = "Leave alone the keys that have a value.")
   private boolean ifAbsent;
 
+  @Option(names = "--overwrite", description = "Replace the values of the keys that have one.")
+  private boolean overwrite;
+
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
@@ -51,9 +57,10 @@ public final class ImportCommand extends TargetedCommand {
       description = "How long to try each key (default: ${DEFAULT-VALUE}).")
   private Duration timeout;
 
-  @Option(names = "--partial", description = "Accept empty input, or an export without its end.")
+  @Option(names = "--partial", description = "Accept empty input, or an export that lacks lines.")
   private boolean partial;
 
+  private @Nullable RangefenceClient client;
   private long leftAlone;
   private @Nullable String failure;
 
@@ -64,17 +71,32 @@ public final class ImportCommand extends TargetedCommand {
 
   @Override
   protected void run() throws IOException {
+    if (ifAbsent && overwrite) {
+      throw new IllegalArgumentException("give either --if-absent or --overwrite, not both");
+    }
     Input given = () -> isPiped() ? System.in : Files.newInputStream(file);
     if (!isPiped() && Files.isRegularFile(file)) {
       checkAndWrite(given);
-    } else if (ifAbsent) {
+    } else if (ifAbsent || needsNewKeys()) {
       checkAndWriteCopyOf(given);
     } else {
-      write(given, 0, _ -> true);
+      write(given, 0, _ -> true, "--overwrite");
     }
   }
 
-  /** With --if-absent a key is written once, so a pipe's end must be seen before its start is. */
+  /** An empty cluster spares the check, so that a pipe of any size can fill it. */
+  private boolean needsNewKeys() {
+    return !overwrite && !NewKeys.isEmpty(client());
+  }
+
+  private RangefenceClient client() {
+    if (client == null) {
+      client = target.client(timeout);
+    }
+    return client;
+  }
+
+  /** For when a pipe's end must be seen before its start is written. */
   private void checkAndWriteCopyOf(Input pipe) throws IOException {
     Path scratch = Files.createTempFile("rangefence-import-", "");
     try (FileChannel copy = FileChannel.open(scratch, READ, WRITE, DELETE_ON_CLOSE);
@@ -87,21 +109,27 @@ public final class ImportCommand extends TargetedCommand {
   private void checkAndWrite(Input input) throws IOException {
     long total = read(input, _ -> {}, NOTHING_WRITTEN);
     Predicate<Entry> counts = _ -> true;
-    if (ifAbsent) {
+    if (!overwrite) {
+      // A run that stops then leaves no value that the file replaces, for --if-absent to keep.
       LastLines last = new LastLines(total);
       read(input, last::note, NOTHING_WRITTEN);
       counts = last::isLast;
     }
-    if (write(input, total, counts) != total) {
+    if (!ifAbsent && needsNewKeys()) {
+      NewKeys keys = new NewKeys(client());
+      read(input, keys::require, NOTHING_WRITTEN);
+      keys.finish();
+    }
+    if (write(input, total, counts, overwrite ? "--overwrite" : "--if-absent") != total) {
       throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
     }
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
+  private long write(Input input, long total, Predicate<Entry> counts, String flagToGoOn)
+      throws IOException {
     Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
     Progress progress = new Progress("imported", total);
-    RangefenceClient client = target.client(timeout);
-    try (BulkWriter writer = BulkWriter.of(client)) {
+    try (BulkWriter writer = BulkWriter.of(client())) {
       return read(
           input,
           entry -> {
@@ -118,8 +146,10 @@ public final class ImportCommand extends TargetedCommand {
       throw new CommandFailure(
           Exit.UNKNOWN,
           failure == null
-              ? e.getMessage() + ". Some lines may be in."
-              : failure + ". All lines before it are in, and some after it may be.",
+              ? e.getMessage() + ". Some lines may be in. Go on with " + flagToGoOn
+              : failure
+                  + ". All lines before it are in, and some after it may be. Go on from there with "
+                  + flagToGoOn,
           e);
     } finally {
       progress.report();

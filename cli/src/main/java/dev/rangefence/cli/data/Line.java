@@ -19,16 +19,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * One key in JSON. Bytes that are not UTF-8 go into the field's base64 twin. The version is a
  * string, since many JSON readers round numbers of its size.
+ *
+ * @param keys how many the export has, on the line that ends it. Releases up to 0.3.0 did not say.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-@JsonPropertyOrder({"key", "key_base64", "value", "value_base64", "version", "export"})
+@JsonPropertyOrder({
+  "key",
+  "key_base64",
+  "value",
+  "value_base64",
+  "version",
+  "absence",
+  "export",
+  "keys"
+})
 record Line(
     @Nullable String key,
     @JsonProperty("key_base64") @Nullable String keyBase64,
     @JsonDeserialize(using = ValueText.class) @Nullable String value,
     @JsonProperty("value_base64") @Nullable String valueBase64,
     @Nullable String version,
-    @Nullable String export) {
+    @Nullable String absence,
+    @Nullable String export,
+    @Nullable Long keys) {
   /** The marks of an export's first and last line. */
   static final String BEGIN = "begin";
 
@@ -38,7 +51,7 @@ record Line(
   static final String WHOLE = "whole";
 
   /** The export of a cluster without keys. An export that failed early leaves no line at all. */
-  static final Line NO_KEYS = new Line(null, null, null, null, null, WHOLE);
+  static final Line NO_KEYS = new Line(null, null, null, null, null, null, WHOLE, null);
 
   static Line of(Key key, Bytes value, Version version) {
     String keyText = textOf(key.bytes());
@@ -49,17 +62,23 @@ record Line(
         valueText,
         valueText == null ? base64(value) : null,
         version.toString(),
+        null,
+        null,
         null);
   }
 
   /** A line without a value. */
   static Line of(Key key, Version version) {
     Line whole = of(key, Bytes.EMPTY, version);
-    return new Line(whole.key, whole.keyBase64, null, null, whole.version, null);
+    String absence = version.isAbsent() ? Long.toString(version.encode()) : null;
+    return new Line(whole.key, whole.keyBase64, null, null, whole.version, absence, null, null);
   }
 
-  Line marked(@Nullable String mark) {
-    return new Line(key, keyBase64, value, valueBase64, version, mark);
+  /** This line as number {@code number} of an export, counted from 1. */
+  Line exported(long number, boolean last) {
+    String mark = number == 1 ? (last ? WHOLE : BEGIN) : (last ? END : null);
+    Long count = END.equals(mark) ? number : null;
+    return new Line(key, keyBase64, value, valueBase64, version, absence, mark, count);
   }
 
   /** The key as it is, or escaped if it is not text that can stand on one line of a terminal. */
@@ -72,7 +91,7 @@ record Line(
 
   static Version versionOf(@Nullable String text) {
     try {
-      return new Version(Long.parseLong(String.valueOf(text)));
+      return Version.decode(Long.parseLong(String.valueOf(text)));
     } catch (NumberFormatException e) {
       throw new IllegalArgumentException("not a version: " + text, e);
     }

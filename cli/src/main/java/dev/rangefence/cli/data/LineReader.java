@@ -52,14 +52,13 @@ final class LineReader {
   private final String source;
   private final boolean mayBePartial;
   private final MappingIterator<Line> lines;
-  private boolean sawLine;
+  private final ExportMarks marks = new ExportMarks();
   private long entries;
-  private int openExports;
 
   /**
    * Reads plain or gzip input.
    *
-   * @param mayBePartial whether to accept input that is empty, or an export without its end
+   * @param mayBePartial whether to accept input that is empty, or an export that lacks lines
    */
   LineReader(String source, InputStream in, boolean mayBePartial) throws IOException {
     this.source = source;
@@ -82,12 +81,7 @@ final class LineReader {
         if (fields == null) {
           throw new IllegalArgumentException("expected an object, not null");
         }
-        sawLine = true;
-        if (Line.BEGIN.equals(fields.export())) {
-          openExports++;
-        } else if (Line.END.equals(fields.export())) {
-          openExports = Math.max(0, openExports - 1);
-        }
+        marks.note(fields);
         if (!fields.equals(Line.NO_KEYS)) {
           entries++;
           return new Entry(fields.toKey(), fields.toValue(), line, entries);
@@ -104,12 +98,9 @@ final class LineReader {
     } catch (IllegalArgumentException e) {
       throw wrong(line, String.valueOf(e.getMessage()), e);
     }
-    if (!mayBePartial && (!sawLine || openExports > 0)) {
-      throw new Partial(
-          source
-              + (sawLine
-                  ? " is an export that was cut short"
-                  : " is empty, as a failed export or query leaves it"));
+    String lack = mayBePartial ? null : marks.lack();
+    if (lack != null) {
+      throw new Partial(source + " " + lack);
     }
     return null;
   }

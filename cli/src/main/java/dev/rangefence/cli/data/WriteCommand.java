@@ -32,7 +32,7 @@ abstract class WriteCommand extends TargetedCommand {
     Key key = argument.key();
     Bytes value = value();
     Condition condition =
-        version == null ? Condition.always() : Condition.ifVersion(new Version(version));
+        version == null ? Condition.always() : Condition.ifVersion(Version.decode(version));
     System.out.println(
         target.client(timeout.duration).write(key, value, condition).join().orThrow());
   }

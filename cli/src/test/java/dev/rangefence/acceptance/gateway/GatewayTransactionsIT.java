@@ -79,6 +79,25 @@ class GatewayTransactionsIT {
   }
 
   @Test
+  void aLateFirstGrantUndoesNoRevocationByDelete() {
+    String late = exactAbsence("{g}acl");
+    other.set("{g}acl", "editor");
+    other.del("{g}acl");
+
+    assertThat(call(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT 0");
+    assertThat(exec(redis, "RF.CAS {g}acl " + late + " editor")).startsWith("CONFLICT 0");
+    assertThat(redis.exists("{g}acl")).isFalse();
+    assertThat(exec(redis, "RF.CAS {g}acl " + exactAbsence("{g}acl") + " v")).matches("\\[\\d+]");
+    assertThat(call(redis, "RF.CAS {g}new " + exactAbsence("{g}new") + " v")).matches("\\d+");
+  }
+
+  private String exactAbsence(String key) {
+    String reply = call(redis, "RF.GET " + key + " EXACT");
+    assertThat(reply).matches("\\[null, -\\d+]");
+    return reply.substring("[null, ".length(), reply.length() - 1);
+  }
+
+  @Test
   void aListingComesInPagesAndCanBeWatched() {
     redis.mset("{s}/t/b", "", "{s}/t/a", "", "{s}/t/c", "", "{s}/u", "");
 

@@ -127,6 +127,18 @@ class PartCopierTest {
     assertThat(copy()).isEqualTo(KEYS.size());
   }
 
+  @Test
+  void eachAttemptFirstDeletesTheLayersThatNoDraftNames() throws IOException {
+    Draft draft = new Draft(folder, "cluster");
+    draft.replace(0, part);
+    put(KEYS.getFirst());
+    copy();
+    draft.begin();
+
+    assertThat(folder.resolve(part.layers().getFirst().values().file())).exists();
+    assertThat(folder.resolve(part.layers().getLast().values().file())).doesNotExist();
+  }
+
   private void put(Key key) {
     version++;
     byte[] value = new byte[random.nextInt(20)];

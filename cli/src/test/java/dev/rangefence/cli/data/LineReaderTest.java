@@ -119,6 +119,40 @@ class LineReaderTest {
   }
 
   @Test
+  void anExportThatLacksAnyOfItsLinesIsNotEither() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (int number = 1; number <= 4; number++) {
+      Line line = Line.of(Key.of("k" + number), Bytes.EMPTY, new Version(1));
+      lines.add(new ObjectMapper().writeValueAsString(line.exported(number, number == 4)) + "\n");
+    }
+    String whole = String.join("", lines);
+    assertThat(read((whole + GOOD + whole).getBytes(UTF_8))).hasSize(9);
+
+    for (String lost :
+        List.of(lines.getFirst(), lines.get(1), String.join("", lines.subList(0, 3)))) {
+      assertThatThrownBy(() -> read(whole.replace(lost, "").getBytes(UTF_8)))
+          .isInstanceOf(LineReader.Partial.class);
+    }
+  }
+
+  /** Release 0.2.0 marked an export's only line as its end. */
+  @Test
+  void anEarlierReleasesExportIsRefusedOnlyWithoutItsStart() throws IOException {
+    assertThat(read((marked(Line.END) + marked(Line.END)).getBytes(UTF_8))).hasSize(2);
+    assertThatThrownBy(() -> read((GOOD + marked(Line.END)).getBytes(UTF_8)))
+        .hasMessageContaining("first lines");
+  }
+
+  @Test
+  void gzipMayEndInZerosButNotHaveThemInside() throws IOException {
+    byte[] member = gzip(GOOD + "\n");
+    byte[] padded = Arrays.copyOf(ArrayUtils.addAll(member, member), 1 << 17);
+
+    assertThat(read(padded)).hasSize(2);
+    assertThatThrownBy(() -> read(ArrayUtils.addAll(padded, member))).hasMessageContaining("gzip");
+  }
+
+  @Test
   void base64MayBeWrapped() throws IOException {
     assertThat(read("{\"key\": \"k\", \"value_base64\": \"YWJj\\r\\nZGVm\\n\"}".getBytes(UTF_8)))
         .singleElement()

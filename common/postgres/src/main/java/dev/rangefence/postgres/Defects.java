@@ -8,6 +8,9 @@ final class Defects {
   private static final String REMEDY =
       " Let its restore finish, or drop schema rangefence and restore it whole";
 
+  /** What {@link #ANY} yields until {@code count-rows.sql} has seen these tables. */
+  static final String UNCOUNTED = "the rows of rangefence.objects have yet to be counted";
+
   /** For any format. A restore adds triggers last, and a unique index fails on rows in double. */
   static final String OF_ANY_FORMAT =
       """
@@ -41,7 +44,7 @@ final class Defects {
   /** For a query of {@code meta}, in tables that have had {@code witnesses.sql}. */
   static final String ANY =
       """
-      coalesce(%s, case
+      coalesce(%1$s, case
         when not exists (select from rangefence.objects where pos = 0 and value is null and version = 1)
           then 'rangefence.objects lacks its rows, as after a restore that failed.%2$s'
         when array_position(rangefence.counts(), null) is not null
@@ -49,9 +52,16 @@ final class Defects {
         when (objects_id = rangefence.id_of('rangefence.objects'))
             <> (slots_id = rangefence.id_of('rangefence.slots'))
           then 'only one of rangefence.objects and rangefence.slots was restored.%2$s'
+        when not exists (select from rangefence.slots where slot = 64 and commits = rangefence.origin())
+          then '%3$s'
+        else (select case
+          when count(*) = 0 then 'rangefence.slots lacks its rows, as after a restore that failed.%2$s'
+          when max(commits) > 0 then 'rangefence.objects lacks ' || max(commits) || ' of its rows.%2$s'
+          when max(commits) < 0 then 'rangefence.objects has ' || -max(commits) || ' rows too many.%2$s'
+          end from rangefence.slots where slot = 65)
         end)
       """
-          .formatted(OF_ANY_FORMAT, REMEDY);
+          .formatted(OF_ANY_FORMAT, REMEDY, UNCOUNTED);
 
   private Defects() {}
 }

@@ -28,16 +28,26 @@ final class History {
   private static final Set<String> MISSING = Set.of("3F000", "42P01", "42703", "42883");
 
   /**
-   * @param named whether there is a synchronous standby
+   * @param followed whether a synchronous standby is named, or any standby was ever seen
    * @param standbys how many have confirmed a commit, or 0 if the primary has had others
-   * @param forgotten whether a standby could be admitted with no regard to the caller
+   * @param forgotten whether a copy could be admitted with no regard to the caller
    */
-  record Reached(CommitMark mark, boolean named, int standbys, boolean forgotten) {}
+  record Reached(CommitMark mark, boolean followed, int standbys, boolean forgotten) {}
 
   private History() {}
 
   /** Tables of an earlier format, as from an old dump, are migrated and get the id {@code id}. */
   static Sighting look(Connection connection, String cluster, ClusterId id) throws SQLException {
+    Sighting seen = lookAtAnyFormat(connection, cluster, id);
+    if (seen.equals(new Sighting.Unfit(Schema.UNFIT + Defects.UNCOUNTED))) {
+      Schema.countRows(connection, cluster);
+      return lookOnce(connection, id);
+    }
+    return seen;
+  }
+
+  private static Sighting lookAtAnyFormat(Connection connection, String cluster, ClusterId id)
+      throws SQLException {
     try {
       return lookOnce(connection, id);
     } catch (SQLException e) {
@@ -49,7 +59,8 @@ final class History {
     }
   }
 
-  private static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
+  /** Changes nothing, and so fails on tables of an earlier release. */
+  static Sighting lookOnce(Connection connection, ClusterId id) throws SQLException {
     try (PreparedStatement query = SessionSettings.query(connection, LOOK);
         ResultSet row = SessionSettings.rows(query)) {
       if (!row.next()) {
@@ -120,8 +131,8 @@ final class History {
       call.setLong(3, caller.value());
       ResultSet row = Procedures.commit(call);
       int standbys = row.getInt(2);
-      boolean named = !row.wasNull();
-      return new Reached(session.markOf(row.getArray(1)), named, standbys, row.getBoolean(3));
+      boolean followed = !row.wasNull();
+      return new Reached(session.markOf(row.getArray(1)), followed, standbys, row.getBoolean(3));
     }
   }
 

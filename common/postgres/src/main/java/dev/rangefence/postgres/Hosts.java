@@ -17,9 +17,23 @@ final class Hosts extends PGSimpleDataSource {
   /** The host to try first: the last that answered, so that a silent one is seldom waited for. */
   private AtomicInteger first = new AtomicInteger();
 
+  private volatile boolean learns = true;
+
   /** Starts each search where {@code other} has last had an answer, and the other way round. */
   void learnWith(Hosts other) {
     first = other.first;
+  }
+
+  /**
+   * From now on only the other says where to start. It looks at what it reaches, while a login here
+   * that failed once might lead to a former primary.
+   */
+  void stopLearning() {
+    learns = false;
+  }
+
+  void startWith(int host) {
+    first.set(host);
   }
 
   int count() {
@@ -49,7 +63,9 @@ final class Hosts extends PGSimpleDataSource {
       Connection connection = null;
       try {
         connection = connectTo(host);
-        first.set(host);
+        if (learns) {
+          startWith(host);
+        }
         SessionSettings.apply(connection);
         return connection;
       } catch (SQLException e) {

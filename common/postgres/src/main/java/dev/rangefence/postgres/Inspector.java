@@ -57,6 +57,13 @@ final class Inspector implements AutoCloseable {
     return result;
   }
 
+  /** Has the calls that are submitted from now on use a new connection. */
+  void reconnect() {
+    submit(_ -> {
+      throw new SQLException("another host is wanted");
+    });
+  }
+
   /** Why the latest attempt to connect failed, if it did. */
   @Nullable NotApplied connectFailure() {
     return connectFailure;

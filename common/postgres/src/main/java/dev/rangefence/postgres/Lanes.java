@@ -35,7 +35,7 @@ final class Lanes implements AutoCloseable {
   /**
    * An answer from {@code instance} that waits to be shown.
    *
-   * @param ofGuards whether it only says if the caller's guards stand
+   * @param ofGuards whether it depends only on the caller's guards: it is no value or listing
    */
   record Doubt(long instance, boolean ofGuards) {}
 
@@ -46,8 +46,8 @@ final class Lanes implements AutoCloseable {
   final Lane<Cursor, Unconfirmed<Page>> scans;
   final Lane<Cursor, Unconfirmed<Page>> keyScans;
   final Lane<Lookups.Holding, Unconfirmed<Boolean>> guards;
-  final Lane<Write, WriteResult> writes;
-  final Lane<Install, InstallResult> installs;
+  final Lane<Write, Unconfirmed<WriteResult>> writes;
+  final Lane<Install, Unconfirmed<InstallResult>> installs;
   final Lane<Install, Install> sweeps;
 
   /**
@@ -72,7 +72,7 @@ final class Lanes implements AutoCloseable {
     scans.weighAnswers(
         page -> page.answer().entries().stream().mapToInt(entry -> lengthOf(entry.value())).sum());
     keyScans = oneByOne("keys", (db, at) -> Lookups.scan(db, at, false), _ -> Page.TARGET_BYTES);
-    guards = oneByOne("guards", Lookups::guards, _ -> 0);
+    guards = oneByOne("guards", (db, holding) -> Lookups.guards(db, holding, standbys), _ -> 0);
     writes = lane("write", WRITERS, (db, batch) -> pass(db, Changes.write(db, batch)), Write::cost);
     installs = lane("install", 1, (db, batch) -> pass(db, Changes.install(db, batch)), _ -> 0);
     sweeps = lane("sweep", 1, Changes::sweep, _ -> 0);
@@ -85,16 +85,23 @@ final class Lanes implements AutoCloseable {
         && !(doubt.ofGuards() && standbys.hasNoneToAsk(doubt.instance()));
   }
 
+  void reconnect() {
+    sessions.dropIdleConnections();
+  }
+
   private static int lengthOf(@Nullable Bytes value) {
     return value == null ? 0 : value.length();
   }
 
   /** A commit that returns after the gate has closed is in no reported mark, so it is in doubt. */
-  private <R> List<R> pass(SqlSession session, Committed<R> commit) throws SQLException {
+  private <R> List<Unconfirmed<R>> pass(SqlSession session, Committed<R> commit)
+      throws SQLException {
     if (!gate.confirm(session.instance(), commit.mark())) {
       throw new SQLException("the database changed during a commit");
     }
-    return commit.results();
+    return commit.results().stream()
+        .map(result -> new Unconfirmed<>(result, session.instance(), commit.mark()))
+        .toList();
   }
 
   private List<Optional<String>> confirm(SqlSession session, List<Doubt> doubts)
@@ -103,14 +110,16 @@ final class Lanes implements AutoCloseable {
         gate.isRulingCurrent() ? null : standbys.confirmStillPrimary(session, gate.holder());
     boolean open =
         gate.confirm(session.instance(), proof == null ? History.confirm(session) : proof.mark());
-    // An address of one host may lead to any standby, so only the controllers' doubt can protect.
+    // An address of one host may lead to any copy, so only the controllers' doubt can protect.
     boolean forgotten = proof != null && proof.forgotten() && standbys.count() == 0;
     List<Optional<String>> objections = new ArrayList<>();
     for (Doubt doubt : doubts) {
       if (!open || doubt.instance() != session.instance()) {
         objections.add(Optional.of("the database changed during a read"));
       } else if (forgotten && !doubt.ofGuards()) {
-        objections.add(Optional.of("no controller is heard, and a standby may have been promoted"));
+        objections.add(
+            Optional.of(
+                "no controller is heard, and a copy of the database may have been promoted"));
       } else {
         objections.add(Optional.empty());
       }

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The queries. Each is one snapshot, taken after it was asked for, of the admitted instance. */
 final class Lookups {
   /**
-   * An answer that may be shown only once the standby has what it rests on (H5).
+   * An answer that may be shown only once the standby has what it rests on (H5), and the
+   * controllers know of that (H8).
    *
    * @param restsOn null if that may be any commit: a key that a page leaves out leaves no trace
    */
@@ -97,7 +98,8 @@ final class Lookups {
   private static final String GUARDS =
       ADMITTED
           + """
-          select coalesce(bool_and(covered = b::numeric - a + 1), true)
+          select coalesce(bool_and(covered = b::numeric - a + 1), true),
+            (select bool_or(had_standby) from rangefence.meta)
           from unnest(?::bigint[], ?::bigint[]) as wanted(a, b),
             lateral (
               select coalesce(sum(least(high, b)::numeric - greatest(low, a) + 1), 0) as covered
@@ -148,14 +150,18 @@ final class Lookups {
   }
 
   /** A standby that lags has only older guards, so "yes" rests on no commit that it could lack. */
-  static Unconfirmed<Boolean> guards(SqlSession session, Holding holding) throws SQLException {
+  static Unconfirmed<Boolean> guards(SqlSession session, Holding holding, Standbys standbys)
+      throws SQLException {
     try (PreparedStatement query = session.query(GUARDS)) {
       query.setObject(3, holding.intervals().stream().mapToLong(Interval::first).toArray());
       query.setObject(4, holding.intervals().stream().mapToLong(Interval::last).toArray());
       query.setLong(5, holding.holder().value());
       try (ResultSet rows = SessionSettings.rows(query)) {
-        return new Unconfirmed<>(
-            rows.next() && rows.getBoolean(1), session.instance(), CommitMark.NONE);
+        rows.next();
+        if (rows.getBoolean(2)) {
+          standbys.onFollowed();
+        }
+        return new Unconfirmed<>(rows.getBoolean(1), session.instance(), CommitMark.NONE);
       }
     }
   }

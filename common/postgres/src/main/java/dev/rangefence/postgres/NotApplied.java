@@ -20,8 +20,8 @@ final class NotApplied extends Exception {
   private static final Set<String> GENERAL =
       Set.of("08", "25", "28", "3D", "3F", "42", "53", "55", "57", "58", "RF");
 
-  /** Those that say only that this one connection has been cut. */
-  private static final Set<String> CUT = Set.of("08", "57P01");
+  /** Those that may say only that this one connection is cut, or leads to a former primary. */
+  private static final Set<String> CUT = Set.of("08", "57P01", "RF001");
 
   private final Reason reason;
   private final String state;

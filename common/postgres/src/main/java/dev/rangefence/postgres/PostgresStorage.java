@@ -1,5 +1,7 @@
 package dev.rangefence.postgres;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Loop;
@@ -38,6 +40,7 @@ public final class PostgresStorage implements ExternalStorage {
   private final String cluster;
   private final Hosts pooled;
   private final Hosts inspected;
+  private final OtherPrimaries others;
   private volatile Tie tie;
 
   /** The instance whose settings were last checked, and whose routines were brought up to date. */
@@ -50,6 +53,7 @@ public final class PostgresStorage implements ExternalStorage {
     pooled.learnWith(inspected);
     inspector = new Inspector(inspected);
     standbys = new Standbys(inspected);
+    others = new OtherPrimaries(inspected, this::reconnect);
     tie = tie(ClusterId.draw(new SecureRandom(), System.currentTimeMillis()));
   }
 
@@ -105,6 +109,7 @@ public final class PostgresStorage implements ExternalStorage {
       if (Schema.prepare(connection, cluster, tie.id(), mayCreate)) {
         meet(connection);
       }
+      pooled.stopLearning();
     } catch (SQLException e) {
       close();
       throw new UnfitDatabaseException(
@@ -165,9 +170,14 @@ public final class PostgresStorage implements ExternalStorage {
   CompletableFuture<Sighting> look() {
     Tie current = tie;
     Lanes lanes = current.lanes();
-    return inspector
-        .submit(connection -> examine(connection, current.id()))
-        .exceptionally(PostgresStorage::unseen)
+    CommitMark wanted = lanes.gate.mark();
+    return inspect(current.id())
+        .thenCompose(seen ->
+            seen.objection(wanted) == null
+                ? completedFuture(seen)
+                : others
+                    .turnToOneWith(wanted, current.id())
+                    .thenCompose(found -> found ? inspect(current.id()) : completedFuture(seen)))
         .thenApply(sighting -> {
           lanes.gate.note(sighting);
           if (sighting instanceof Sighting.Instance found
@@ -176,6 +186,17 @@ public final class PostgresStorage implements ExternalStorage {
           }
           return sighting;
         });
+  }
+
+  private CompletableFuture<Sighting> inspect(ClusterId id) {
+    return inspector
+        .submit(connection -> examine(connection, id))
+        .exceptionally(PostgresStorage::unseen);
+  }
+
+  private void reconnect() {
+    inspector.reconnect();
+    lanes().reconnect();
   }
 
   /**

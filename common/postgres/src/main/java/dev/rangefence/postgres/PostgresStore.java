@@ -93,9 +93,12 @@ final class PostgresStore implements RestorableStore {
 
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
-    return call(storage.lanes().writes, write)
+    Lanes lanes = storage.lanes();
+    return call(lanes.writes, write)
+        .thenCompose(
+            done -> afterRecord(lanes, done).exceptionally(_ -> new WriteResult.Doubtful()))
         .exceptionally(failure ->
-            failure instanceof NotApplied refusal
+            Causes.unwrap(failure) instanceof NotApplied refusal
                 ? new WriteResult.Refused(refusal.reason(), refusal.why())
                 : new WriteResult.Doubtful());
   }
@@ -104,6 +107,7 @@ final class PostgresStore implements RestorableStore {
   public CompletableFuture<InstallResult> install(Interval interval, Token token, HolderId holder) {
     Lanes lanes = storage.lanes();
     return call(lanes.installs, new Install(interval, token, holder))
+        .thenCompose(done -> afterRecord(lanes, done))
         .handle((result, failure) -> {
           if (result instanceof InstallResult.Covered(Interval covered, _)) {
             loop.schedule(
@@ -175,7 +179,7 @@ final class PostgresStore implements RestorableStore {
     loop.execute(() -> List.copyOf(giveUps).forEach(Runnable::run));
   }
 
-  /** Holds an answer back until the synchronous standby has what it rests on (H5, H7). */
+  /** Holds an answer back until the synchronous standby has what it rests on (H5, H7, H8). */
   private <Q, A> CompletableFuture<A> lookUp(
       Function<Lanes, Lane<Q, Unconfirmed<A>>> lane, Q request) {
     Lanes lanes = storage.lanes();
@@ -183,7 +187,9 @@ final class PostgresStore implements RestorableStore {
     Lane.Job<Q, Unconfirmed<A>> job = chosen.offer(request);
     CompletableFuture<A> confirmed =
         await(chosen, job)
-            .thenCompose(seen -> confirm(lanes, seen, request instanceof Lookups.Holding));
+            .thenCompose(seen ->
+                confirm(lanes, seen, request instanceof Lookups.Holding)
+                    .thenCompose(_ -> afterRecord(lanes, seen)));
     return orUnavailable(consume(job, confirmed), Runnable::run);
   }
 
@@ -195,10 +201,32 @@ final class PostgresStore implements RestorableStore {
         && lanes.gate.mayShow(seen.instance(), restsOn)) {
       return completedFuture(seen.answer());
     }
+    return afterConfirmation(lanes, doubt, seen.answer());
+  }
+
+  /**
+   * Without the controllers' word, the database is asked once more: this process may have stalled
+   * since the answer, for so long that a rollback was admitted without it (H8).
+   */
+  private <A> CompletableFuture<A> afterRecord(Lanes lanes, Unconfirmed<A> seen) {
+    CommitMark restsOn = seen.restsOn() == null ? lanes.gate.mark() : seen.restsOn();
+    CompletableFuture<Boolean> recorded = lanes.gate.whenRecorded(seen.instance(), restsOn);
+    if (recorded.getNow(false)) {
+      return completedFuture(seen.answer());
+    }
+    return recorded.thenComposeAsync(
+        kept ->
+            kept
+                ? completedFuture(seen.answer())
+                : afterConfirmation(lanes, new Lanes.Doubt(seen.instance(), true), seen.answer()),
+        loop);
+  }
+
+  private <A> CompletableFuture<A> afterConfirmation(Lanes lanes, Lanes.Doubt doubt, A answer) {
     return call(lanes.confirmations, doubt)
         .thenCompose(objection ->
             objection.isEmpty()
-                ? completedFuture(seen.answer())
+                ? completedFuture(answer)
                 : failedFuture(new SQLException(objection.get())));
   }
 

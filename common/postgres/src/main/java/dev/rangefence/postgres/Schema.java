@@ -24,12 +24,12 @@ final class Schema {
           + " cluster's database. If it does, restore the schema, or let its restore finish";
 
   /** The revision of the routines, kept as the schema's comment. The first had none. */
-  private static final int ROUTINES = 8;
+  private static final int ROUTINES = 9;
 
   private static final List<String> ROUTINE_SCRIPTS =
       List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql", "standbys.sql");
 
-  /** The error with which {@code witnesses.sql} refuses tables. */
+  /** The error with which a script refuses tables. */
   private static final String NOT_WHOLE = "RF002";
 
   private static final String WITNESSED =
@@ -83,17 +83,47 @@ final class Schema {
    */
   private static void bringUpToDate(
       Connection connection, String cluster, ClusterId id, boolean mayCreate) throws SQLException {
+    inOneTransaction(connection, () -> migrate(connection, cluster, id, mayCreate));
+  }
+
+  /** Records whether tables that are new or reloaded have all their rows. It reads every row. */
+  static void countRows(Connection connection, String cluster) throws SQLException {
+    inOneTransaction(
+        connection,
+        () -> {
+          // A restore that has begun since the look must not be counted halfway.
+          execute(connection, "lock rangefence.objects, rangefence.slots in row exclusive mode");
+          checkTables(connection, cluster);
+          checkWith(connection, "count-rows.sql");
+        });
+  }
+
+  @FunctionalInterface
+  private interface Work {
+    void run() throws SQLException;
+  }
+
+  /** One node at a time. An index on a large table, or a count of it, takes its time. */
+  private static void inOneTransaction(Connection connection, Work work) throws SQLException {
     int patience = connection.getNetworkTimeout();
-    connection.setNetworkTimeout(Runnable::run, 0); // An index on a large table takes its time.
+    connection.setNetworkTimeout(Runnable::run, 0);
     connection.setAutoCommit(false);
     execute(
         connection,
         """
-        set transaction isolation level read committed;
+        set transaction isolation level read committed, read write;
         set local statement_timeout = 0; set local lock_timeout = 0;
         set local idle_in_transaction_session_timeout = '10s'
         """);
     first(connection, "select pg_advisory_xact_lock(" + CREATION_LOCK + ")");
+    work.run();
+    connection.commit();
+    connection.setAutoCommit(true);
+    connection.setNetworkTimeout(Runnable::run, patience);
+  }
+
+  private static void migrate(
+      Connection connection, String cluster, ClusterId id, boolean mayCreate) throws SQLException {
     int routines = routinesIn(connection);
     if (routines == 0) {
       require(mayCreate, INCOMPLETE);
@@ -113,7 +143,7 @@ final class Schema {
     }
     boolean unwitnessed = first(connection, WITNESSED).isEmpty();
     if (unwitnessed) {
-      addWitnesses(connection);
+      checkWith(connection, "witnesses.sql");
     }
     if (unwitnessed || routines < ROUTINES) {
       for (String name : ROUTINE_SCRIPTS) {
@@ -121,14 +151,11 @@ final class Schema {
       }
       execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
     }
-    connection.commit();
-    connection.setAutoCommit(true);
-    connection.setNetworkTimeout(Runnable::run, patience);
   }
 
-  private static void addWitnesses(Connection connection) throws SQLException {
+  private static void checkWith(Connection connection, String name) throws SQLException {
     try {
-      execute(connection, script("witnesses.sql"));
+      execute(connection, script(name));
     } catch (SQLException e) {
       require(!NOT_WHOLE.equals(e.getSQLState()), NotApplied.describe(e));
       throw e;

@@ -16,7 +16,7 @@ final class Standbys implements AutoCloseable {
   private final Hosts hosts;
   private final AtomicReferenceArray<@Nullable Connection> toHost;
 
-  /** An instance that names no synchronous standby, and is the address's only host. */
+  /** An instance that has never had a standby, and is the address's only host. */
   private volatile long alone;
 
   /** The instance whose commits were seen to wait. A far leader needs several calls to admit it. */
@@ -65,8 +65,13 @@ final class Standbys implements AutoCloseable {
    */
   History.Reached confirmStillPrimary(SqlSession session, HolderId caller) throws SQLException {
     History.Reached reached = History.reachStandbys(session, caller);
-    if (!reached.named() && count() == 0) {
+    if (!reached.followed() && count() == 0) {
       alone = session.instance();
+    } else if (reached.standbys() == 0 && count() == 0) {
+      throw new SQLException(
+          "no controller is heard, and the store's address does not name the standbys, one of"
+              + " which may have been promoted",
+          "RF001");
     } else if (reached.standbys() < count()) {
       String own = first(session.connection(), "select " + STARTED);
       for (int host = 0; host < hosts.count(); host++) {
@@ -79,6 +84,11 @@ final class Standbys implements AutoCloseable {
   /** Whether {@link #confirmStillPrimary} has found no standby to ask on this instance. */
   boolean hasNoneToAsk(long instance) {
     return instance == alone;
+  }
+
+  /** The database has had a standby, perhaps only since it was found to have none. */
+  void onFollowed() {
+    alone = 0;
   }
 
   private void checkNoRival(int host, String own) throws SQLException {

@@ -148,6 +148,7 @@ end $$;
 
 -- Changes all of the keys or none: all if the token is the guard and the version is above each
 -- key's (G4, G5). A write that every key already shows is a resend, and is answered as before.
+-- When done, its last number is how many rows it has added.
 create or replace function rangefence.write_one(
   p bigint, v bigint, keys bytea[], vals bytea[], id bigint)
 returns bigint[] language plpgsql as $$
@@ -155,19 +156,22 @@ declare
   g rangefence.guards := rangefence.guard_at(p);
   t bigint := v >> 24;
   changed int := 0;
+  added int := 0;
   fits boolean := t > 0 and g.token = t and not g.lost;
 begin
   if fits and cardinality(keys) > 1 then
     fits := not exists (select from unnest(keys) k, rangefence.row_of(p, k) o where o.version >= v);
   end if;
   if fits then
-    insert into rangefence.objects as o select p, k, v, val, id from unnest(keys, vals) u(k, val)
-      on conflict (pos, substr(key, 1, 256), sha256(key))
-      do update set version = v, value = excluded.value, commit_id = id where o.version < v;
-    get diagnostics changed = row_count;
+    with written as (
+      insert into rangefence.objects as o select p, k, v, val, id from unnest(keys, vals) u(k, val)
+        on conflict (pos, substr(key, 1, 256), sha256(key))
+        do update set version = v, value = excluded.value, commit_id = id where o.version < v
+        returning o.xmax = 0 as is_new) -- A row that was updated keeps the lock of its conflict.
+    select count(*), count(*) filter (where is_new) into changed, added from written;
   end if;
   if changed = cardinality(keys) then
-    return array[0, 0, 0, 0];
+    return array[0, 0, 0, added];
   elsif changed > 0 then
     raise exception 'another write changed a key of the batch meanwhile'
       using errcode = 'serialization_failure';
@@ -202,6 +206,7 @@ returns bigint[] language plpgsql as $$
 declare
   outcomes bigint[] := '{}';
   done int := 0;
+  added int := 0;
   own bytea[];
 begin
   for i in 1 .. cardinality(positions) loop
@@ -210,7 +215,11 @@ begin
       when wary and not rangefence.try_rows(positions[i], own) then array[4, 0, 0, 0]
       else rangefence.write_one(positions[i], versions[i], own, vals[done + 1 : done + sizes[i]], id) end;
     done := done + sizes[i];
+    added := added + case when outcomes[4 * i - 3] = 0 then outcomes[4 * i] else 0 end;
   end loop;
+  if added > 0 then
+    perform rangefence.take_slot(32 + (id % 32)::int, 1, added); -- See count-rows.sql.
+  end if;
   return outcomes;
 end $$;
 
@@ -262,6 +271,8 @@ end $$;
 create or replace procedure rangefence.sweep(
   instance bigint, known bigint[], lows bigint[], highs bigint[], tokens bigint[])
 language plpgsql as $$
+declare
+  removed int;
 begin
   for i in 1 .. cardinality(lows) loop
     loop
@@ -273,7 +284,9 @@ begin
         where value is null and pos between lows[i] and highs[i]
           and version >> 24 between 1 and tokens[i] - 1
         limit 1000 for update skip locked));
-      exit when not found;
+      get diagnostics removed = row_count;
+      exit when removed = 0;
+      perform rangefence.take_slot(60, 4, removed); -- See count-rows.sql.
     end loop;
   end loop;
   commit;

@@ -13,8 +13,8 @@ begin
 end $$;
 
 -- Every call checks this, so it asks nothing that is slow. No timeline changes without it: a
--- promoted standby has a start time of its own. Naming a synchronous standby, or none, changes it
--- too, since the controllers rely on what they found at the admission (H6).
+-- promoted standby has a start time of its own. Any change to the synchronous standbys' names changes
+-- it too, since the controllers rely on what they found at the admission (H6).
 create or replace function rangefence.instance() returns bigint language plpgsql stable as $$
 begin
   if pg_is_in_recovery() then
@@ -23,7 +23,7 @@ begin
   return (
     select rangefence.fingerprint(concat_ws(' ',
       extract(epoch from pg_postmaster_start_time()), rangefence.tables_id(), cluster_id, life,
-      current_setting('synchronous_standby_names') <> ''))
+      current_setting('synchronous_standby_names')))
     from rangefence.meta limit 1);
 end $$;
 
@@ -89,7 +89,7 @@ end $$;
 -- Holds one of n slots until this transaction's commit has reached the standby, raises its count by
 -- step, and returns the commit's id. A commit that waits for an absent standby outlives its caller,
 -- so the slots also bound how many sessions can be stuck. Slot 0 is for admissions, 1 to 27 are for
--- writes and installs, and the rest for commits that only wait for the standby.
+-- writes and installs, 28 to 31 for commits that only wait for the standby, and the rest count rows.
 create or replace function rangefence.take_slot(lowest int, n int, step int) returns bigint
 language plpgsql set enable_seqscan = off set enable_sort = off as $$
 declare
@@ -119,7 +119,7 @@ create or replace procedure rangefence.confirm(
   instance bigint, known bigint[], inout counts bigint[] default null)
 language plpgsql as $$
 begin
-  commit; set transaction isolation level read committed;
+  commit; set transaction isolation level read committed, read write;
   set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
   if current_setting('synchronous_standby_names') <> '' and not rangefence.covers(known, counts) then
@@ -130,9 +130,9 @@ begin
 end $$;
 
 -- Like confirm, but it always commits, so the standby had not been promoted at the call (H7).
--- Awaited is how many standbys that speaks for, 0 if there are others, and null if none is named.
--- Forgotten says that there are standbys, and that the controllers no longer wait for the caller
--- before they use one, since none of its guards is left (H6).
+-- Awaited is how many standbys that speaks for, 0 if there are others, and null if none was ever seen.
+-- Forgotten says that the controllers no longer wait for the caller before they use a copy, since
+-- none of its guards is left (H6). The primary does not know of every copy.
 create or replace procedure rangefence.reach_standbys(
   instance bigint, known bigint[], caller bigint, inout counts bigint[] default null,
   inout awaited int default null, inout forgotten boolean default null)
@@ -141,8 +141,9 @@ begin
   commit; set transaction isolation level read committed, read write;
   set local lock_timeout = '1s';
   select rangefence.counts() into strict counts where rangefence.require(instance, known);
-  select had_standby and not exists (select from rangefence.guards where holder = caller and not lost)
-    into strict forgotten from rangefence.meta;
+  select not exists (select from rangefence.guards where holder = caller and not lost),
+      case when had_standby then 0 end
+    into strict forgotten, awaited from rangefence.meta;
   if rangefence.awaited_standbys() > 0 then
     select case when awaited_origin <> 0 then rangefence.awaited_standbys() else 0 end
       into strict awaited from rangefence.meta;
@@ -169,17 +170,23 @@ begin
 end $$;
 
 -- Voids every guard: a restored one may match the token of a write that is still on its way (H4).
+-- The record of awaited standbys stays until the admission that follows, so that a leader which
+-- never hears of this commit can ask was_awaited again.
 create or replace procedure rangefence.begin_life(
   inout instance bigint, new_life bigint, floor bigint,
   inout lineage bigint default null, inout counts bigint[] default null)
 language plpgsql as $$
+declare
+  awaited bigint;
 begin
-  commit; set transaction isolation level read committed;
+  commit; set transaction isolation level read committed, read write;
   perform rangefence.unlock();
   perform pg_advisory_xact_lock(rangefence.lock_id());
   perform rangefence.require(instance, '{}');
+  select awaited_origin into strict awaited from rangefence.meta;
   perform rangefence.record_admission(floor);
-  update rangefence.meta set life = new_life, highest_token = greatest(highest_token, floor);
+  update rangefence.meta
+    set life = new_life, awaited_origin = awaited, highest_token = greatest(highest_token, floor);
   delete from rangefence.guards;
   perform rangefence.settled_guard_at(0);
   instance := rangefence.instance();

@@ -152,11 +152,24 @@ class PoolersAndSettingsTest {
   }
 
   @Test
+  void aLifeBeginsOnAReadOnlyPrimary() {
+    new Node(server.url()).close();
+    restart("default_transaction_read_only=on");
+
+    try (Node node = new Node(server.url())) {
+      long instance = node.instance().id();
+      assertThat(node.<Sighting>await(s -> s.beginLife(instance, 9, TOKEN.next())))
+          .isInstanceOf(Sighting.Instance.class);
+    }
+  }
+
+  @Test
   void aRequestOutwaitsALoginThatIsUnderWay() {
     try (Node node = new Node(server.url())) {
       server.sql("alter system set pre_auth_delay = 2");
       server.sql("select pg_reload_conf()");
-      assertThat(node.storage.lanes().writes.offer(GRANT).answer.join()).isEqualTo(Node.APPLIED);
+      assertThat(node.storage.lanes().writes.offer(GRANT).answer.join().answer())
+          .isEqualTo(Node.APPLIED);
     }
   }
 

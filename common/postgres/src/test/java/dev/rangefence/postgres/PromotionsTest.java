@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Interval;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -69,8 +71,57 @@ class PromotionsTest {
   }
 
   @Test
-  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt() {
-    assertThat(admit()).isInstanceOf(Instance.class);
+  void aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits() {
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+    standby.sql("select pg_promote()");
+    Instance begun;
+    try (Node leader = new Node(standby.url())) {
+      long promoted = leader.instance().id();
+      begun = (Instance) leader.await(s -> s.beginLife(promoted, 9, TOKEN.next()));
+    }
+    node.store.gate().follow(new Ruling.Open(begun.id(), begun.mark()));
+    assertThatThrownBy(() -> node.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
+
+    Servers.await(() -> node.look().equals(begun));
+    assertThat(node.read("door")).isEqualTo("granted");
+  }
+
+  /** An operator may promote it and accept the loss, with the former primary still running. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyThatIsNeitherAwaitedNorNamedStopsSuchAServer(boolean seenLater) {
+    try (Node cutOff = new Node(primary.url())) {
+      cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
+      if (seenLater) {
+        assertThat(guardsStand(cutOff)).isTrue();
+      }
+      assertThat(admit()).isInstanceOf(Instance.class);
+
+      assertThatThrownBy(() -> guardsStand(cutOff)).hasMessageContaining("does not name");
+      assertThatThrownBy(() -> cutOff.read("door")).hasMessageContaining("does not name");
+    }
+  }
+
+  @Test
+  void anyChangeToTheStandbysThatAreAwaitedNeedsAnAdmission() {
+    name("FIRST 2 (walreceiver, other)");
+    node.admit();
+    name("walreceiver");
+
+    assertThat(node.write("door", 2, "revoked")).isNotEqualTo(APPLIED);
+  }
+
+  /** The primary has seen no standby in the second case, as when one is fed from the archive. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withNobodyToAskAServerReadsOnlyWhileAGuardNamesIt(boolean standbySeen) {
+    if (standbySeen) {
+      name("*");
+      assertThat(admit()).isInstanceOf(Instance.class);
+      node.admit();
+    }
     try (Node cutOff = new Node(primary.url())) {
       cutOff.store.gate().trustRulingWhile(() -> false, HolderId.NOBODY);
       assertThat(cutOff.read("door")).isEqualTo("granted");
@@ -96,6 +147,18 @@ class PromotionsTest {
       another = follow("another");
     }
     assertThat(vouchesOncePromoted(instance)).isEqualTo(vouches);
+  }
+
+  @Test
+  void itGoesOnVouchingUntilItsNewLifeIsAdmitted() {
+    name("*");
+    assertThat(vouchesOncePromoted(((Instance) admit()).id())).isTrue();
+    long promoted = node.instance().id();
+    long begun = ((Instance) node.await(s -> s.beginLife(promoted, 9, TOKEN.next()))).id();
+    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isTrue();
+
+    assertThat(admit()).isInstanceOf(Instance.class);
+    assertThat(node.<Boolean>await(s -> s.wasAwaited(begun))).isFalse();
   }
 
   @Test

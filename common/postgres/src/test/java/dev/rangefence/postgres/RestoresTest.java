@@ -6,9 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.HolderId;
 import dev.rangefence.store.InstallResult;
 import dev.rangefence.store.StoreUnavailable;
 import dev.rangefence.store.WriteResult;
@@ -21,6 +24,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,7 +35,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -125,7 +131,25 @@ class RestoresTest {
   }
 
   @Test
-  @ExpectedToFail("a dump made with --inserts passes for whole though some of its rows failed")
+  void andOneOfItsRowsAlone() {
+    server.runClient("pg_dump", "-Fc", "-n", "rangefence", "-f", "dump", "postgres");
+    revoke();
+
+    reloadRowsOf("objects");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("only the rows of");
+    reloadRowsOf("slots");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+    assertThat(node.look().objection(node.store.gate().mark())).contains("lacks acknowledged");
+  }
+
+  private void reloadRowsOf(String table) {
+    server.sql(
+        "alter table rangefence.%s disable trigger all; truncate rangefence.%1$s".formatted(table));
+    server.runClient(
+        "pg_restore", "-a", "--disable-triggers", "-t", table, "-d", "postgres", "dump");
+  }
+
+  @Test
   void aDumpOfInsertsThatLoadedInPartIsUnfit() throws IOException {
     server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
     Path dump = folder.resolve("first/dump");
@@ -134,6 +158,78 @@ class RestoresTest {
     server.runClient("psql", "-q", "-f", "dump", "postgres");
 
     assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("lacks 1 of its rows");
+
+    server.sql("set rangefence.guarded = yes; delete from rangefence.slots where slot >= 32");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+  }
+
+  @Test
+  void aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps() {
+    try (Node other = new Node(server.url())) {
+      IntStream.range(2, 600)
+          .boxed()
+          .flatMap(i ->
+              Stream.of(node, other)
+                  .map(by -> by.startWrite("key" + i / 3, i, i % 2 == 0 ? null : "value")))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    String tombstones = "select count(*) from rangefence.objects where value is null";
+    assertThat(server.sql(tombstones)).isNotEqualTo("1");
+    node.install(TOKEN.next());
+    Servers.await(() -> server.sql(tombstones).equals("1"));
+    server.runClient("pg_dump", "--inserts", "--clean", "-f", "dump", "postgres");
+    server.runClient("psql", "-q", "-f", "dump", "postgres");
+
+    assertThat(node.look()).isInstanceOf(Instance.class);
+    assertThat(node.instance().lineage()).isNotEqualTo(before.lineage());
+  }
+
+  @Test
+  void noAnswerLeavesBeforeTheControllersHaveItsMark() {
+    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+    List<CommitMark> awaited = recordWhen(recorded);
+    var write = node.startWrite("door", 2, "revoked");
+    Servers.await(() -> awaited.size() == 1 || write.isDone());
+    var read = node.start(s -> s.read(Key.of("door")));
+    var install = node.start(s -> s.install(Interval.ALL, TOKEN.next(), HolderId.NOBODY));
+    Servers.await(() -> awaited.size() == 3 || write.isDone());
+
+    assertThat(List.of(write, read, install)).noneMatch(CompletableFuture::isDone);
+    assertThat(awaited).noneMatch(before.mark()::covers);
+    recorded.complete(true);
+    assertThat(write.join()).isEqualTo(APPLIED);
+    assertThat(read.join().value()).isEqualTo(Bytes.utf8("revoked"));
+    assertThat(install.join()).isInstanceOf(InstallResult.Covered.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame(boolean rolledBack) {
+    server.backUpTo(folder.resolve("backup"), false);
+    CompletableFuture<Boolean> recorded = new CompletableFuture<>();
+    List<CommitMark> awaited = recordWhen(recorded);
+    var write = node.startWrite("door", 2, "revoked");
+    Servers.await(() -> !awaited.isEmpty() || write.isDone());
+    if (rolledBack) {
+      replaceWith("backup");
+    }
+    recorded.complete(false);
+
+    assertThat(write.join()).isEqualTo(rolledBack ? new WriteResult.Doubtful() : APPLIED);
+  }
+
+  /** Returns the marks that wait. */
+  private List<CommitMark> recordWhen(CompletableFuture<Boolean> recorded) {
+    List<CommitMark> awaited = new CopyOnWriteArrayList<>();
+    node.store
+        .gate()
+        .recordWith((_, mark) -> {
+          awaited.add(mark);
+          return recorded;
+        });
+    return awaited;
   }
 
   @Test

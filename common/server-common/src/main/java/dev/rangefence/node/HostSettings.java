@@ -3,6 +3,8 @@ package dev.rangefence.node;
 import dev.rangefence.core.Address;
 import dev.rangefence.net.Identity;
 import dev.rangefence.net.Security;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.List;
 
 /**
@@ -32,5 +34,11 @@ public record HostSettings(
       Address advertise,
       List<Address> controllers) {
     this(identity, security, listen, advertise, controllers, "");
+  }
+
+  /** Whether {@code address} stands for every interface, so that others cannot dial it. */
+  public static boolean isWildcard(Address address) {
+    InetAddress host = new InetSocketAddress(address.host(), address.port()).getAddress();
+    return host != null && host.isAnyLocalAddress();
   }
 }

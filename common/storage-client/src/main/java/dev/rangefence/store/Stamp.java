@@ -2,6 +2,7 @@ package dev.rangefence.store;
 
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 
 /**
  * Says which state of a key a read found, so that two reads with equal stamps prove that the key
@@ -35,6 +36,11 @@ public record Stamp(boolean present, Version lastWrite) {
   /** As a read gives it. */
   public Version version() {
     return present ? lastWrite : Version.ABSENT;
+  }
+
+  /** The same, but an absence has this stamp for its bound (C12). */
+  public Version boundedVersion() {
+    return present ? lastWrite : Absence.upTo(lastWrite);
   }
 
   public boolean isKnown() {

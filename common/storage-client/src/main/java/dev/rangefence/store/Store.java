@@ -86,6 +86,14 @@ public interface Store extends AutoCloseable {
    */
   CompletableFuture<WriteResult> write(Write write);
 
+  /**
+   * The same for a caller that is in a hurry. The write may pass others that wait, and may be
+   * refused as overloaded if it cannot be sent within {@code withinNanos}.
+   */
+  default CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
+    return write(write);
+  }
+
   /** Sets one key's value, or deletes the key if {@code value} is null. */
   default CompletableFuture<WriteResult> write(Key key, Version version, @Nullable Bytes value) {
     return write(Write.of(key, version, value));

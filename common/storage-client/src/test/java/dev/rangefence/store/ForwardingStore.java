@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Passes every call on, for tests that interfere with some of them. */
 public class ForwardingStore implements Store {
   private final Store real;
+  private long withinNanos;
 
   protected ForwardingStore(Store real) {
     this.real = real;
@@ -47,7 +48,18 @@ public class ForwardingStore implements Store {
 
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
-    return real.write(write);
+    return withinNanos == 0 ? real.write(write) : real.writeSoon(write, withinNanos);
+  }
+
+  /** Goes through {@link #write(Write)}, so that a subclass need only override that. */
+  @Override
+  public CompletableFuture<WriteResult> writeSoon(Write write, long nanos) {
+    withinNanos = nanos;
+    try {
+      return write(write);
+    } finally {
+      withinNanos = 0;
+    }
   }
 
   @Override

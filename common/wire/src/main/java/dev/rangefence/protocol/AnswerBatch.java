@@ -113,7 +113,12 @@ public final class AnswerBatch {
   }
 
   public AnswerBatch absent(int index, boolean leased, long ageNanos) {
-    return add(head(Kind.ABSENT, leased, index), micros(ageNanos), 0, 0);
+    return absent(index, leased, ageNanos, 0);
+  }
+
+  /** Takes the absence's encoded version (C12). */
+  public AnswerBatch absent(int index, boolean leased, long ageNanos, long encoded) {
+    return add(head(Kind.ABSENT, leased, index), micros(ageNanos), encoded, 0);
   }
 
   public AnswerBatch declined(int index, Refusal why) {
@@ -210,6 +215,11 @@ public final class AnswerBatch {
 
   /** 0 unless the kind is {@link Kind#FOUND}. */
   public long version(int row) {
+    return Math.max(0, encodedVersion(row));
+  }
+
+  /** The same, but negative for an absence that has a bound (C12). */
+  public long encodedVersion(int row) {
     return rows[row * ROW + VERSION];
   }
 
@@ -254,6 +264,37 @@ public final class AnswerBatch {
         Raw.write(value, out.writeLong(version(row)).writeInt(value.length()));
       }
     }
+  }
+
+  void writeAbsences(ByteBuf out) {
+    int count = countAbsences();
+    if (count > 0) {
+      AbsenceColumn.begin(count, out);
+      for (int row = 0; row < size; row++) {
+        if (kind(row) == Kind.ABSENT) {
+          out.writeLong(encodedVersion(row));
+        }
+      }
+    }
+  }
+
+  void readAbsences(ByteBuf in) {
+    if (AbsenceColumn.isNext(in)) {
+      AbsenceColumn.enter(countAbsences(), in);
+      for (int row = 0; row < size; row++) {
+        if (kind(row) == Kind.ABSENT) {
+          rows[row * ROW + VERSION] = AbsenceColumn.read(in);
+        }
+      }
+    }
+  }
+
+  private int countAbsences() {
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      count += kind(row) == Kind.ABSENT ? 1 : 0;
+    }
+    return count;
   }
 
   private static AnswerBatch readFrom(ByteBuf in) {

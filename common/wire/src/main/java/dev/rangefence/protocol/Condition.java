@@ -19,7 +19,10 @@ public sealed interface Condition {
     }
   }
 
-  /** With {@link Version#ABSENT}, the key must have no value. */
+  /**
+   * With {@link Version#ABSENT}, the key must have no value. If that absence has a bound, storage's
+   * stamp decides (C12).
+   */
   @Tag(3)
   record IfVersion(Version version) implements Condition {
     @Override

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  *   <li>Any message may end with optional fields, each a number (one byte), a length and that many
  *       bytes. They come in the order of their numbers, and a reader skips those that it does not
  *       know. Number 1 is a {@link ServerTime}, 2 a {@link RecallCount}, 3 a request's flag, which
- *       has no bytes, 4 a key, and 5 the digests of a write's {@link Fingerprint}s. A field that
- *       says something of each key is a column, in the order of the keys.
+ *       has no bytes, 4 a key, 5 the digests of a write's {@link Fingerprint}s, and 6 an {@link
+ *       AbsenceColumn}. A field that says something of each key is a column, in the order of the
+ *       keys.
  *   <li>A message of an unknown type, or with an unknown case inside, is read as {@link
  *       Request.Unsupported}. A server refuses that request and keeps the link. A client closes the
  *       link, since the message could be a recall: a server may send a new type of reply only to a
@@ -51,7 +52,7 @@ record OpenEndedCodec(Codec<CacheMessage> known) implements Codec<CacheMessage> 
     return isNext(KEY_FIELD, in) ? KEY.read(in.skipBytes(1)) : null;
   }
 
-  private static boolean isNext(int number, ByteBuf in) {
+  static boolean isNext(int number, ByteBuf in) {
     return in.isReadable() && in.getByte(in.readerIndex()) == number;
   }
 

@@ -6,6 +6,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Tag;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.map.MapUpdate;
 import io.netty.buffer.ByteBuf;
@@ -65,16 +66,20 @@ public sealed interface Reply extends CacheMessage
       out.writeLong(mapEpoch).writeLong(leaseNanos).writeBoolean(simultaneous).writeLong(trace);
       AnswerBatch.CODEC.write(answers, out);
       RecallCount.write(recalls, out);
+      answers.writeAbsences(out);
     }
 
     private static Answers readFrom(ByteBuf in) {
-      return new Answers(
-          in.readLong(),
-          in.readLong(),
-          in.readBoolean(),
-          in.readLong(),
-          AnswerBatch.CODEC.read(in),
-          RecallCount.read(in));
+      Answers reply =
+          new Answers(
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean(),
+              in.readLong(),
+              AnswerBatch.CODEC.read(in),
+              RecallCount.read(in));
+      reply.answers.readAbsences(in);
+      return reply;
     }
   }
 
@@ -129,7 +134,32 @@ public sealed interface Reply extends CacheMessage
    * @param current {@link Version#ABSENT} for a prefix
    */
   @Tag(67)
-  record Conflict(Key key, Version current) implements Reply {}
+  record Conflict(Key key, Version current) implements Reply {
+    private static final Codec<Key> KEY = Codec.of(Key.class);
+
+    /** By hand, for the optional field. */
+    static final Codec<Conflict> CODEC = Codec.of(Conflict::writeTo, Conflict::readFrom);
+
+    private void writeTo(ByteBuf out) {
+      KEY.write(key, out);
+      out.writeLong(current.value());
+      if (Absence.hasBound(current)) {
+        AbsenceColumn.begin(1, out);
+        out.writeLong(current.encode());
+      }
+    }
+
+    private static Conflict readFrom(ByteBuf in) {
+      Key key = KEY.read(in);
+      Version current = new Version(in.readLong());
+      if (!AbsenceColumn.isNext(in)) {
+        return new Conflict(key, current);
+      }
+      AbsenceColumn.enter(current.isAbsent() ? 1 : 0, in);
+      return new Conflict(
+          key, current.isAbsent() ? Version.decode(AbsenceColumn.read(in)) : current);
+    }
+  }
 
   /**
    * The request was not carried out, and never will be.

@@ -75,13 +75,15 @@ public sealed interface Request extends CacheMessage {
               ServerTime.writeOptional(write.deadline, out);
               OpenEndedCodec.writeFlag(write.lastTry, out);
               write.transaction.writeDigests(out);
+              write.transaction.writeAbsences(out);
             },
             in -> {
               long mapEpoch = in.readLong();
               Transaction transaction = Transaction.readFrom(in);
               ServerTime deadline = ServerTime.readOptional(in);
               boolean lastTry = OpenEndedCodec.readFlag(in);
-              return new Write(mapEpoch, transaction.withDigests(in), deadline, lastTry);
+              return new Write(
+                  mapEpoch, transaction.withDigests(in).withAbsences(in), deadline, lastTry);
             });
 
     /** A write with no deadline. */

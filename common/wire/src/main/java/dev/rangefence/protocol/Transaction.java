@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.codec.AtMost;
 import dev.rangefence.core.codec.Codec;
 import dev.rangefence.core.codec.Lengths;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.internal.Raw;
@@ -15,6 +17,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +34,20 @@ public record Transaction(
     boolean reportsRemovals) {
 
   /** Holds if the key meets the condition. */
-  public record KeyCheck(Key key, Condition condition) {}
+  public record KeyCheck(Key key, Condition condition) {
+    /** The version, if it requires that the key has no value. */
+    private @Nullable Version absence() {
+      return condition instanceof Condition.IfVersion exactly && exactly.version().isAbsent()
+          ? exactly.version()
+          : null;
+    }
+
+    /** The version, if it requires that the key is still in an absence that was read (C12). */
+    public @Nullable Version boundedAbsence() {
+      Version absence = absence();
+      return absence != null && Absence.hasBound(absence) ? absence : null;
+    }
+  }
 
   /** Holds if the keys under the prefix, with their versions, have this fingerprint. */
   public record PrefixCheck(Prefix prefix, Fingerprint expected) {}
@@ -82,6 +98,33 @@ public record Transaction(
               check.prefix, new Fingerprint(part.keys(), part.hash(), Bytes.wrap(digest))));
     }
     return new Transaction(keyChecks, whole, changes, reportsRemovals);
+  }
+
+  /** Writes the optional field with the versions of the absences that it checks. */
+  void writeAbsences(ByteBuf out) {
+    if (!keyChecks.isEmpty() && keyChecks.stream().anyMatch(it -> it.boundedAbsence() != null)) {
+      List<Version> all =
+          keyChecks.stream().map(KeyCheck::absence).filter(Objects::nonNull).toList();
+      AbsenceColumn.begin(all.size(), out);
+      all.forEach(absence -> out.writeLong(absence.encode()));
+    }
+  }
+
+  /** The same with the versions of that field, if it is next. */
+  Transaction withAbsences(ByteBuf in) {
+    if (!AbsenceColumn.isNext(in)) {
+      return this;
+    }
+    AbsenceColumn.enter(keyChecks.stream().filter(check -> check.absence() != null).count(), in);
+    List<KeyCheck> whole = new ArrayList<>();
+    for (KeyCheck check : keyChecks) {
+      whole.add(
+          check.absence() == null
+              ? check
+              : new KeyCheck(
+                  check.key, new Condition.IfVersion(Version.decode(AbsenceColumn.read(in)))));
+    }
+    return new Transaction(whole, prefixChecks, changes, reportsRemovals);
   }
 
   public Transaction {

@@ -31,13 +31,17 @@ final class AbandonedWrites {
     inbox.add(write);
   }
 
-  boolean holdUp(PendingWrite<?> later) {
+  private void fileNewOnes() {
     for (PendingWrite<?> write = inbox.poll(); write != null; write = inbox.poll()) {
       byPosition
           .computeIfAbsent(
               write.position(), at -> new PriorityQueue<>(comparingLong(PendingWrite::number)))
           .add(write);
     }
+  }
+
+  boolean holdUp(PendingWrite<?> later) {
+    fileNewOnes();
     if (byPosition.isEmpty()) {
       return false;
     }
@@ -55,5 +59,12 @@ final class AbandonedWrites {
       writes.remove();
     }
     return writes.isEmpty();
+  }
+
+  /** Whether no owner can take up any of them. */
+  boolean haveAllSettled() {
+    fileNewOnes();
+    byPosition.values().removeIf(AbandonedWrites::haveSettled);
+    return byPosition.isEmpty();
   }
 }

@@ -4,6 +4,7 @@ import dev.rangefence.core.Version;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiFunction;
@@ -16,16 +17,13 @@ final class Blocking {
   /** The loop's verdict is worth this wait: it has the cause, and knows whether a write left. */
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
 
-  private static final String HELD_UP =
-      "no answer came in time: the client's event loop is held up, perhaps by a callback";
-
   private Blocking() {}
 
   static <T> T read(CompletableFuture<T> answer, Duration timeout) {
     try {
       return await(answer, timeout);
     } catch (TimeoutException e) {
-      throw new ReadException(Reason.TIMEOUT, HELD_UP).rethrown();
+      throw Failure.HELD_UP.toReadException().rethrown();
     } catch (InterruptedException e) {
       answer.cancel(false);
       Thread.currentThread().interrupt();
@@ -47,7 +45,7 @@ final class Blocking {
     try {
       return await(outcome, timeout);
     } catch (TimeoutException e) {
-      return unknown.apply(Reason.TIMEOUT, HELD_UP);
+      return unknown.apply(Reason.TIMEOUT, Failure.HELD_UP.detail());
     } catch (InterruptedException e) {
       outcome.cancel(false);
       Thread.currentThread().interrupt();
@@ -81,6 +79,16 @@ final class Blocking {
         return future.get();
       }
     }
+  }
+
+  /** Runs each task after so much real time, on one of the JDK's threads. */
+  static Executor after(Duration pause) {
+    return CompletableFuture.delayedExecutor(pause.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** Waits for at most so much real time, whatever interrupts come. */
+  static void awaitEnd(CompletableFuture<Boolean> ended, long nanos) {
+    ended.copy().completeOnTimeout(false, nanos, TimeUnit.NANOSECONDS).join();
   }
 
   /** The real time for which a caller's thread has been waiting. */

@@ -21,6 +21,8 @@ import java.util.function.Consumer;
  * <p>It keeps fewer writes open while they take 100 ms longer than its fastest did, so loaders
  * share a cluster with each other and with its users. At most one is open for each key, so a key's
  * last value wins. A refused write is tried again, for the length of the client's write timeout.
+ *
+ * <p>An interrupt stops it at the next {@code put}, but cuts no wait for an open write short.
  */
 public final class BulkWriter implements AutoCloseable {
   private static final int FIRST_WRITES = 2;
@@ -82,6 +84,11 @@ public final class BulkWriter implements AutoCloseable {
     while (open.containsKey(key) || open.size() >= maxWrites || openBytes >= MAX_BYTES) {
       finishOldest();
     }
+    if (Thread.currentThread().isInterrupted()) {
+      close();
+      throw new Stopped(
+          key, new RefusedException(Reason.INTERRUPTED, "the thread was interrupted"));
+    }
     openBytes += value.length();
     open.put(key, new Write(key, value, condition, onEnd));
   }
@@ -103,16 +110,18 @@ public final class BulkWriter implements AutoCloseable {
     open.remove(write.key);
     openBytes -= write.value.length();
     long timeoutNanos = TimeUnit.NANOSECONDS.convert(client.writeTimeout());
-    WriteOutcome outcome = Blocking.outcome(write.first, client.writeTimeout());
+    WriteOutcome outcome = write.first.join();
     fastestNanos = Math.min(fastestNanos, write.tookNanos);
     boolean quick = write.tookNanos - fastestNanos < Math.min(QUEUE_NANOS, timeoutNanos / 8);
     maxWrites = quick ? Math.min(MAX_WRITES, maxWrites + 1) : Math.max(1, maxWrites - 1);
     WriteOutcome doubt = null;
     Blocking.Stopwatch repeating = new Blocking.Stopwatch();
-    while (mayRepeat(outcome) && repeating.nanos() < timeoutNanos) {
+    while (mayRepeat(outcome)
+        && repeating.nanos() < timeoutNanos
+        && !Thread.currentThread().isInterrupted()) {
       doubt = outcome instanceof WriteOutcome.Unknown ? outcome : doubt;
       LockSupport.parkNanos(PAUSE_NANOS);
-      outcome = Blocking.outcome(write.attempt(), client.writeTimeout());
+      outcome = write.attempt().join();
     }
     // A refusal or a conflict says nothing of an earlier attempt, which may be its very cause.
     WriteOutcome overall =
@@ -125,12 +134,15 @@ public final class BulkWriter implements AutoCloseable {
     } catch (WriteException e) {
       awaitOpenWrites();
       throw new Stopped(write.key, e);
+    } catch (Throwable fromCallback) {
+      awaitOpenWrites();
+      throw fromCallback;
     }
   }
 
   /** Otherwise those that are still unsent would be written after the caller has moved on. */
   private void awaitOpenWrites() {
-    open.values().forEach(later -> Blocking.outcome(later.first, client.writeTimeout()));
+    open.values().forEach(later -> later.first.join());
     open.clear();
     openBytes = 0;
   }

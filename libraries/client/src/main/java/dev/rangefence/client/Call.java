@@ -55,6 +55,11 @@ abstract class Call {
     return 0;
   }
 
+  /** How long a slow link may need to carry it to the server. */
+  long sendingNanos() {
+    return 0;
+  }
+
   /** False if more keys can join it for as long as it waits. */
   boolean full() {
     return true;

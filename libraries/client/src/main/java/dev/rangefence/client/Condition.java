@@ -10,14 +10,17 @@ public sealed interface Condition {
   }
 
   /**
-   * The key has exactly this version. A value's version never comes back, but {@link
-   * Version#ABSENT} is the same as {@link #ifAbsent}.
+   * The key has not been written since it was read with this version. If it had no value then, the
+   * condition also fails once the cluster can no longer tell, as after a move of its range: read
+   * again. The constant {@link Version#ABSENT} comes from no read, and is {@link #ifAbsent}.
    */
   static Condition ifVersion(Version version) {
     return new IfVersion(version);
   }
 
-  /** The key has no value. This holds again after a delete, so revoke a grant by overwriting it. */
+  /**
+   * The key has no value. This holds again after a delete, so make a grant with {@link #ifVersion}.
+   */
   static Condition ifAbsent() {
     return new IfVersion(Version.ABSENT);
   }

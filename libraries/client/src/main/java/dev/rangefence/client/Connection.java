@@ -482,7 +482,7 @@ final class Connection implements Receiver<CacheMessage> {
     if (quietTicks >= (window.isAnswered() ? PROBE_TICKS : silentTicks - TICKS_FOR_PROBE)) {
       ping();
     }
-    if (quietTicks >= GIVE_UP_TICKS) {
+    if (quietTicks >= GIVE_UP_TICKS && !mayBeSending()) {
       close(Closure.lost("the server does not answer"));
     } else if (quietTicks >= silentTicks && problem == null) {
       if (!mayBeTransferring()) {
@@ -503,6 +503,12 @@ final class Connection implements Receiver<CacheMessage> {
     long bytes = sent.values().stream().mapToLong(Call::largeBytes).sum();
     return quietTicks
         < TRANSFER_TICKS * Math.min(bytes, Limits.MAX_VALUE_BYTES) / Limits.MAX_VALUE_BYTES;
+  }
+
+  /** The server can answer nothing until a large write has arrived, as a ping stands behind it. */
+  private boolean mayBeSending() {
+    long quietNanos = quietTicks * Ticker.TICK_NANOS;
+    return sent.values().stream().anyMatch(call -> call.sendingNanos() > quietNanos);
   }
 
   boolean isExpecting() {

@@ -19,6 +19,9 @@ final class Copy {
   /** 0 if the key has no value. */
   long version;
 
+  /** The same, but negative for a leased absence (C12). */
+  long encodedVersion;
+
   /**
    * A time by which this was storage's latest: when it arrived. An absence can end and begin again,
    * so it counts from its latest lease.
@@ -83,22 +86,10 @@ final class Copy {
     return own;
   }
 
-  /**
-   * Empties the view afterwards, so that a reader that keeps it gets an error and no other bytes.
-   */
-  static void lend(ValueReader reader, int index, long version, ByteBuffer view) {
-    try {
-      reader.found(index, new Version(version), view);
-    } finally {
-      view.limit(0);
-    }
-  }
-
   /** Shows the value where it lies. */
   void showTo(ValueReader reader, int index) {
     if (own == null) {
-      lend(
-          reader, index, version, ByteBuffer.wrap(lender).slice(offset, length).asReadOnlyBuffer());
+      LentValue.lend(reader, index, version, ByteBuffer.wrap(lender).slice(offset, length));
     } else {
       reader.foundToKeep(index, new Version(version), own);
     }

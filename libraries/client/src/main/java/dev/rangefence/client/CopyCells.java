@@ -173,14 +173,19 @@ final class CopyCells {
   boolean read(int cell, Copy into) {
     int at = cell * WORD_BYTES;
     int length = valueLength(cell);
-    into.version = version(cell);
+    into.encodedVersion = numbers.getLong(at + VERSION);
+    into.version = Math.max(0, into.encodedVersion);
     into.sinceNanos = numbers.getLong(at + SINCE);
     into.borrow(bytes, at + KEY + keyLength(cell), Math.max(0, length));
     return length >= 0;
   }
 
   long version(int cell) {
-    return numbers.getLong(cell * WORD_BYTES + VERSION);
+    return Math.max(0, numbers.getLong(cell * WORD_BYTES + VERSION));
+  }
+
+  void setAbsence(int cell, long encodedVersion) {
+    numbers.putLong(cell * WORD_BYTES + VERSION, encodedVersion);
   }
 
   void setSince(int cell, long nanos) {

@@ -155,12 +155,13 @@ final class CopyShard {
     return ended;
   }
 
-  void lease(int slot, LeaseTerm term, long arrivedNanos) {
+  void lease(int slot, LeaseTerm term, long encodedVersion, long arrivedNanos) {
     int cell = slots.cell(slot);
     long number = terms.numberOf(term);
     long stamp = lock.writeLock();
     if (cells.version(cell) == 0) {
       cells.setSince(cell, arrivedNanos);
+      cells.setAbsence(cell, encodedVersion);
     }
     cells.setTerm(cell, number);
     lock.unlockWrite(stamp);

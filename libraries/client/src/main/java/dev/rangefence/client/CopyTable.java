@@ -294,7 +294,7 @@ final class CopyTable {
    */
   boolean learn(
       Key key,
-      long version,
+      long encodedVersion,
       Payload value,
       boolean lent,
       float earlierReads,
@@ -306,6 +306,7 @@ final class CopyTable {
       return false;
     }
     CopyShard shard = shardOf(key.hashCode());
+    long version = Math.max(0, encodedVersion);
     int slot = shard.find(key);
     if (slot == CopySlots.NONE) {
       slot = admit(key, version, value, lent, earlierReads * popularity.unit(), arrivedNanos);
@@ -323,7 +324,7 @@ final class CopyTable {
     shard.cells().confirm(shard.slots().cell(slot), source.opened());
     if (granted != null) {
       granted.markUsed();
-      shard.lease(slot, granted, arrivedNanos);
+      shard.lease(slot, granted, encodedVersion, arrivedNanos);
     }
     shard.read(slot, into);
     return true;

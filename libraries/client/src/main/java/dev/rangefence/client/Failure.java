@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** What stands, or stood, in an operation's way. */
 record Failure(Reason reason, String detail) {
+  static final Failure HELD_UP =
+      new Failure(
+          Reason.TIMEOUT,
+          "no answer came in time: the client's event loop is held up, perhaps by a callback");
+
   static final Failure CLOSED = new Failure(Reason.CLOSED, "the client is closed");
 
   static Failure of(Address server, Refusal refusal) {

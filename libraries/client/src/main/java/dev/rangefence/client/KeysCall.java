@@ -247,14 +247,14 @@ final class KeysCall extends Call {
       return;
     }
     boolean unchanged = answers.kind(row) == AnswerBatch.Kind.UNCHANGED;
-    long version = unchanged ? asks.heldVersion(index) : answers.version(row);
+    long version = unchanged ? asks.heldVersion(index) : answers.encodedVersion(row);
     Invariant.check(!unchanged || version != 0, "a server confirms only what was offered");
     // Null if this confirms the query's own answer, which then needs no value.
     Payload whole = !unchanged ? value : want.held();
     boolean kept =
         whole != null && learn(want, asks.key(index), version, whole, answers.leased(row));
     long fromNanos = repliedNanos - answers.ageNanos(row);
-    if (kept && version != 0 && copy.sinceNanos - fromNanos < 0) {
+    if (kept && version > 0 && copy.sinceNanos - fromNanos < 0) {
       fromNanos = copy.sinceNanos;
     }
     Payload shared = kept ? copy.shared() : null;

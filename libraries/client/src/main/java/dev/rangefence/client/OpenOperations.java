@@ -35,6 +35,7 @@ final class OpenOperations {
   private final AtomicLong weightBytes = new AtomicLong();
   private final long maxGatheredBytes;
   private long gatheredBytes;
+  private final Watchdog watchdog;
   private long nextSweepNanos;
   private volatile boolean closed;
 
@@ -46,6 +47,7 @@ final class OpenOperations {
     this.loop = loop;
     this.nextSweepNanos = loop.clock().nanos();
     this.ticker = ticker;
+    this.watchdog = new Watchdog(loop, () -> weightBytes.get() > 0, this::endOverdueFromOutside);
   }
 
   /** Any thread may call this. */
@@ -67,6 +69,10 @@ final class OpenOperations {
   }
 
   private void handIn(Operation<?> operation) {
+    operation.fromOutside |= !loop.inLoop();
+    if (operation.fromOutside) {
+      watchdog.wake();
+    }
     if (loop.inLoop()) {
       start(operation);
       return;
@@ -175,6 +181,7 @@ final class OpenOperations {
 
   /** Ends what is overdue or cancelled, and says whether anything is still open. */
   boolean expire() {
+    watchdog.noteTick();
     startSome(); // In case there was no memory to queue a drain.
     long nowNanos = loop.clock().nanos();
     if (nowNanos - nextSweepNanos < 0) {
@@ -197,6 +204,32 @@ final class OpenOperations {
     if (deadlineNanos - nextSweepNanos < 0) {
       nextSweepNanos = deadlineNanos;
     }
+  }
+
+  /**
+   * For the watchdog's thread. The loop stands still, so its list can be read. If it has just gone
+   * on, some may be missed, which it then ends itself.
+   */
+  private void endOverdueFromOutside() {
+    long nowNanos = loop.clock().nanos();
+    for (Operation<?> waiting : List.copyOf(inbox)) {
+      if (nowNanos - waiting.deadlineNanos >= 0 && inbox.remove(waiting)) {
+        weightBytes.addAndGet(-waiting.weightBytes);
+        waiting.fail(Failure.HELD_UP);
+      }
+    }
+    matching(open -> open.fromOutside && nowNanos - open.deadlineNanos >= 0)
+        .forEach(open -> open.endFromOutside(Failure.HELD_UP));
+  }
+
+  /** Ends all but the writes that are out, and says whether none of those is left. */
+  boolean failUnsent(Failure failure) {
+    matching(open -> !open.mayStillLand()).forEach(open -> open.fail(failure));
+    for (Operation<?> out = newest; out != null; out = out.older) {
+      out.fromOutside = true; // A caller that closes on the loop may end the loop next.
+      watchdog.wake();
+    }
+    return newest == null;
   }
 
   void failAll(Failure failure) {

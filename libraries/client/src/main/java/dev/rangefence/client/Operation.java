@@ -29,6 +29,11 @@ abstract class Operation<T> {
   /** Whether it is a read that a server has told of a large value. */
   boolean awaitsLarge;
 
+  /**
+   * Whether its caller is on another thread than the loop, and so relies on the {@link Watchdog}.
+   */
+  boolean fromOutside;
+
   // The links of OpenOperations' list.
   @Nullable OpenOperations owner;
   @Nullable Operation<?> older;
@@ -50,6 +55,16 @@ abstract class Operation<T> {
         obstacle == null
             ? LATE
             : new Failure(obstacle.reason(), LATE.detail() + ": " + obstacle.detail()));
+  }
+
+  /** Whether closing the client must wait for it. */
+  boolean mayStillLand() {
+    return false;
+  }
+
+  /** Ends it on another thread, once its time has run out. To the loop that is like a cancel. */
+  void endFromOutside(Failure failure) {
+    future.completeExceptionally(failure.toReadException());
   }
 
   /** Ends with no answer from the cluster. */

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Request;
@@ -55,9 +56,11 @@ final class PendingScan extends Operation<Page> {
       if (reply instanceof Reply.Page page) {
         List<Page.Item> items =
             page.rows().stream()
+                .filter(row -> !GatewayKeys.include(row.key()))
                 .map(row -> new Page.Item(row.key(), row.value(), row.version()))
                 .toList();
-        Key last = items.isEmpty() ? page.passed() : items.get(items.size() - 1).key();
+        int rows = page.rows().size();
+        Key last = rows == 0 ? page.passed() : page.rows().get(rows - 1).key();
         finish(new Page(items, page.more() ? last : null));
         return true;
       }

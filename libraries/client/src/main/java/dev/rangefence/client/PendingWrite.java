@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
@@ -37,6 +38,7 @@ final class PendingWrite<T> extends Operation<T> {
       Detours detours,
       Retries retries,
       AbandonedWrites abandoned,
+      Closing closing,
       Counters counters,
       Consumer<Key> onOwnerOut) {}
 
@@ -60,6 +62,8 @@ final class PendingWrite<T> extends Operation<T> {
   private static final Failure BEHIND_ABANDONED =
       new Failure(Reason.UNAVAILABLE, "an earlier write of its key has not been answered");
 
+  private static final Failure CANCELLED = new Failure(Reason.INTERRUPTED, "it was cancelled");
+
   private final Context context;
   private final Key key;
   private final Transaction transaction;
@@ -67,9 +71,17 @@ final class PendingWrite<T> extends Operation<T> {
   private final long number;
 
   /** Emptied at the end, so that a future that the caller keeps does not keep the values. */
-  private final AtomicReference<@Nullable Runnable> onAbandoned = new AtomicReference<>();
+  private final AtomicReference<LoopFuture.@Nullable Abandonment> onAbandoned =
+      new AtomicReference<>();
 
-  private boolean inDoubt;
+  /** Whether its future, or a stage that is derived from it, has been cancelled. */
+  private volatile boolean cancelled;
+
+  private volatile boolean inDoubt;
+
+  /** Whether it has had a turn at a server that takes no deadlines. */
+  private volatile boolean undated;
+
   private int refusals;
   private long attemptNanos;
 
@@ -103,8 +115,15 @@ final class PendingWrite<T> extends Operation<T> {
     for (Transaction.PrefixCheck check : transaction.prefixChecks()) {
       attemptNanos += NANOS_PER_LISTED_KEY * check.expected().keys();
     }
-    onAbandoned.set(() -> context.abandoned.add(this));
+    onAbandoned.set(this::abandon);
     future.whenAbandoned(onAbandoned);
+  }
+
+  private void abandon(boolean byCancel) {
+    if (byCancel) {
+      cancelled = true;
+    }
+    context.abandoned.add(this);
   }
 
   long number() {
@@ -125,7 +144,7 @@ final class PendingWrite<T> extends Operation<T> {
 
   @Override
   void start() {
-    if (done()) {
+    if (isCalledOff()) {
       return;
     }
     if (context.abandoned.holdUp(this)) {
@@ -145,12 +164,34 @@ final class PendingWrite<T> extends Operation<T> {
     }
   }
 
+  /** Ends an unsent write that nobody wants any longer. */
+  private boolean isCalledOff() {
+    if (!done() && (cancelled || context.closing.hasBegun())) {
+      fail(cancelled ? CANCELLED : Failure.CLOSED);
+    }
+    return done();
+  }
+
+  @Override
+  boolean mayStillLand() {
+    return inDoubt;
+  }
+
+  /** An attempt that leaves after this look has expired, so its owner refuses it (C10). */
+  @Override
+  void endFromOutside(Failure failure) {
+    future.complete(toResult.apply(outcomeOf(failure, inDoubt || undated)));
+  }
+
+  private static BatchOutcome outcomeOf(Failure failure, boolean doubtful) {
+    return doubtful
+        ? new BatchOutcome.Unknown(failure.reason(), failure.detail())
+        : new BatchOutcome.Refused(failure.reason(), failure.detail());
+  }
+
   @Override
   void fail(Failure failure) {
-    end(
-        inDoubt
-            ? new BatchOutcome.Unknown(failure.reason(), failure.detail())
-            : new BatchOutcome.Refused(failure.reason(), failure.detail()));
+    end(outcomeOf(failure, inDoubt));
   }
 
   private void end(BatchOutcome outcome) {
@@ -168,7 +209,7 @@ final class PendingWrite<T> extends Operation<T> {
     /** Whether it only asks for room, which puts nothing in doubt. */
     private final boolean asking;
 
-    /** Whether it was asking, and another attempt has taken over. */
+    /** Whether another attempt takes over, as this one was refused or only asking. */
     private boolean replaced;
 
     private @Nullable ServerTime deadline;
@@ -198,6 +239,11 @@ final class PendingWrite<T> extends Operation<T> {
     }
 
     @Override
+    long sendingNanos() {
+      return asking ? 0 : NANOS_PER_BYTE * weightBytes;
+    }
+
+    @Override
     void onHeld(long sinceNanos) {
       obstacle = Failure.of(connection.address(), Refusal.OVERLOADED);
       if (!connection.address().equals(heldAt)) {
@@ -208,8 +254,11 @@ final class PendingWrite<T> extends Operation<T> {
 
     @Override
     void onTurn() {
-      if (done()) {
+      if (isCalledOff()) {
         return;
+      }
+      if (!connection.serverClock().takesDeadlines()) {
+        undated = true;
       }
       long nowNanos = nowNanos();
       long leftNanos = deadlineNanos - nowNanos;
@@ -247,6 +296,7 @@ final class PendingWrite<T> extends Operation<T> {
       long travelNanos = Math.min(leftNanos, Math.max(0, connection.window().fastestReplyNanos()));
       long storageNanos = Math.min((leftNanos - travelNanos) / 4, MAX_STORAGE_NANOS);
       liveUntilNanos += Math.min(leftNanos - storageNanos, travelNanos + attemptNanos);
+      context.closing.noteLiveUntil(liveUntilNanos);
       deadline = connection.serverClock().translate(liveUntilNanos, nowNanos);
       return deadline != null;
     }
@@ -267,6 +317,7 @@ final class PendingWrite<T> extends Operation<T> {
       if (replaced || (asking && reply instanceof Reply.Pong)) {
         connection.writes().ended(this);
         if (!replaced) {
+          replaced = true;
           connection.restartWrite(new Attempt(connection, false));
         }
         return true;
@@ -292,6 +343,7 @@ final class PendingWrite<T> extends Operation<T> {
 
     private void onRefused(Reply.Refused refused) {
       Failure failure = Failure.of(connection.address(), refused.why()).causedBy(refused.cause());
+      replaced = true; // First: a full heap may yet end the link, which must start no second retry.
       inDoubt = false;
       obstacle = failure;
       heldAt = refused.why() == Refusal.OVERLOADED ? heldAt : null;

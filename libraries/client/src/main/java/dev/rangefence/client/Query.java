@@ -106,6 +106,14 @@ final class Query<T> extends Operation<T> {
     }
   }
 
+  /** A listener has no future to be late, and hears of the end on the loop. */
+  @Override
+  void endFromOutside(Failure failure) {
+    if (listener == null) {
+      super.endFromOutside(failure);
+    }
+  }
+
   /** In place of {@link #tryLocally}: has a server asked for every key. */
   void skipCopies(long nowNanos) {
     startNanos = nowNanos;
@@ -180,7 +188,7 @@ final class Query<T> extends Operation<T> {
   private void record(int slot, Copy leased, long nowNanos) {
     // Nearly always the version is the one in hand, and its value need not be copied again.
     Payload value = set.version(slot) == leased.version ? set.value(slot) : leased.keep();
-    record(slot, leased.version, value, leased.sinceNanos, nowNanos, Spans.ALONE);
+    record(slot, leased.encodedVersion, value, leased.sinceNanos, nowNanos, Spans.ALONE);
   }
 
   private void record(
@@ -265,6 +273,7 @@ final class Query<T> extends Operation<T> {
       deliver();
       return;
     }
+    confirming = new boolean[set.size()]; // First, or a full heap would leave a round without one.
     round++;
     if (round == 2) {
       reads.counters().secondRounds.increment();
@@ -273,7 +282,6 @@ final class Query<T> extends Operation<T> {
       pauses = pauses == null ? new PauseRequests(reads, future, startNanos) : pauses;
       pauses.turnOn();
     }
-    confirming = new boolean[set.size()];
     for (int slot = 0; slot < confirming.length; slot++) {
       if (set.needsConfirming(slot)) {
         confirming[slot] = true;

@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Futures complete on the client's event loop, or are complete at once when the client's copies
  * hold the answer. Don't block in their callbacks: waiting there for another future of the client
- * throws. Cancelling a write does not take it back, but this client's later writes of its keys wait
- * for it. Operations that overlap are not ordered: wait for one write of a key before starting the
- * next.
+ * throws. Cancelling a write does not take it back once it has been sent, but this client's later
+ * writes of its keys wait for it. Operations that overlap are not ordered: wait for one write of a
+ * key before starting the next.
  */
 public interface RangefenceClient extends AutoCloseable {
   /** Starts from any of the cluster's cache servers, given as {@code HOST:PORT[,HOST:PORT...]}. */
@@ -325,7 +325,11 @@ public interface RangefenceClient extends AutoCloseable {
    */
   void requireMayBlock();
 
-  /** Ends the open operations and closes the connections. A write in flight ends as unknown. */
+  /**
+   * Fails the open reads and the writes that have not been sent, waits for the others, and closes
+   * the connections. A write with no answer within the write timeout ends as unknown, once no owner
+   * can take it up. Called on the client's loop, this returns at once and the rest follows.
+   */
   @Override
   void close();
 }

@@ -44,7 +44,9 @@ final class ReadSet {
   private final long startNanos;
   private Key[] keys;
 
-  /** For each slot its version, inverted so that 0 stands for no answer yet. */
+  /**
+   * For each slot its encoded version, with the sign flipped so that 0 stands for no answer yet.
+   */
   private long[] versions;
 
   /** Empty unless it {@link #holdsValues}. */
@@ -159,7 +161,11 @@ final class ReadSet {
 
   /** 0 if the key has no value, or no answer yet. */
   long version(int slot) {
-    return isAnswered(slot) ? ~versions[slot] : 0;
+    return isAnswered(slot) ? Math.max(0, encodedVersion(slot)) : 0;
+  }
+
+  private long encodedVersion(int slot) {
+    return versions[slot] ^ Long.MIN_VALUE;
   }
 
   /** Empty if the key has no value, or no answer yet. It may still be in its frame. */
@@ -180,10 +186,10 @@ final class ReadSet {
   void record(int slot, Copy leased, long nowNanos) {
     long version = leased.version;
     if (nowNanos != startNanos || leased.sinceNanos - startNanos > 0 || isAnswered(slot)) {
-      record(slot, version, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);
+      record(slot, leased.encodedVersion, leased.keep(), leased.sinceNanos, nowNanos, Spans.ALONE);
       return;
     }
-    versions[slot] = ~version;
+    versions[slot] = leased.encodedVersion ^ Long.MIN_VALUE;
     maxFrom = Math.max(maxFrom, 0);
     minUntil = Math.min(minUntil, 0);
     found += Long.signum(version);
@@ -196,20 +202,24 @@ final class ReadSet {
     }
   }
 
-  /** Takes an answer, with the times and the group that {@link Spans} describes. */
-  void record(int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+  /**
+   * Takes an answer, with its encoded version, and the times and the group that {@link Spans}
+   * describes.
+   */
+  void record(int slot, long encoded, Payload value, long fromNanos, long untilNanos, long group) {
+    long version = Math.max(0, encoded);
     boolean answered = isAnswered(slot);
     long from = fromNanos - startNanos;
     long until = untilNanos - startNanos;
     if (answered && version(slot) == version) {
       // A version never comes back, but between two absences the key may have had a value.
       from = version == 0 ? from : Math.min(from, timed(slot).from());
-      put(slot, version, value(slot), from, until, group);
+      put(slot, encoded, value(slot), from, until, group);
       return;
     }
     contradicted |= shown != null && shown.get(slot);
     found += Long.signum(version) - Long.signum(version(slot));
-    put(slot, version, value, from, until, group);
+    put(slot, encoded, value, from, until, group);
     if (provisional != null) {
       if (answered) {
         provisional.withdrawn(slot);
@@ -218,8 +228,8 @@ final class ReadSet {
     }
   }
 
-  private void put(int slot, long version, Payload value, long from, long until, long group) {
-    versions[slot] = ~version;
+  private void put(int slot, long encoded, Payload value, long from, long until, long group) {
+    versions[slot] = encoded ^ Long.MIN_VALUE;
     if (holdsValues()) {
       values[slot] = value instanceof ReusableValue reusable ? reusable.copy() : value;
     }
@@ -270,7 +280,7 @@ final class ReadSet {
 
   Versioned versioned(int slot) {
     return version(slot) == 0
-        ? Versioned.ABSENT
+        ? new Versioned(Bytes.EMPTY, Version.decode(encodedVersion(slot)))
         : new Versioned(keep(slot), new Version(version(slot)));
   }
 
@@ -301,7 +311,7 @@ final class ReadSet {
     } else if (value instanceof Bytes own) {
       reader.foundToKeep(slot, new Version(version), own);
     } else {
-      Copy.lend(reader, slot, version, view(value));
+      LentValue.lend(reader, slot, version, view(value));
     }
   }
 
@@ -369,7 +379,7 @@ final class ReadSet {
   private void forgetTimes(long now) {
     for (int slot = 0; slot < keys.length; slot++) {
       if (isAnswered(slot)) {
-        put(slot, version(slot), value(slot), now, Long.MIN_VALUE, timed(slot).group());
+        put(slot, encodedVersion(slot), value(slot), now, Long.MIN_VALUE, timed(slot).group());
       }
     }
   }

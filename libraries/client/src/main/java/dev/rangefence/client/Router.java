@@ -202,7 +202,12 @@ final class Router implements ConnectionListener {
    */
   @Nullable CacheServer locate(Key key) {
     if (!refreshDue.get() && refreshDue.compareAndSet(false, true)) {
-      loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
+      try {
+        loop.execute(() -> loop.schedule(REFRESH_PAUSE, this::refresh));
+      } catch (OutOfMemoryError full) {
+        refreshDue.set(false);
+        throw full;
+      }
     }
     return map.ownerAt(key.position());
   }

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +36,7 @@ final class RoutingClient implements RangefenceClient {
   private final Loop loop;
   private final Clock clock;
   private final Runnable afterClose;
-  private final AtomicBoolean closing = new AtomicBoolean();
+  private final Closing closing;
   private final Counters counters = new Counters();
   private final CopyTable copies;
   private final List<CopyTable> sharing;
@@ -53,7 +52,7 @@ final class RoutingClient implements RangefenceClient {
 
   private long nextReportNanos;
 
-  /** Takes what to do on the closing thread once the loop has been told to close the links. */
+  /** Takes what to do once the links are closed, which may be done more than once. */
   RoutingClient(ClientSettings settings, Network network, Loop loop, Runnable afterClose) {
     this(settings, network, loop, afterClose, List.of());
   }
@@ -83,6 +82,7 @@ final class RoutingClient implements RangefenceClient {
     this.clock = loop.clock();
     this.afterClose = afterClose;
     this.sharing = sharing;
+    this.closing = new Closing(loop, settings.writeTimeout());
     this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);
@@ -100,7 +100,14 @@ final class RoutingClient implements RangefenceClient {
     this.reads = new Reads(loop, router, retries, copies, counters);
     this.writes =
         new PendingWrite.Context(
-            loop, router, detours, retries, new AbandonedWrites(), counters, this::reportOwnerOut);
+            loop,
+            router,
+            detours,
+            retries,
+            new AbandonedWrites(),
+            closing,
+            counters,
+            this::reportOwnerOut);
     this.nextReportNanos = clock.nanos();
     loop.execute(() -> router.start(loop.random().nextInt()));
   }
@@ -325,7 +332,7 @@ final class RoutingClient implements RangefenceClient {
 
   private boolean tick() {
     boolean waiting = operations.expire();
-    if (operations.closed()) {
+    if (closing.hasEnded()) {
       return false;
     }
     boolean relaying = detours.tick();
@@ -378,14 +385,14 @@ final class RoutingClient implements RangefenceClient {
 
   @Override
   public void close() {
-    if (closing.compareAndSet(false, true)) {
-      operations.close();
-      loop.execute(() -> {
-        operations.failAll(Failure.CLOSED);
-        detours.close();
-        router.close();
-      });
-      afterClose.run();
-    }
+    operations.close();
+    closing.begin(
+        () -> operations.failUnsent(Failure.CLOSED) && writes.abandoned().haveAllSettled(),
+        () -> {
+          operations.failAll(Failure.CLOSED);
+          detours.close();
+          router.close();
+        });
+    closing.then(afterClose);
   }
 }

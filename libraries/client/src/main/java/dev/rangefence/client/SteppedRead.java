@@ -37,11 +37,13 @@ final class SteppedRead<T extends @Nullable Object> {
   private final long deadlineNanos;
   private final CompletableFuture<T> outcome;
   private final PauseRequests pauses;
+  private final boolean fromOutside;
   private int runs;
 
   SteppedRead(RoutingClient client, Reads reads, long deadlineNanos) {
     this.client = client;
     this.reads = reads;
+    this.fromOutside = !reads.loop().inLoop();
     this.outcome = new LoopFuture<T>().completedBy(reads.loop());
     this.deadlineNanos = deadlineNanos;
     this.startNanos = reads.clock().nanos();
@@ -210,6 +212,7 @@ final class SteppedRead<T extends @Nullable Object> {
       Key[] newKeys = unread.toArray(new Key[0]);
       set.add(newKeys);
       Query<R> query = new Query<>(reads, set, same -> keepAndShow(show), pauses, deadlineNanos);
+      query.fromOutside = fromOutside;
       long nowMillis = reads.clock().wallMillis();
       return client.read(query, newKeys, reads.clock().nanos(), nowMillis);
     }

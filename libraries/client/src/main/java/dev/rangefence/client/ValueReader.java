@@ -14,10 +14,23 @@ public interface ValueReader {
   /**
    * The key at {@code index} has a value.
    *
-   * @param value a read-only view of the client's own memory, lent until this returns, and then
-   *     emptied. Don't keep any slice of it.
+   * @param value read-only, and for this call alone. If it is kept, it or a slice of it may refuse
+   *     use, but never shows other bytes.
    */
   void found(int index, Version version, ByteBuffer value);
+
+  /**
+   * Is called in place of {@link #found} for a value in memory that the client will use again.
+   * Override it to copy the value straight to its place, and not to the heap first.
+   */
+  default void foundInPlace(int index, Version version, LentValue value) {
+    ByteBuffer copy = value.copy().asBuffer();
+    try {
+      found(index, version, copy);
+    } finally {
+      copy.limit(0); // As in linked mode, so that a reader that keeps it fails in both.
+    }
+  }
 
   /**
    * Is called in place of {@link #found} for a value that never changes, such as most large copies.

@@ -9,10 +9,10 @@ import java.util.NoSuchElementException;
  * same bytes to every reader without copying them.
  *
  * @param value the key's value; asking for it throws unless the key was {@link #found}
- * @param version {@link Version#ABSENT} if the key has no value
+ * @param version equals {@link Version#ABSENT} if the key has no value
  */
 public record Versioned(Bytes value, Version version) {
-  /** The answer for a key that has no value. */
+  /** Equals the answer for any key that has no value. */
   public static final Versioned ABSENT = new Versioned(Bytes.EMPTY, Version.ABSENT);
 
   /** Whether the key has a value. An empty value is a value. */

@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -105,6 +106,41 @@ class BulkWriterTest {
         .isInstanceOf(TimeoutException.class);
     unsent.complete(COMMITTED);
     assertThatThrownBy(closed::join).hasCauseInstanceOf(BulkWriter.Stopped.class);
+  }
+
+  @Test
+  void anInterruptStopsItOnlyOnceItsWritesHaveEnded() {
+    BulkWriter writer = BulkWriter.of(client);
+    held = new CompletableFuture<>();
+    List<WriteOutcome> ended = new ArrayList<>();
+    writer.put(Key.of("a"), Bytes.utf8("a1"), Condition.always(), ended::add);
+    held.completeOnTimeout(COMMITTED, 100, TimeUnit.MILLISECONDS);
+
+    Thread.currentThread().interrupt();
+    Throwable stopped = catchThrowable(() -> load(writer, "b", "b1"));
+
+    assertThat(Thread.interrupted()).isTrue();
+    assertThat(stopped).hasCauseInstanceOf(RefusedException.class);
+    assertThat(ended).containsExactly(COMMITTED);
+    assertThat(sent).containsExactly("a1");
+  }
+
+  @Test
+  void soDoesACallbackThatThrows() {
+    BulkWriter writer = BulkWriter.of(client);
+    writer.put(
+        Key.of("a"),
+        Bytes.EMPTY,
+        Condition.always(),
+        outcome -> {
+          throw new IllegalStateException("the caller's own");
+        });
+    held = new CompletableFuture<>();
+    writer.put(Key.of("b"), Bytes.EMPTY);
+    held.completeOnTimeout(COMMITTED, 100, TimeUnit.MILLISECONDS);
+
+    assertThatThrownBy(writer::close).hasMessage("the caller's own");
+    assertThat(held).isDone();
   }
 
   @Test

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
@@ -549,6 +550,21 @@ class ReadsTest {
         .flatMap(Page::items)
         .map(item -> item.value().toUtf8())
         .containsExactlyInAnyOrder("ex", "why", "zed");
+  }
+
+  @Test
+  void aScanPassesOverTheMarksOfGateways() {
+    String prefix = GatewayKeys.prefix("a caller").asKey().toUtf8();
+    IntStream.range(0, 5).forEach(i -> cluster.set(Key.of(prefix + i), "mark"));
+    List<Page.Item> items = new ArrayList<>();
+    Key after = null;
+    do {
+      Page page = world.await(client.scan(after));
+      items.addAll(page.items());
+      after = page.resumeAfter();
+    } while (after != null);
+
+    assertThat(items).map(item -> item.value().toUtf8()).containsExactlyInAnyOrder("ex", "why");
   }
 
   @Test

@@ -58,10 +58,10 @@ final class Findings {
     Arrays.fill(numbers, 0, size * STRIDE, 0);
   }
 
-  void set(int index, Entry entry) {
+  void set(int index, Entry entry, long encodedVersion) {
     numbers[index * STRIDE + ADDRESS] = entry.valueAddress();
     numbers[index * STRIDE + LENGTH] = entry.length();
-    numbers[index * STRIDE + VERSION] = entry.version().value();
+    numbers[index * STRIDE + VERSION] = encodedVersion;
   }
 
   boolean isHit(int index) {
@@ -69,7 +69,7 @@ final class Findings {
   }
 
   Version version(int index) {
-    return new Version(numbers[index * STRIDE + VERSION]);
+    return Version.decode(numbers[index * STRIDE + VERSION]);
   }
 
   MemorySegment value(int index) {
@@ -78,7 +78,7 @@ final class Findings {
 
   Versioned copy(int index) {
     return version(index).isAbsent()
-        ? Versioned.ABSENT
+        ? new Versioned(Bytes.EMPTY, version(index))
         : new Versioned(Bytes.wrap(value(index).toArray(ValueLayout.JAVA_BYTE)), version(index));
   }
 }

@@ -134,6 +134,10 @@ public final class LinkedBuilder {
     if (security.enabled() && newcomer.cluster().isEmpty()) {
       throw new IllegalArgumentException("with TLS, name the cluster to join: cluster(name)");
     }
+    if (HostSettings.isWildcard(advertise)) {
+      throw new IllegalArgumentException(
+          "others cannot reach " + advertise + ": give this host's address to advertise(...)");
+    }
     CacheSettings settings =
         new CacheSettings(memoryBytes, threads, CacheSettings.defaults().handoverBytes());
     About.Answer cluster = askAny(Address.parseList(nodes));

@@ -6,6 +6,7 @@ import dev.rangefence.cache.Cache;
 import dev.rangefence.cache.keys.Hits;
 import dev.rangefence.cache.keys.Shards;
 import dev.rangefence.cache.keys.Shared;
+import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
@@ -90,7 +91,7 @@ final class LocalReads {
         Fetched.Ask ask = next(fetched, wanted, left);
         if (ask.own()) {
           remote.requireMayBlock();
-          fetched.takeOwn(ask, own.await(shards, ask.keys()), nanos());
+          fetched.takeOwn(ask, own.await(shards, cache.ownership(), ask.keys()), nanos());
         } else {
           fetched.take(ask, remote.getAll(ask.keys(), left));
         }
@@ -134,7 +135,8 @@ final class LocalReads {
     Fetched.Ask ask = next(fetched, wanted, left);
     CompletableFuture<Void> taken =
         ask.own()
-            ? own.read(shards, ask.keys()).thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
+            ? own.readInTime(shards, cache.ownership(), ask.keys())
+                .thenAccept(all -> fetched.takeOwn(ask, all, nanos()))
             : remote.getAllAsync(ask.keys(), left).thenAccept(all -> fetched.take(ask, all));
     return taken.thenCompose(_ -> lendAsync(fetched.keys(), reader, fetched, calledNanos, timeout));
   }
@@ -191,7 +193,9 @@ final class LocalReads {
         long place = hits.locate(keys, i);
         if (place != NOWHERE
             && Fetched.heldAt(startNanos, hits.sinceNanos(keys.get(i).position(), place))) {
-          local.set(i, cache.entries().at(place));
+          Entry entry = cache.entries().at(place);
+          long version = entry.versionValue();
+          local.set(i, entry, version == 0 ? hits.absence(keys.get(i)) : version);
           found++;
         }
       }

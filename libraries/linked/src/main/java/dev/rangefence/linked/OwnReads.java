@@ -3,8 +3,11 @@ package dev.rangefence.linked;
 import dev.rangefence.cache.keys.Decline;
 import dev.rangefence.cache.keys.Reader;
 import dev.rangefence.cache.keys.Shards;
+import dev.rangefence.cache.owner.Ownership;
 import dev.rangefence.client.Versioned;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.store.Stored;
@@ -54,24 +57,35 @@ final class OwnReads {
   }
 
   /** The future never fails. It gives null if the client must read these keys instead. */
-  CompletableFuture<@Nullable Answers> read(Shards shards, List<Key> keys) {
+  CompletableFuture<@Nullable Answers> read(Shards shards, Ownership ownership, List<Key> keys) {
     Read read = new Read(shards, keys.size());
     open.put(read.number, read);
     if (closed || open.size() > MAX_OPEN || shards.gate().isClosed()) {
       read.end(null);
     } else {
       for (int index = 0; index < keys.size(); index++) {
-        shards.read(keys.get(index), read.readerOf(index));
+        shards.read(
+            keys.get(index),
+            read.readerOf(index, ownership.lastVersion(keys.get(index).position())));
       }
       sweepSoon();
     }
     return read.future;
   }
 
+  /** As {@link #read}, but for a caller on another thread it ends though the loop is held up. */
+  CompletableFuture<@Nullable Answers> readInTime(
+      Shards shards, Ownership ownership, List<Key> keys) {
+    CompletableFuture<@Nullable Answers> answers = read(shards, ownership, keys);
+    return loop.inLoop() || !loop.runsByItself()
+        ? answers
+        : answers.completeOnTimeout(null, 5 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
   /** As {@link #read}. It times its own wait, since a callback may hold up the client's loop. */
-  @Nullable Answers await(Shards shards, List<Key> keys) {
+  @Nullable Answers await(Shards shards, Ownership ownership, List<Key> keys) {
     try {
-      return read(shards, keys).get(2 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
+      return read(shards, ownership, keys).get(2 * PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The client then fails the read, in its own words.
       return null;
@@ -82,7 +96,12 @@ final class OwnReads {
 
   private void sweepSoon() {
     if (!sweeping.get() && sweeping.compareAndSet(false, true)) {
-      loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
+      try {
+        loop.execute(() -> loop.schedule(PATIENCE, this::sweep));
+      } catch (OutOfMemoryError full) {
+        sweeping.set(false);
+        throw full;
+      }
     }
   }
 
@@ -123,11 +142,11 @@ final class OwnReads {
       this.values = new Versioned[size];
     }
 
-    Reader readerOf(int index) {
+    Reader readerOf(int index, long bound) {
       return new Reader() {
         @Override
         public void found(Stored stored, long sinceNanos) {
-          take(index, stored, sinceNanos);
+          take(index, stored, sinceNanos, bound);
         }
 
         @Override
@@ -137,7 +156,7 @@ final class OwnReads {
       };
     }
 
-    private synchronized void take(int index, Stored stored, long sinceNanos) {
+    private synchronized void take(int index, Stored stored, long sinceNanos, long bound) {
       if (ended || !shards.lateValues().tryTake(stored.valueBytes())) {
         loop.execute(() -> end(null));
         return;
@@ -145,7 +164,7 @@ final class OwnReads {
       heldBytes += stored.valueBytes();
       values[index] =
           stored.value() == null
-              ? Versioned.ABSENT
+              ? new Versioned(Bytes.EMPTY, Absence.of(stored.version(), bound))
               : new Versioned(stored.value(), stored.version());
       if (answered++ == 0 || sinceNanos - latestSinceNanos > 0) {
         latestSinceNanos = sinceNanos;

@@ -42,7 +42,7 @@ public final class Values {
     return !version(index).isAbsent();
   }
 
-  /** The value's version, or {@link Version#ABSENT} if the key has none. */
+  /** The value's version, which equals {@link Version#ABSENT} if the key has none. */
   public Version version(int index) {
     return isLocal(index) ? local.version(index) : requireNonNull(fetched[index]).version();
   }

@@ -14,6 +14,7 @@ import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.time.Loop;
 import java.lang.foreign.MemorySegment;
 import java.lang.reflect.Proxy;
@@ -85,6 +86,19 @@ final class LocalReadsTest extends OwningServer {
     assertThatIllegalStateException().isThrownBy(() -> kept.get(JAVA_BYTE, 0));
     assertThatIllegalStateException().isThrownBy(() -> escaped.found(0));
     assertThat(fetches).isEmpty();
+  }
+
+  @Test
+  void anAbsenceIsBoundedByTheWritesBeforeIt() {
+    write("group", "ada");
+    List<Version> absences = List.of(versionOf(SECRET), versionOf(SECRET)); // A miss, then a hit.
+    Version before = versionOf(GROUP);
+    write("secret", "x");
+    Version after = versionOf(SECRET);
+
+    assertThat(absences)
+        .containsOnly(Version.ABSENT)
+        .allMatch(seen -> Absence.lasts(seen, before) && !Absence.lasts(seen, after));
   }
 
   @Test
@@ -303,5 +317,12 @@ final class LocalReadsTest extends OwningServer {
     return reads
         .copyAsync(List.of(keys), Duration.ofSeconds(5))
         .thenApply(answers -> answers.stream().map(it -> it.value().toUtf8()).toList());
+  }
+
+  private Version versionOf(Key key) {
+    CompletableFuture<List<Versioned>> answers =
+        reads.copyAsync(List.of(key), Duration.ofSeconds(5));
+    pass(Duration.ofMillis(5));
+    return answers.resultNow().getFirst().version();
   }
 }

@@ -231,6 +231,7 @@ public final class Cache {
     @Override
     public void installed(Interval interval, Token replaced) {
       prefetcher.installed(interval, replaced);
+      shared.leases().recall(interval); // C12: a leased absence has a bound below the new guard.
     }
 
     @Override

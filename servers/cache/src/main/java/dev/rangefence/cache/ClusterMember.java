@@ -1,14 +1,12 @@
 package dev.rangefence.cache;
 
 import dev.rangefence.cache.owner.OwnerAgent;
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Affiliation;
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.link.ClusterTracker;
 import dev.rangefence.core.link.Network;
 import dev.rangefence.core.time.Loop;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  * (I3).
  */
 public final class ClusterMember implements ClusterTracker.Follower {
-  /**
-   * Signs of life come once a second, so a peer's last renewal may be that much later, or a bit
-   * more.
-   */
-  private static final Duration SLACK = Duration.ofSeconds(2);
-
   /** All that a cache server is in one cluster. */
   public record Life(OwnerAgent agent, Cache cache) {}
 
@@ -66,12 +58,6 @@ public final class ClusterMember implements ClusterTracker.Follower {
   /** For any thread. */
   public Optional<String> trouble() {
     return life.agent().trouble().map(why -> tracker.trouble().orElse(why));
-  }
-
-  /** A peer that is cut off serves the old cluster's values until its lease has run out. */
-  @Override
-  public Duration patience() {
-    return life.agent().leaseTerm().plus(LeaseMessage.FENCE_GRACE).plus(SLACK);
   }
 
   @Override

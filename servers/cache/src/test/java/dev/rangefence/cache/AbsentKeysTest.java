@@ -127,4 +127,15 @@ final class AbsentKeysTest extends Story {
     world.runFor(Duration.ofSeconds(2));
     readsBefore = storage.reads();
   }
+
+  /** Its bound is below the new guard, so no write that rested on it could go ahead. */
+  @Test
+  void aLeasedAbsenceIsRecalledWhenItsRangeGetsAFreshToken() {
+    assertThat(await(client.lease("nobody"))).isTrue();
+
+    freshToken(a);
+    settle();
+
+    assertThat(client.recalls).hasSize(1);
+  }
 }

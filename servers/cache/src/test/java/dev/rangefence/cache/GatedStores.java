@@ -11,7 +11,9 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.Write;
 import dev.rangefence.store.WriteResult;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /** Lets calls take effect at storage at once, but can keep their replies back, or lose them. */
@@ -40,6 +42,10 @@ final class GatedStores implements Store.Opener {
   final Gate scans = new Gate();
   final Gate lists = new Gate();
   final Gate writes = new Gate();
+
+  /** The next writes get these results, and never reach storage. */
+  final Queue<WriteResult> scriptedWrites = new ArrayDeque<>();
+
   int writeRepliesToLose;
   int valuesRead;
 
@@ -79,6 +85,9 @@ final class GatedStores implements Store.Opener {
 
       @Override
       public CompletableFuture<WriteResult> write(Write write) {
+        if (!scriptedWrites.isEmpty()) {
+          return CompletableFuture.supplyAsync(scriptedWrites::remove, loop);
+        }
         boolean lose = writeRepliesToLose > 0;
         writeRepliesToLose -= lose ? 1 : 0;
         return writes

@@ -305,6 +305,26 @@ final class ReadsTest extends Story {
   }
 
   @Test
+  void storageThatStaysSlowIsAskedForVersionsAndNoValues() {
+    String[] keys = keys("k", 20);
+    Arrays.stream(keys).forEach(key -> seed(key, "v"));
+    RawClient ofB = clientOf(b);
+    ofB.getAll(keys).forEach(this::await);
+
+    int valuesAfterFirst = 0;
+    for (int round = 0; round < 10; round++) {
+      Runnable storageAnswers = b.stores().reads.shut();
+      List<CompletableFuture<String>> answers = ofB.getAll(keys);
+      world.runFor(Duration.ofMillis(200));
+      storageAnswers.run();
+      assertThat(answers).map(this::await).containsOnly("v");
+      valuesAfterFirst = round == 0 ? b.stores().valuesRead : valuesAfterFirst;
+    }
+
+    assertThat(b.stores().valuesRead).isEqualTo(valuesAfterFirst);
+  }
+
+  @Test
   void whatABackupReadIsAHitOnlyOnceItOwnsTheKeyAndStorageHasConfirmedIt() {
     committed(client.put("same", "kept"));
     committed(client.put("changed", "old"));

@@ -28,6 +28,7 @@ final class ScriptedOwner implements Ownership {
   private volatile Set<Long> elsewhere = Set.of();
   private boolean cutOff;
   boolean mayFallBack;
+  boolean wantsToken;
   final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
   private volatile Token token;
@@ -53,6 +54,11 @@ final class ScriptedOwner implements Ownership {
     tenure.guardedSinceNanos = clock.nanos();
     tenure.phase = Tenure.Phase.SERVING;
     dataPath.writable(Interval.ALL);
+  }
+
+  /** Leaves it to the test to tell the data path. */
+  void showServing() {
+    tenure.phase = Tenure.Phase.SERVING;
   }
 
   CompletableFuture<Void> beginRelease() {
@@ -114,6 +120,12 @@ final class ScriptedOwner implements Ownership {
   }
 
   @Override
+  public long lastVersion(long position) {
+    Token current = token;
+    return current == null ? 0 : Version.of(current, sequence.get()).value();
+  }
+
+  @Override
   public RangeMap map() {
     return map;
   }
@@ -133,6 +145,11 @@ final class ScriptedOwner implements Ownership {
     if (refused.equals(token)) {
       token = null;
     }
+  }
+
+  @Override
+  public void retireToken(long position, Token used) {
+    wantsToken |= used.equals(token);
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Condition;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.protocol.Reply;
+import dev.rangefence.store.WriteResult;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -149,6 +150,17 @@ final class WritesTest extends Story {
 
     assertThat(await(write)).isInstanceOf(Reply.Unknown.class);
     assertThat(await(client.get("k"))).isEqualTo("absent");
+  }
+
+  @Test
+  void aDoubtfulWriteThatStorageThenRejectsAsksForItsOwnFence() {
+    a.stores().scriptedWrites.add(new WriteResult.Doubtful());
+    a.stores().scriptedWrites.add(new WriteResult.Refused(WriteResult.Reason.REJECTED, "a check"));
+    CompletableFuture<CacheMessage> write = client.put("k", "rude");
+    world.runUntil(() -> a.owner().wantsToken, Duration.ofSeconds(1));
+
+    assertThat(a.owner().wantsToken).isTrue();
+    assertThat(write).isNotDone();
   }
 
   @Test

@@ -70,6 +70,7 @@ public final class Controller {
   private final LogWitnesses logWitnesses;
   private final AbsentVoters absentVoters;
   private final Absentees absentees;
+  private final ExpiredServers expired;
   private final Witnesses witnesses;
   private final ControllerSettings settings;
   private final ControllerMeters meters;
@@ -109,6 +110,7 @@ public final class Controller {
     this.soleFounder = new SoleFounder(survey, loop);
     this.absentVoters = new AbsentVoters(loop.clock());
     this.absentees = new Absentees(loop.clock());
+    this.expired = new ExpiredServers(loop.clock());
     this.logWitnesses = new LogWitnesses(loop.clock());
     this.witnesses = founders.size() == 1 ? soleFounder : logWitnesses;
     affiliation.stopAdopting();
@@ -293,13 +295,15 @@ public final class Controller {
       return completedFuture(recover(confirmed, leading, halt));
     } else if (leading == null) {
       return completedFuture(new AdminMessage.NotLeader(leaderHint(), addresses()));
+    } else if (request instanceof AdminMessage.ListExpired) {
+      return completedFuture(new AdminMessage.Expired(expired.list(machine.state())));
     } else if (request instanceof SetController change) {
       return voterChanges.carryOut(change);
     } else if (request instanceof AdminMessage.TakeFloor
         && leader != null
         && !leading.hasOutlastedEarlierLeases()) {
       // A tablet that needs a floor has lost the trace of any owner that was forgotten here.
-      return completedFuture(new NotYet("this controller has only just begun to lead", false));
+      return completedFuture(new NotYet("an earlier owner may still be serving", false));
     } else if (leader != null) {
       return leader.handle(request);
     }
@@ -414,6 +418,7 @@ public final class Controller {
 
     @Override
     public void onApplied(Effects effects) {
+      expired.onApplied(effects, machine.state());
       if (!effects.joined.isEmpty()) {
         isolation.onReached();
       }

@@ -6,15 +6,16 @@ import java.time.Duration;
  * How the controllers run a cluster.
  *
  * @param ranges how many ranges a new cluster starts with, and the sharder returns to
- * @param leaseTerm for leases that begin while this controller leads (L1)
+ * @param leaseTerm for how long a silent server keeps its ranges, if its lease began while this
+ *     controller led (L1)
  * @param initialServers how many cache servers to wait a few seconds for while no range has an
  *     owner, so that the first to start is not given everything
  * @param sharder whether a new cluster starts with the sharder on
  */
 public record ControllerSettings(
     int ranges, Duration leaseTerm, int initialServers, boolean sharder) {
-  /** Renewals come twice a second, and a few may be late. */
-  private static final Duration MIN_TERM = Duration.ofSeconds(2);
+  /** Renewals come twice a second, and a few may be late. No server is promised more (L1). */
+  public static final Duration MIN_TERM = Duration.ofSeconds(2);
 
   /** An outage may last two terms and an election, and must stay under 30 s. */
   public static final Duration MAX_TERM = Duration.ofSeconds(12);

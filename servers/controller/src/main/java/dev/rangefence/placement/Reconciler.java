@@ -47,6 +47,7 @@ final class Reconciler {
   private List<Interval> unowned = List.of();
   private List<String> doubts = List.of();
   private List<Interval> givenUp = List.of();
+  private Set<Integer> answering = Set.of();
   private boolean despiteDoubts;
   private boolean looking;
 
@@ -63,7 +64,10 @@ final class Reconciler {
         : new Reconciliation(true, List.of(), List.of(), List.copyOf(changes));
   }
 
-  /** Takes an operator's word. It holds for this term, and only for these positions. */
+  /**
+   * Takes an operator's word. It holds only for these positions, and only until a group returns or
+   * falls silent.
+   */
   void allow(List<Interval> positions, boolean evenInDoubt) {
     if (!positions.isEmpty() || evenInDoubt) {
       givenUp = positions;
@@ -118,6 +122,11 @@ final class Reconciler {
   }
 
   private CompletableFuture<Void> settle(Map<Integer, Holdings> answers) {
+    if (!answering.equals(answers.keySet())) {
+      answering = Set.copyOf(answers.keySet());
+      givenUp = List.of();
+      despiteDoubts = false;
+    }
     Claims claims = new Claims(answers);
     Map<Integer, List<String>> unheard = reports.holders();
     unheard.keySet().removeIf(id -> answers.containsKey(id) || plan.ended.contains(id));

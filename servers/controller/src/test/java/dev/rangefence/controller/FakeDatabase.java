@@ -34,6 +34,7 @@ final class FakeDatabase {
   private long admissions;
   private long acknowledged;
   private boolean awaited;
+  private boolean lifeAwaitsAdmission;
 
   /** An admission confirms every commit before it, answered or not, so reads may show these. */
   private long confirmedByLife;
@@ -53,9 +54,24 @@ final class FakeDatabase {
     clients.get(name).gate = new Gate(new Ruling.Closed(false, "it is new"));
   }
 
-  /** Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. */
+  /**
+   * Commits at once. The reply takes {@code delay}, and yields whether it was acknowledged. It does
+   * not wait for the controllers, which is the worst case: that of a server that hears none.
+   */
   CompletableFuture<Boolean> commitFrom(String name, Duration delay) {
     return clients.get(name).commit(delay);
+  }
+
+  /** Commits, and then waits as a store does (H8). Yields whether the controllers have the mark. */
+  CompletableFuture<Boolean> recordedCommitFrom(String name) {
+    Client client = clients.get(name);
+    long on = instance;
+    return client
+        .commit(Duration.ZERO)
+        .thenCompose(confirmed -> {
+          assertThat(confirmed).isTrue();
+          return client.gate.whenRecorded(on, client.gate.mark());
+        });
   }
 
   void restart() {
@@ -160,6 +176,7 @@ final class FakeDatabase {
         }
         assertThat(lacksAcknowledged()).as("a life begins on a loss").isFalse();
         life = newLife;
+        lifeAwaitsAdmission = true;
         instance++;
         return admitted(floor);
       });
@@ -172,6 +189,7 @@ final class FakeDatabase {
           return new Sighting.Unreachable("another instance");
         }
         assertThat(lacksAcknowledged()).as("a loss is admitted").isFalse();
+        lifeAwaitsAdmission = false;
         return admitted(fresh);
       });
     }
@@ -199,6 +217,7 @@ final class FakeDatabase {
               && admitted == instance
               && now().mark().covers(known);
       assertThat(passes && lacksAcknowledged()).as("a call gets through to a loss").isFalse();
+      assertThat(passes && lifeAwaitsAdmission).as("a life is used unadmitted").isFalse();
       if (passes) {
         acknowledged = Math.max(acknowledged, confirmedByLife);
       }

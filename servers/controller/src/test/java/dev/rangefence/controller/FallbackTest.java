@@ -295,7 +295,6 @@ class FallbackTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("if only a third server heard of a move's commit, its map names one that is out")
   void everyMapLeadsToTheServerThatAnUnfinishedMoveFallsBackTo() {
     var wires = cluster.world.wires();
     wires.onNext(
@@ -308,6 +307,24 @@ class FallbackTest extends Story {
     cluster.runFor(seconds(4));
 
     assertThat(c.agent.map().ownerAt(POSITION)).isEqualTo(cluster.ownerAt(POSITION).agent.self());
+  }
+
+  @Test
+  void aMoveThatWasSplitAroundASilentGroupFallsBackOnceThatAnswers() {
+    Interval tablet = Wire.TABLETS.get(1);
+    List<Long> halves = List.of(tablet.first() - 1, tablet.first());
+    cluster.tablets.groups.put(tablet, 1);
+    Owner target = cluster.otherThan(cluster.ownerAt(tablet.first()));
+    onceTheMoveHasBegun(() -> cluster.wires.values().forEach(wire -> wire.silent.add(1)));
+    // Only a half can be installed whole.
+    cluster.world.wires().onNext(LeaseMessage.Installed.class::isInstance, this::killControllers);
+    cluster.admin.move(tablet.first(), target.name());
+    cluster.runUntil(() -> cluster.controllers.get("controller-1").crashed(), seconds(10));
+    cluster.wires.values().forEach(wire -> wire.silent.clear());
+
+    cluster.runFor(seconds(6));
+
+    assertThat(halves).allMatch(cluster::takesWrites);
   }
 
   private void moveUntil(Class<?> lost) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
+import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Ruling;
 import dev.rangefence.testkit.SimProcess;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H7). */
+/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H8). */
 class HistoryTest {
   @TempDir Path folder;
 
@@ -126,17 +128,67 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("a disk that is rolled back as the only server that knew dies passes for a crash")
-  void soIsARollbackThatLooksLikeARestart() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsARollbackThatLooksLikeARestart(boolean controllersDieToo) {
     start(1);
-    assertThat(commit(owner)).isTrue();
+    cluster.await(database.recordedCommitFrom(owner.name()));
+    rollBackAsTheOwnerDies(controllersDieToo);
+    assertRefused();
+  }
+
+  @Test
+  @ExpectedToFail("what a server acknowledges while it hears no controller is known only to it")
+  void soIsOneOfAWriteThatNoControllerCouldRecord() {
+    start(1);
+    List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+    cluster.await(database.recordedCommitFrom(owner.name()));
+    rollBackAsTheOwnerDies(true);
+    assertRefused();
+  }
+
+  private void rollBackAsTheOwnerDies(boolean controllersDieToo) {
     owner.process.crash();
     database.rollBack(1);
+    if (controllersDieToo) {
+      List.copyOf(cluster.controllers.keySet()).forEach(cluster::crashController);
+      List.of("controller-1", "controller-2", "controller-3").forEach(cluster::startController);
+    }
     cluster.runFor(seconds(15));
     cluster.startOwner(owner.name());
     cluster.runFor(seconds(5));
-    assertRefused();
+  }
+
+  @Test
+  void onlyTheFirstWriteWaitsForSilentControllersAndAllDoOnceTheyAreBack() {
+    start(1);
+    cluster.world.wires().hold(owner.name(), "controller-*");
+    var first = database.recordedCommitFrom(owner.name());
+    cluster.runFor(seconds(0.45));
+    assertThat(first).isNotDone();
+    cluster.runFor(seconds(0.1));
+    assertThat(first).isCompletedWithValue(false);
+    var second = database.recordedCommitFrom(owner.name());
+    cluster.runFor(seconds(0.01));
+    assertThat(second).isCompletedWithValue(false);
+
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(1));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+  }
+
+  @Test
+  void aLostCommitIsNotTakenForRecordedWhenAnotherHasItsCount() {
+    start(1);
+    var gate = database.gateOf(owner.name());
+    long former = ((Ruling.Open) gate.ruling()).instance();
+    CommitMark lost = gate.mark().max(CommitMark.of(gate.mark().life(), 1, 2));
+    database.restart();
+    cluster.runFor(seconds(1));
+    assertThat(cluster.await(database.recordedCommitFrom(owner.name()))).isTrue();
+
+    assertThat(gate.mark().covers(lost)).isTrue();
+    assertThat(gate.whenRecorded(former, lost)).isCompletedWithValue(false);
   }
 
   @ParameterizedTest

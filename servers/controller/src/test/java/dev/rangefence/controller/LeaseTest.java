@@ -11,10 +11,14 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
+import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LeaseTest extends Story {
   /**
@@ -47,7 +51,25 @@ class LeaseTest extends Story {
   }
 
   @Test
-  void aSlowOwnerStopsBeforeAFastControllerGivesUpOnIt() {
+  void aLongTermKeepsTheRangesOfASilentServerButNotItsHits() {
+    cluster.wires.get(a.name()).cut = true; // Or storage would keep its lease valid.
+    cutFromControllers(a);
+    Tenure tenure = a.agent.tenureAt(POSITION);
+
+    cluster.runFor(ControllerSettings.MIN_TERM.plus(FENCE_GRACE));
+    assertThat(a.serves(POSITION)).isFalse();
+
+    cluster.runFor(seconds(2));
+    cluster.world.wires().heal();
+    cluster.runUntil(() -> a.serves(POSITION), seconds(1));
+    assertThat(a.agent.tenureAt(POSITION)).isSameAs(tenure);
+  }
+
+  /** Only the shortest term has no slack beyond what its holder leaves. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void aSlowOwnerStopsBeforeAFastControllerGivesUpOnIt(int term, @TempDir Path disk) {
+    open(disk, settings().withLeaseTerm(seconds(term)));
     a.process.clock().drift(-0.05);
     cluster.controllers.values().forEach(controller -> controller.clock().drift(0.05));
     cluster.runFor(seconds(1));
@@ -89,12 +111,12 @@ class LeaseTest extends Story {
 
   @Test
   void aLeaderThatHasLostItsMajorityButDoesNotKnowYetPromisesNothing() {
-    cluster.runUntil(() -> termNanosLeft() < seconds(4.95).toNanos(), seconds(1));
+    cluster.runUntil(() -> termNanosLeft() < seconds(1.35).toNanos(), seconds(1));
     cluster.raft.isolate(cluster.leader());
 
     cluster.runFor(seconds(0.2));
 
-    assertThat(termNanosLeft()).isLessThan(seconds(4.8).toNanos());
+    assertThat(termNanosLeft()).isLessThan(seconds(1.2).toNanos());
   }
 
   private long termNanosLeft() {

@@ -13,7 +13,6 @@ import dev.rangefence.testkit.SimWorld;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an operator has asked for holds, and does nothing else. */
 class OperatorOrdersTest extends Story {
@@ -106,6 +105,7 @@ class OperatorOrdersTest extends Story {
 
     assertThat(cluster.status().servers()).noneMatch(server -> server.name().equals("twin"));
     assertThat(twin.trouble().orElseThrow()).contains("another server advertises");
+    assertThat(a.events).isEmpty();
   }
 
   @Test
@@ -122,7 +122,6 @@ class OperatorOrdersTest extends Story {
   }
 
   @Test
-  @ExpectedToFail("a server with another's address takes its place while that one restarts")
   void aServerThatRestartsIsNotKeptOutByOneThatAdvertisesItsAddress() {
     startTwinOfA();
     a.process.crash();
@@ -132,6 +131,7 @@ class OperatorOrdersTest extends Story {
     cluster.runFor(seconds(30));
 
     assertThat(restarted.agent.trouble()).isEmpty();
+    assertThat(cluster.status().servers()).noneMatch(server -> server.name().equals("twin"));
   }
 
   private OwnerAgent startTwinOfA() {

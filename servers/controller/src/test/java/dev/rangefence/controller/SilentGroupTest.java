@@ -9,6 +9,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -232,12 +233,15 @@ class SilentGroupTest extends Story {
   }
 
   @Test
-  void aTabletThatHasTakenANewFloorHaltsNobody() {
+  void aSilentTabletGetsAFloorOnlyOnceItHasAnsweredAndThenHaltsNobody() {
     silenceForAll();
     restartControllers();
-    cluster.tablets.highest.put(TABLET, cluster.await(cluster.admin.takeFloor()));
+    CompletableFuture<Token> floor = cluster.admin.takeFloor();
+    cluster.runFor(seconds(10));
+    assertThat(floor).as("a floor would hide the tokens of its records").isNotDone();
 
     answer();
+    cluster.tablets.highest.put(TABLET, cluster.await(floor));
     cluster.runFor(seconds(3));
 
     cluster.settle(seconds(1));

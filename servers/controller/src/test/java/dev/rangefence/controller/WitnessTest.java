@@ -116,10 +116,12 @@ class WitnessTest extends Story {
     cluster.runFor(seconds(2.5));
     cluster.world.wires().release(c.name(), "controller-*");
     cluster.world.wires().holdAt(c.name(), "controller-*", LeaseMessage.Renew.class::isInstance);
-    cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(5).toNanos(), seconds(2));
+    cluster.runUntil(() -> c.agent.lease().nanosLeft() > seconds(1.4).toNanos(), seconds(2));
     cluster.world.wires().hold(c.name(), "controller-*");
 
-    cluster.runUntil(() -> a.serves(position) || b.serves(position), seconds(10));
+    cluster.runFor(seconds(5));
+    assertThat(c.serves(position)).as("on storage's word").isTrue();
+    cluster.runUntil(() -> a.serves(position) || b.serves(position), seconds(5));
 
     assertThat(c.serves(position)).isFalse();
   }
@@ -362,5 +364,19 @@ class WitnessTest extends Story {
     cluster.await(cluster.admin.takeFloor());
 
     assertThat(b.serves(POSITION)).isFalse();
+  }
+
+  @Test
+  void controllersThatHaveLongWaitedForStorageGiveNoFloorUntilItsLastWordHasRunOut() {
+    cluster.storage.setDown(true);
+    restore(cluster.group().end().index());
+    cluster.runFor(seconds(4));
+    CompletableFuture<Token> floor = cluster.admin.takeFloor();
+
+    cluster.storage.setDown(false);
+    cluster.runFor(LeaseMessage.FENCE_GRACE);
+
+    assertThat(floor).isNotDone();
+    cluster.await(floor);
   }
 }

@@ -79,7 +79,9 @@ record Command(List<byte[]> words, long heldBytes, @Nullable String dropped) {
 
   Version version(int index) {
     try {
-      return new Version(Long.parseLong(new String(words.get(index), ISO_8859_1)));
+      long number = Long.parseLong(new String(words.get(index), ISO_8859_1));
+      // No read gives an absence that is nearer to 0.
+      return number <= -Version.MAX_SEQUENCE ? Version.decode(number) : new Version(number);
     } catch (IllegalArgumentException notAVersion) {
       throw new BadCommand("ERR a version is a number from RF.GET, or 0 for a key with no value");
     }

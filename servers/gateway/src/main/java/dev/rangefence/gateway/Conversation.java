@@ -7,6 +7,8 @@ import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Right;
 import dev.rangefence.net.Accounts;
 import dev.rangefence.net.Login;
+import dev.rangefence.net.internal.Sockets;
+import io.netty.channel.Channel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -28,22 +30,25 @@ final class Conversation {
   private Set<Right> rights;
   private Predicate<Key> keys = Peer.ALL_KEYS;
   private String user = "";
-  private String sender;
+  private final Caller caller;
+  private final LastWrites lastWrites;
   private final Set<String> denied = new HashSet<>();
   private @Nullable Bytes name;
   private int failedLogins;
   private boolean resp3;
   private boolean wantsOtherDatabase;
   private boolean wantedOtherDatabaseAtMulti;
+  private boolean handshaking = true;
   private boolean over;
 
-  Conversation(LoopContext shard, MemoryPool.Account memory, KeyReads reads, long id, String host) {
-    this.host = host;
-    this.sender = host;
-    this.reads = reads;
+  Conversation(LoopContext shard, MemoryPool.Account memory, Channel channel, long id) {
+    this.host = Sockets.remoteHost(channel);
+    this.caller = new Caller(channel.remoteAddress());
+    this.lastWrites = new LastWrites(shard.resends(), caller);
+    this.reads = new KeyReads(channel, shard, memory);
     this.memory = memory;
     this.shard = shard;
-    this.transaction = new Transaction(shard, memory, reads);
+    this.transaction = new Transaction(shard, memory, reads, caller);
     this.id = id;
     this.rights = rightsWithNoLogin(shard);
   }
@@ -89,9 +94,16 @@ final class Conversation {
     return new BadCommand("NOPERM this user has no right to " + right);
   }
 
-  /** Who is at the other end, as far as that lasts from one connection to the next. */
-  String sender() {
-    return sender;
+  Caller caller() {
+    return caller;
+  }
+
+  LastWrites lastWrites() {
+    return lastWrites;
+  }
+
+  MemoryPool.Account memory() {
+    return memory;
   }
 
   boolean resp3() {
@@ -119,7 +131,12 @@ final class Conversation {
     if (!transaction.isOpen()) {
       wantedOtherDatabaseAtMulti = wantsOtherDatabase;
     }
-    if (command.keyword(0).equals("SELECT")) {
+    String verb = command.keyword(0);
+    if (handshaking && (verb.equals("HELLO") || verb.equals("INFO"))) {
+      caller.noticeGreeting();
+    }
+    handshaking &= verb.equals("AUTH") || verb.equals("SELECT") || verb.equals("CLIENT");
+    if (verb.equals("SELECT")) {
       wantsOtherDatabase =
           command.size() != 2 || !command.keyword(1).equals("0") || selectIsHeldBack();
     }
@@ -144,6 +161,7 @@ final class Conversation {
   }
 
   Resp end(Resp lastReply) {
+    transaction.clear();
     over = true;
     return lastReply;
   }
@@ -208,7 +226,7 @@ final class Conversation {
     rights = granted;
     keys = accounts.keysOf(login);
     user = login.user();
-    sender = host + " " + user;
+    caller.setUser(user);
     denied.clear();
     memory.assignTo(login.user());
   }
@@ -225,6 +243,9 @@ final class Conversation {
   Resp client(Command command) {
     String what = command.keyword(1);
     if (what.equals("SETINFO") && command.size() == 4) {
+      if (command.keyword(2).equals("LIB-NAME")) {
+        caller.setLibrary(command.keyword(3));
+      }
       return Resp.Status.OK;
     } else if (what.equals("SETNAME") && command.size() == 3) {
       name = checkedName(command.bytes(2));

@@ -3,7 +3,8 @@ package dev.rangefence.gateway;
 import java.time.Duration;
 
 /**
- * Recognises the rest of a transaction whose beginning was lost with an earlier connection.
+ * Recognises the rest of a transaction whose beginning was lost with an earlier connection, where
+ * that left no mark for {@link LostMulti} to find.
  *
  * <p>Some clients reconnect by themselves and go on where they were. The writes that they take to
  * be queued would then be applied one by one. Only the {@code EXEC} or {@code DISCARD} at their end
@@ -34,8 +35,8 @@ final class CutTransaction {
   private boolean mayWait;
   private boolean waiting;
 
-  CutTransaction(boolean gatewayJustStarted) {
-    this.mayWait = gatewayJustStarted;
+  CutTransaction(Duration ageOfGateway) {
+    this.mayWait = ageOfGateway.compareTo(Caller.RECONNECT_TIME) < 0;
   }
 
   Step onArrival(Verb verb, Command command) {

@@ -56,6 +56,14 @@ sealed interface DataCommand {
     }
   }
 
+  /** The keys that the writes among them name, in order. */
+  static List<Key> writtenKeys(List<DataCommand> commands) {
+    return commands.stream()
+        .filter(Write.class::isInstance)
+        .flatMap(write -> write.keys().stream())
+        .toList();
+  }
+
   /** The most keys that it names or lists, counting repeats. */
   default int maxKeys() {
     return switch (this) {

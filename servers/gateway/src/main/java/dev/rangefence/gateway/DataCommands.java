@@ -53,6 +53,19 @@ final class DataCommands {
         answers -> new Resp.Array(List.of(answers.value(0), versionOf(answers.version(0)))));
   }
 
+  /** {@code RF.GET key EXACT} gives a key with no value a version that never holds again. */
+  static Read getExactly(Command command) {
+    if (!command.keyword(2).equals("EXACT")) {
+      throw new BadCommand("ERR syntax error");
+    }
+    return new Read(
+        List.of(command.key(1)),
+        true,
+        answers ->
+            new Resp.Array(
+                List.of(answers.value(0), Resp.text(Long.toString(answers.version(0).encode())))));
+  }
+
   /** {@code RF.LIST prefix [AFTER key] [COUNT n]}. */
   static DataCommand list(Command command) {
     ListCursor cursor = ListCursor.of(command.prefix(1));
@@ -145,7 +158,7 @@ final class DataCommands {
   }
 
   /** An error rather than a null, so that a caller who checks nothing still finds out. */
-  private static Resp conflict(Version current) {
+  static Resp conflict(Version current) {
     return new Resp.Problem("CONFLICT " + current + " is the key's version");
   }
 

@@ -2,6 +2,8 @@ package dev.rangefence.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toSet;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code EXEC}. It reads what the commands need, and plays them over that. If they write, one
@@ -45,13 +48,6 @@ final class Execution {
   private static final BatchOutcome.Committed LONGEST_OUTCOME =
       new BatchOutcome.Committed(new Version(Long.MAX_VALUE), List.of());
 
-  /**
-   * What a connection has watched.
-   *
-   * @param stamps of those of the keys that have no value
-   */
-  record Watches(Map<Key, Version> keys, Map<Key, Version> stamps, Map<Prefix, Listing> prefixes) {}
-
   private static final class Seen {
     final Map<Key, Versioned> keys = new HashMap<>();
     final Map<ListCursor, Listing> pages = new HashMap<>();
@@ -61,37 +57,36 @@ final class Execution {
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final KeyReads reads;
+  private final LastWrites lastWrites;
   private final List<DataCommand> commands;
   private final Watches watches;
   private final Map<ListCursor, Listing> watchedPages = new HashMap<>();
   private final long deadlineNanos;
-  private final List<Key> written = new ArrayList<>();
+  private final List<Key> written;
   private final List<ListCursor> cursors = new ArrayList<>();
   private final Draft.Needs needs;
   private final Set<Key> inSnapshot;
   private final Set<Key> counted;
   private boolean hasTurn;
+  private boolean deletesRaced;
+
+  /** Of the keys that are only deleted, those with no value. At first all are taken to have one. */
+  private @Nullable Set<Key> absent;
 
   /** Throws {@link BadCommand} if the commands cannot run together. */
-  Execution(
-      LoopContext context,
-      MemoryPool.Account memory,
-      KeyReads reads,
-      List<DataCommand> commands,
-      Watches watches,
-      Duration timeout) {
-    this.context = context;
-    this.memory = memory;
-    this.reads = reads;
+  Execution(Conversation from, List<DataCommand> commands, Watches watches, Duration timeout) {
+    this.context = from.shard();
+    this.memory = from.memory();
+    this.reads = from.reads();
+    this.lastWrites = from.lastWrites();
+    this.written = DataCommand.writtenKeys(commands);
     this.commands = commands;
     this.watches = watches;
     this.deadlineNanos = context.clock().nanos() + timeout.toNanos();
     this.needs = Draft.needsOf(commands);
-    watches.prefixes.forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
+    watches.prefixes().forEach((prefix, page) -> watchedPages.put(ListCursor.of(prefix), page));
     for (DataCommand command : commands) {
-      if (command instanceof DataCommand.Write write) {
-        written.addAll(write.keys());
-      } else if (command instanceof DataCommand.ListKeys list) {
+      if (command instanceof DataCommand.ListKeys list) {
         cursors.add(list.cursor());
       }
     }
@@ -100,8 +95,8 @@ final class Execution {
     } else if (cursors.isEmpty()) {
       List<Key> all = new ArrayList<>(written);
       all.addAll(needs.all());
-      all.addAll(watches.keys.keySet());
-      watches.prefixes.keySet().forEach(prefix -> all.add(prefix.asKey()));
+      all.addAll(watches.keys().keySet());
+      watches.prefixes().keySet().forEach(prefix -> all.add(prefix.asKey()));
       Draft.requireOneTag(all);
     } else {
       throw new BadCommand(
@@ -116,6 +111,12 @@ final class Execution {
     counted.removeAll(inSnapshot);
   }
 
+  /** Whether a transaction has changed nothing because a watch is broken, or may be. */
+  static boolean isStoppedByAWatch(Resp reply) {
+    return reply instanceof Resp.NullArray
+        || (reply instanceof Resp.Problem(String text) && text.endsWith(WATCH_MOVED));
+  }
+
   /** The future never fails. */
   CompletableFuture<Resp> start() {
     if (!written.isEmpty()) {
@@ -125,7 +126,7 @@ final class Execution {
         }
       }
     }
-    return attempt();
+    return context.turns().giveWay(written, context.loop(), timeLeft(), this::attempt);
   }
 
   private CompletableFuture<Resp> attemptInTurn(Key contested) {
@@ -207,18 +208,18 @@ final class Execution {
   /** No version or stamp comes back, so a key that is as it was watched has been so all along. */
   private CompletableFuture<Seen> readWatches(Seen seen) {
     List<Key> unread =
-        watches.keys.keySet().stream()
-            .filter(key -> !seen.keys.containsKey(key) && !watches.stamps.containsKey(key))
+        watches.keys().keySet().stream()
+            .filter(key -> !seen.keys.containsKey(key) && !watches.stamps().containsKey(key))
             .toList();
     return readVersions(unread, seen)
-        .thenCompose(_ -> Stamps.of(context, watches.stamps.keySet(), deadlineNanos))
+        .thenCompose(_ -> Probes.stamps(context, watches.stamps().keySet(), deadlineNanos))
         .thenApply(stamps -> {
           List<Version> others =
               stamps.keySet().stream()
-                  .filter(key -> !Objects.equals(stamps.get(key), watches.stamps.get(key)))
+                  .filter(key -> !Objects.equals(stamps.get(key), watches.stamps().get(key)))
                   .map(stamps::get)
                   .toList();
-          seen.otherStamps = others.stream().anyMatch(Stamps::showsAWrite);
+          seen.otherStamps = others.stream().anyMatch(Probes::showsAWrite);
           if (!others.isEmpty() && !seen.otherStamps) {
             throw new BadCommand(WATCH_MOVED);
           }
@@ -232,7 +233,12 @@ final class Execution {
     }
     try {
       Draft draft =
-          new Draft(commands, needs, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
+          new Draft(
+              commands,
+              needs,
+              seen.keys,
+              this::isAbsent,
+              cursor -> requireNonNull(seen.pages.get(cursor)));
       return written.isEmpty()
           ? completedFuture(draft.reply(new BatchOutcome.Committed(Version.ABSENT, List.of())))
           : commit(draft, seen);
@@ -242,7 +248,7 @@ final class Execution {
   }
 
   private boolean breaksAWatch(Seen seen) {
-    for (Map.Entry<Key, Version> watch : watches.keys.entrySet()) {
+    for (Map.Entry<Key, Version> watch : watches.keys().entrySet()) {
       Versioned now = seen.keys.get(watch.getKey());
       if (now != null && !now.version().equals(watch.getValue())) {
         return true;
@@ -276,11 +282,20 @@ final class Execution {
         .whenComplete((_, _) -> memory.release(heldBytes))
         .thenCompose(outcome ->
             switch (outcome) {
-              case BatchOutcome.Committed done -> completedFuture(draft.reply(done));
+              case BatchOutcome.Committed done -> {
+                lastWrites.keep(Effect.of(written, draft.changes(), done.version()));
+                yield completedFuture(draft.reply(done));
+              }
+              case BatchOutcome.Conflict conflict
+                  when draft.checksAbsenceOf(conflict.key())
+                      && (conflict.current().isAbsent() || !isWatched(conflict.key())) ->
+                  completedFuture(DataCommands.conflict(conflict.current()));
               case BatchOutcome.Conflict conflict when cannotTell(conflict) ->
                   completedFuture(Failures.refused(WATCH_MOVED));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
+              case BatchOutcome.Conflict conflict when needs.deleted().contains(conflict.key()) ->
+                  attemptKnowingAbsences();
               case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
               case BatchOutcome.Refused refused ->
                   completedFuture(Failures.refused(refused.detail()));
@@ -289,26 +304,59 @@ final class Execution {
             });
   }
 
+  /** The owner says which keys have a value, without sending any. */
+  private CompletableFuture<Resp> attemptKnowingAbsences() {
+    if (absent != null) {
+      deletesRaced = true; // Keys that come and go must not starve a delete.
+      return attempt();
+    }
+    return Probes.withValue(context, needs.deleted(), deadlineNanos)
+        .handle((present, failure) -> {
+          if (failure != null) {
+            return completedFuture(failed(failure));
+          }
+          absent = needs.deleted().stream().filter(not(present::contains)).collect(toSet());
+          return attempt();
+        })
+        .thenCompose(reply -> reply);
+  }
+
+  private boolean isAbsent(Key deleted) {
+    Version watched = watches.keys().get(deleted);
+    if (watched != null) {
+      return watched.isAbsent();
+    }
+    // A conflict at the very key of a watched prefix is taken for that watch's.
+    for (Map.Entry<Prefix, Listing> watch : watches.prefixes().entrySet()) {
+      if (watch.getKey().asKey().equals(deleted)) {
+        return !watch.getValue().keys().contains(deleted);
+      }
+    }
+    return absent != null && absent.contains(deleted);
+  }
+
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */
   private Batch guarded(Draft draft) {
-    Batch batch = draft.batch(key -> !watches.keys.containsKey(key));
-    watches.keys.forEach((key, version) -> {
-      if (!watches.stamps.containsKey(key)) {
-        batch.check(key, Condition.ifVersion(version));
-      }
-    });
-    watches.stamps.forEach(batch::checkStamp);
+    Batch batch = draft.batch(watches.keys().keySet(), !deletesRaced);
+    watches
+        .keys()
+        .forEach((key, version) -> {
+          if (!watches.stamps().containsKey(key)) {
+            batch.check(key, Condition.ifVersion(version));
+          }
+        });
+    watches.stamps().forEach(batch::checkStamp);
     watchedPages.values().forEach(batch::checkUnchanged);
     return batch;
   }
 
   /** Null says that something has changed, so it must not stand for doubt. */
   private boolean cannotTell(BatchOutcome.Conflict conflict) {
-    return watches.stamps.containsKey(conflict.key()) && !Stamps.showsAWrite(conflict.current());
+    return watches.stamps().containsKey(conflict.key()) && !Probes.showsAWrite(conflict.current());
   }
 
   private boolean isWatched(Key key) {
-    return watches.keys.containsKey(key)
+    return watches.keys().containsKey(key)
         || watchedPages.keySet().stream().anyMatch(cursor -> cursor.prefix().asKey().equals(key));
   }
 

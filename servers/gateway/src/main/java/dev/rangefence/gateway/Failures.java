@@ -2,7 +2,9 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
+import dev.rangefence.core.codec.MalformedException;
 import dev.rangefence.core.internal.Causes;
+import java.util.concurrent.CompletionException;
 
 /**
  * The errors that say what became of a command. None starts with a word on which stock clients send
@@ -34,10 +36,24 @@ final class Failures {
             || text.startsWith("UNAVAILABLE "));
   }
 
+  static boolean isUnknown(Resp reply) {
+    return reply instanceof Resp.Problem(String text) && text.startsWith("UNKNOWN ");
+  }
+
   static Resp.Problem ofRead(Throwable failure) {
     return Causes.unwrap(failure) instanceof ReadException read && read.reason() == Reason.TOO_LARGE
         ? new Resp.Problem("ERR " + describe(read))
         : unavailable(describe(failure));
+  }
+
+  /** For what stopped a command before any of it was sent. A bug is thrown again. */
+  static Resp beforeStart(Throwable failure, boolean ofWrite) {
+    return switch (Causes.unwrap(failure)) {
+      case BadCommand bad -> bad.reply();
+      case ReadException _, MalformedException _ ->
+          ofWrite ? refused(describe(failure)) : unavailable(describe(failure));
+      default -> throw new CompletionException(Causes.unwrap(failure));
+    };
   }
 
   static String describe(Throwable failure) {

@@ -24,9 +24,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +50,6 @@ public final class GatewayNode implements RunningNode {
   private final AtomicLong lastId = new AtomicLong();
   private final ByteBufAllocator buffers;
   private final Channel listener;
-  private final Restart restart;
   private final Reachability reachability;
   private volatile CompletableFuture<Void> joined;
   private volatile Optional<String> problem = Optional.of("it has not reached a cache server yet");
@@ -60,7 +57,6 @@ public final class GatewayNode implements RunningNode {
   private GatewayNode(Host host, GatewaySettings settings) {
     List<Loop> loops = host.newLoops("gateway", settings.threads());
     Clock clock = loops.getFirst().clock();
-    restart = restartOf(host, clock);
     security = Tls.of(host.security());
     clients =
         RangefenceClient.builder(settings.cacheServers())
@@ -88,7 +84,8 @@ public final class GatewayNode implements RunningNode {
               new LargeReads(loop.clock()),
               meters,
               turns,
-              restart,
+              new Marks(clients.get(i), loop.clock(), NettyLoop.unwrap(loop)),
+              clock.nanos(),
               resends));
     }
     joined = join();
@@ -105,24 +102,6 @@ public final class GatewayNode implements RunningNode {
         new Reachability(host.network(), loops.getFirst(), () -> someCacheServers(settings));
     loops.getFirst().execute(reachability::start);
     host.addHealthCheck("cluster", this::problem);
-  }
-
-  /** systemd names a folder that outlasts a restart, which its private temporary one does not. */
-  private static Restart restartOf(Host host, Clock clock) {
-    String folder =
-        System.getenv().getOrDefault("STATE_DIRECTORY", System.getProperty("java.io.tmpdir"));
-    Address address = host.listenAddress();
-    Path note =
-        Path.of(
-            folder.split(":", 2)[0],
-            "rangefence-watches-%s-%s-%s"
-                .formatted(System.getProperty("user.name"), address.host(), address.port()));
-    try {
-      return new Restart(note, clock, host.network().affiliation()::id);
-    } catch (IOException e) {
-      throw new IllegalArgumentException(
-          "cannot keep " + note + ": set STATE_DIRECTORY to a folder that it may write: " + e, e);
-    }
   }
 
   private List<Address> someCacheServers(GatewaySettings settings) {
@@ -179,15 +158,14 @@ public final class GatewayNode implements RunningNode {
   public CompletableFuture<?> drain() {
     listener.close().awaitUninterruptibly();
     CompletableFuture<Void> drained = new CompletableFuture<>();
-    connections
-        .newCloseFuture()
-        .addListener(_ -> {
-          restart.onDrained();
-          drained.complete(null);
-        });
+    connections.newCloseFuture().addListener(_ -> drained.complete(null));
     connections.forEach(
         channel -> channel.pipeline().fireUserEventTriggered(RedisSession.Event.DRAIN));
-    return drained;
+    return drained.thenCompose(_ ->
+        CompletableFuture.allOf(
+            shards.values().stream()
+                .map(shard -> shard.marks().removalsTried())
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.rangefence.gateway;
 import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.rangefence.client.LentValue;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -160,15 +161,20 @@ final class KeyReads {
 
     @Override
     public void found(int index, Version version, ByteBuffer value) {
-      if (!admit(index, version, value.remaining())) {
+      foundToKeep(index, version, toHeap(value));
+    }
+
+    @Override
+    public void foundInPlace(int index, Version version, LentValue value) {
+      if (!admit(index, version, value.length())) {
         return;
       }
-      if (value.remaining() >= LargeReads.LARGE_BYTES) {
-        share(index, version, () -> toHeap(value));
-      } else if (value.remaining() >= OWN_BUFFER_BYTES) {
+      if (value.length() >= LargeReads.LARGE_BYTES) {
+        share(index, version, value::copy);
+      } else if (value.length() >= OWN_BUFFER_BYTES) {
         values[index] = Resp.Encoded.bulk(value, channel.alloc());
       } else {
-        values[index] = new Resp.Bulk(toHeap(value));
+        values[index] = new Resp.Bulk(value.copy());
       }
     }
 

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param client runs on that same thread
  * @param accounts null if the gateway runs without TLS, and so lets everybody on loopback in
+ * @param startNanos when the gateway started
  */
 record LoopContext(
     RangefenceClient client,
@@ -21,5 +22,6 @@ record LoopContext(
     LargeReads largeReads,
     GatewayMeters meters,
     Turns turns,
-    Restart restart,
+    Marks marks,
+    long startNanos,
     Resends resends) {}

@@ -1,7 +1,6 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.internal.Causes;
-import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -26,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A command is queued, then running, then answered. Reads in a row run side by side. Any other
  * command starts when all before it are answered, and runs alone. A write starts once the input at
- * hand has been read, so that a {@link CutTransaction} can be told by what follows it.
+ * hand has been read, so that a {@link CutTransaction} can be told by what follows it. So does a
+ * {@code MULTI}, which needs no mark if its {@code EXEC} is here already.
  *
  * <p>Stock clients resend a write when its reply is late or the connection breaks. So every command
  * has a deadline that counts from its arrival, and a connection closes only after its last reply.
@@ -54,6 +54,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   /** How long a drain waits for a transaction to end. A process has 30 s for its drain. */
   static final Duration DRAIN_LIMIT = Duration.ofSeconds(20);
+
+  /** A client that closes this soon after the reply to its last write has read it. */
+  static final Duration PROMPT_CLOSE = Duration.ofMillis(250);
 
   private static final Logger LOG = System.getLogger(RedisSession.class.getName());
   private static final long GOOD_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
@@ -104,18 +107,20 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private long lateSinceNanos;
   private @Nullable Queued runningWrite;
   private long lastInputNanos;
+  private final long openedNanos;
+  private long lastWriteEndNanos;
 
   private RedisSession(Channel channel, LoopContext shard, long id) {
     this.channel = channel;
     this.shard = shard;
+    this.openedNanos = shard.clock().nanos();
     this.memory = shard.memory().newAccount();
-    this.conversation =
-        new Conversation(
-            shard, memory, new KeyReads(channel, shard, memory), id, Sockets.remoteHost(channel));
+    this.conversation = new Conversation(shard, memory, channel, id);
     this.reader = new CommandReader(memory, conversation::loggedIn);
     this.line =
         new UnfinishedLine(memory, () -> conversation.loggedIn() && memory.poolHasPlenty(), reader);
-    this.cutTransaction = new CutTransaction(shard.restart().isRecent());
+    this.cutTransaction =
+        new CutTransaction(Duration.ofNanos(shard.clock().nanos() - shard.startNanos()));
     this.stalls = new Stalls(shard.memory());
     this.replies = new Replies(channel, memory, shard.meters(), this::afterReplies);
   }
@@ -242,6 +247,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (finishing && queue.isEmpty()) {
       replies.closeAfterLast();
       if (running == 0) {
+        conversation.transaction().noticeBreak();
         conversation.transaction().clear();
       }
     }
@@ -257,7 +263,6 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
 
   private void stopDraining() {
     if (alone || conversation.transaction().isUnderWay()) {
-      shard.restart().noteCut();
       LOG.log(
           Level.WARNING,
           "closing the connection from %s, whose transaction or pipeline outlasted the drain's %d s"
@@ -323,6 +328,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     boolean inOrder = running == 0 || (verb.kind() == Verb.Kind.READ && !alone);
     return inOrder
         && !(isLoneWrite(verb) && (reading || cutTransaction.holdsWrites(queue.size())))
+        && !(verb.kind() == Verb.Kind.MULTI && reading)
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
   }
@@ -338,6 +344,12 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
+    conversation.lastWrites().expect(!queue.isEmpty());
+    if (next.verb.kind() == Verb.Kind.MULTI) {
+      conversation
+          .transaction()
+          .expectMulti(queue.stream().anyMatch(later -> later.verb.kind() == Verb.Kind.EXEC));
+    }
     next.verb
         .start(conversation, next.command, left)
         .thenAccept(reply -> finish(next, slot, reply, writes))
@@ -364,6 +376,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
   private void finish(Queued done, Replies.Slot slot, Resp reply, boolean ofWrite) {
     if (!advancing && !Failures.isFailure(reply)) {
       excuseProgress();
+    }
+    if (ofWrite) {
+      lastWriteEndNanos = shard.clock().nanos();
     }
     running--;
     runningWrite = null;
@@ -407,7 +422,10 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
       advance();
     } else if (event instanceof ChannelInputShutdownEvent) {
       HalfClose.keepOpen(channel);
-      if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
+      if (conversation.caller().mayResend()) {
+        noteUnanswered();
+        noteQueuedWrites();
+      } else if (shard.clock().nanos() - lastInputNanos >= HALF_CLOSE_NANOS) {
         noteUnanswered();
       }
       finishing = true;
@@ -432,12 +450,35 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     advance();
   }
 
+  /** Scripts and Spring's pipelines open a connection, and close it upon their last reply. */
+  private boolean seemsDone() {
+    long nowNanos = shard.clock().nanos();
+    return running == 0
+        && queue.isEmpty()
+        && nowNanos - openedNanos < Caller.RECONNECT_TIME.toNanos()
+        && nowNanos - lastWriteEndNanos < PROMPT_CLOSE.toNanos();
+  }
+
   private void noteUnanswered() {
+    conversation.transaction().noticeBreak();
+    if (!conversation.over()) {
+      conversation.lastWrites().onBreak(!seemsDone());
+    }
     Queued write = runningWrite;
     runningWrite = null;
     if (write != null) {
       long hash = write.verb.hashOf(conversation, write.command);
-      shard.resends().noteUnanswered(conversation.sender(), hash);
+      shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+    }
+  }
+
+  /** They will still run, perhaps after their resends have arrived. */
+  private void noteQueuedWrites() {
+    for (Queued next : queue) {
+      if (next.verb.kind() == Verb.Kind.WRITE) {
+        long hash = Resends.hash(0, next.command);
+        shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+      }
     }
   }
 

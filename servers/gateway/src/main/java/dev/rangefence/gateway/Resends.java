@@ -5,24 +5,41 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Recognises a write or a transaction that its client sends again because the connection broke
- * before the reply. Applied a second time, it would undo what others have written in between. A
- * write that is taken for a resend by mistake only gets an error. For any thread.
+ * before the reply came. Applied a second time, it would undo what others have written in between.
+ * A write that is taken for a resend by mistake only gets an error. For any thread.
  */
 final class Resends {
   static final String WHY =
-      "the same write was under way on a connection that broke, so it is not applied again";
+      "the same write came on a connection that broke, so it is not applied again";
 
   private static final int MAX_WRITES = 10_000;
 
   private record Write(String sender, long hash) {}
 
+  /** Where a write stood when its connection ended. */
+  enum End {
+    UNANSWERED,
+    /** It was the last command. */
+    LAST,
+    NEAR
+  }
+
+  /**
+   * A write of a connection that has ended.
+   *
+   * @param effect null if it is not known to have committed
+   */
+  record Earlier(long endedNanos, End end, @Nullable Effect effect) {}
+
   private final Clock clock;
 
-  /** When each one's connection broke, oldest first. */
-  private final SequencedMap<Write, Long> unanswered = new LinkedHashMap<>();
+  /** Oldest first. */
+  private final SequencedMap<Write, Earlier> writes = new LinkedHashMap<>();
 
   private volatile boolean any;
 
@@ -39,29 +56,29 @@ final class Resends {
     return all;
   }
 
-  synchronized void noteUnanswered(String sender, long hash) {
-    unanswered.putLast(new Write(sender, hash), clock.nanos());
-    any = true;
+  synchronized void note(Caller caller, long hash, End end, @Nullable Effect effect) {
+    writes.putLast(new Write(caller.identity(), hash), new Earlier(clock.nanos(), end, effect));
     forgetOld();
   }
 
-  /** Says so only once, since the client has then had an answer. */
-  boolean isResend(String sender, LongSupplier hash) {
-    return any && take(new Write(sender, hash.getAsLong()));
+  /** Finds each only once, since the client then gets an answer. */
+  @Nullable Earlier take(Caller caller, LongSupplier hash, Predicate<End> counts) {
+    return any ? take(new Write(caller.identity(), hash.getAsLong()), counts) : null;
   }
 
-  private synchronized boolean take(Write write) {
+  private synchronized @Nullable Earlier take(Write write, Predicate<End> counts) {
     forgetOld();
-    return unanswered.remove(write) != null;
+    Earlier earlier = writes.get(write);
+    return earlier != null && counts.test(earlier.end) ? writes.remove(write) : null;
   }
 
   private void forgetOld() {
-    long oldestNanos = clock.nanos() - Restart.RECONNECT_TIME.toNanos();
-    while (!unanswered.isEmpty()
-        && (unanswered.size() > MAX_WRITES
-            || unanswered.firstEntry().getValue() - oldestNanos < 0)) {
-      unanswered.pollFirstEntry();
+    long oldestNanos = clock.nanos() - Caller.RECONNECT_TIME.toNanos();
+    while (!writes.isEmpty()
+        && (writes.size() > MAX_WRITES
+            || writes.firstEntry().getValue().endedNanos - oldestNanos < 0)) {
+      writes.pollFirstEntry();
     }
-    any = !unanswered.isEmpty();
+    any = !writes.isEmpty();
   }
 }

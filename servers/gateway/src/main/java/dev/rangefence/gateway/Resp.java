@@ -2,12 +2,12 @@ package dev.rangefence.gateway;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.rangefence.client.LentValue;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.internal.Raw;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,10 +44,11 @@ sealed interface Resp {
 
   /** Bytes that are ready for the socket. Writing the reply hands the buffer on. */
   record Encoded(ByteBuf bytes) implements Resp {
-    static Encoded bulk(ByteBuffer value, ByteBufAllocator buffers) {
-      ByteBuf out = buffers.ioBuffer(value.remaining() + FRAMING_BYTES);
-      line(out, '$', value.remaining());
-      return new Encoded(out.writeBytes(value).writeShort(CRLF));
+    static Encoded bulk(LentValue value, ByteBufAllocator buffers) {
+      ByteBuf out = buffers.ioBuffer(value.length() + FRAMING_BYTES);
+      line(out, '$', value.length());
+      value.copyTo(out.nioBuffer(out.writerIndex(), value.length()));
+      return new Encoded(out.writerIndex(out.writerIndex() + value.length()).writeShort(CRLF));
     }
   }
 

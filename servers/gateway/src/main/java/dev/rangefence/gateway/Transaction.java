@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,8 @@ import java.util.stream.Stream;
 final class Transaction {
   private static final int MAX_COMMANDS = 8192;
   private static final int COMMAND_OVERHEAD_BYTES = 160;
+  private static final String MAY_HAVE_RUN =
+      "EXEC without MULTI: if it was sent on a connection that broke, it may have been applied";
 
   /** The objects that stand for one key in a command, a listing or a reply. */
   private static final int KEY_OVERHEAD_BYTES = 96;
@@ -36,6 +40,9 @@ final class Transaction {
   private final LoopContext context;
   private final MemoryPool.Account memory;
   private final KeyReads reads;
+  private final Caller caller;
+  private final Trail trail;
+  private final LostMulti lostMulti;
   private final List<DataCommand> queued = new ArrayList<>();
   private final Map<Key, Version> watchedKeys = new LinkedHashMap<>();
   private final Map<Key, Version> stamps = new LinkedHashMap<>();
@@ -47,8 +54,8 @@ final class Transaction {
   private boolean broken;
   private boolean sawAChange;
 
-  /** The positions of the keys and prefixes whose watches got no answer from the cluster. */
-  private final Set<Long> failedWatches = new HashSet<>();
+  /** The keys and prefixes whose watches got no answer from the cluster. */
+  private final Set<Key> failedWatches = new HashSet<>();
 
   /** Whether the client had been sent those failures before it began the transaction. */
   private boolean toldOfFailedWatches;
@@ -57,14 +64,27 @@ final class Transaction {
   private boolean openedWithoutLogin;
   private boolean toldOfNoLogin;
 
-  /** Whether the client may have begun its first transaction with the gateway before this one. */
-  private boolean mayBeResumed;
+  /** Whether the client may have begun its first transaction on an earlier connection. */
+  private boolean mayBeResumed = true;
 
-  Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads) {
-    this.mayBeResumed = context.restart().isRecent();
+  private boolean cameWhole;
+
+  Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads, Caller caller) {
     this.reads = reads;
     this.context = context;
     this.memory = memory;
+    this.caller = caller;
+    this.trail = new Trail(context.marks(), caller);
+    this.lostMulti = new LostMulti(context, caller);
+  }
+
+  LostMulti lostMulti() {
+    return lostMulti;
+  }
+
+  /** The client may get no further reply, and may go on with the transaction elsewhere. */
+  void noticeBreak() {
+    trail.onBreak();
   }
 
   /** Whether commands are being queued. */
@@ -84,6 +104,9 @@ final class Transaction {
   /** Every reply so far has left, so what arrives from now on may be in answer to them. */
   void noticeAllTold() {
     toldOfFailedWatches |= !open && !failedWatches.isEmpty();
+    if (toldOfFailedWatches && caller.throwsOnFailure()) {
+      failedWatches.clear();
+    }
     toldOfNoLogin = openedWithoutLogin;
   }
 
@@ -165,10 +188,22 @@ final class Transaction {
             && watchedPrefixes.keySet().stream().anyMatch(prefix -> prefix.matches(key));
   }
 
-  Resp multi() {
+  /** Hears, before a {@code MULTI} starts, whether an {@code EXEC} has arrived behind it. */
+  void expectMulti(boolean withItsEnd) {
+    cameWhole = open ? cameWhole : withItsEnd;
+  }
+
+  CompletableFuture<Resp> multi(Duration timeout) {
     requireClosed("MULTI");
     open = true;
-    return Resp.Status.OK;
+    lostMulti.ruleOut();
+    if (cameWhole) {
+      return CompletableFuture.completedFuture(Resp.Status.OK);
+    }
+    // After an error, Lettuce would never end this transaction. The mark's beats try again.
+    return trail
+        .markMulti(context.clock().nanos() + timeout.toNanos())
+        .handle((_, _) -> Resp.Status.OK);
   }
 
   /** Stands for the commands with keys that are queued. */
@@ -211,25 +246,32 @@ final class Transaction {
               watchedKeys.putIfAbsent(key, version);
             })
         .thenCompose(_ ->
-            Stamps.of(
+            Probes.stamps(
                 context,
                 added.stream().filter(key -> Version.ABSENT.equals(watchedKeys.get(key))).toList(),
                 deadlineNanos))
-        .thenAccept(found -> {
-          context.restart().noteWatch();
-          stamps.putAll(found);
-        })
+        .thenAccept(stamps::putAll)
+        .thenCompose(_ -> trail.markWatches(watches(), deadlineNanos))
         .handle((_, failure) -> {
           if (failure == null) {
+            noticeWatchedAgain(keys);
             return Resp.Status.OK;
           }
           added.forEach(watchedKeys::remove);
+          added.forEach(stamps::remove);
           return failWatch(keys, failure);
         });
   }
 
+  /** A client that has read the error, and watches the same again, has started over. */
+  private void noticeWatchedAgain(List<Key> keys) {
+    if (toldOfFailedWatches) {
+      keys.forEach(failedWatches::remove);
+    }
+  }
+
   private Resp failWatch(List<Key> keys, Throwable failure) {
-    keys.forEach(key -> failedWatches.add(key.position()));
+    failedWatches.addAll(keys);
     broken |= failedWatches.size() > Limits.MAX_BATCH_KEYS;
     if (broken) {
       failedWatches.clear();
@@ -243,32 +285,44 @@ final class Transaction {
    * UNWATCH}. A later transaction under other tags is then another user's.
    */
   private boolean restsOnAFailedWatch() {
-    return !failedWatches.isEmpty()
+    Set<Long> tags = failedWatches.stream().map(Key::position).collect(Collectors.toSet());
+    return !tags.isEmpty()
         && (!toldOfFailedWatches
             || Stream.concat(
                     watchedKeys.keySet().stream(),
                     queued.stream().flatMap(command -> command.keys().stream()))
-                .anyMatch(key -> failedWatches.contains(key.position())));
+                .anyMatch(key -> tags.contains(key.position())));
   }
 
   /** {@code RF.WATCH prefix} answers with the very keys that must then stay as they are. */
   CompletableFuture<Resp> watchPrefix(Command command, Duration timeout) {
     requireClosed("RF.WATCH");
     Prefix prefix = command.prefix(1);
-    if (watchedPrefixes.size() == Limits.MAX_BATCH_PREFIXES
-        && !watchedPrefixes.containsKey(prefix)) {
+    boolean isNew = !watchedPrefixes.containsKey(prefix);
+    if (isNew && watchedPrefixes.size() == Limits.MAX_BATCH_PREFIXES) {
       throw new BadCommand(
           "ERR too many prefixes are watched; the limit is " + Limits.MAX_BATCH_PREFIXES);
     }
+    long deadlineNanos = context.clock().nanos() + timeout.toNanos();
     return context
         .client()
         .listAsync(ListCursor.of(prefix), timeout)
-        .thenApply(page -> {
-          context.restart().noteWatch();
-          return page;
+        .thenApply(page -> watch(prefix, page))
+        .thenCompose(reply -> trail.markWatches(watches(), deadlineNanos).thenApply(_ -> reply))
+        .thenApply(reply -> {
+          noticeWatchedAgain(List.of(prefix.asKey()));
+          return reply;
         })
-        .handle((page, failure) ->
-            failure == null ? watch(prefix, page) : failWatch(List.of(prefix.asKey()), failure));
+        .exceptionally(failure -> {
+          if (isNew) {
+            watchedPrefixes.remove(prefix);
+          }
+          return failWatch(List.of(prefix.asKey()), failure);
+        });
+  }
+
+  private Watches watches() {
+    return new Watches(Map.copyOf(watchedKeys), Map.copyOf(stamps), Map.copyOf(watchedPrefixes));
   }
 
   private Resp watch(Prefix prefix, Listing page) {
@@ -312,23 +366,34 @@ final class Transaction {
       throw new BadCommand("EXECABORT Transaction discarded because of previous errors.");
     }
     requireRights(from);
-    if (mayBeResumed && context.restart().mayHaveLostWatches()) {
-      String why = "the gateway has restarted, and may have lost this transaction's WATCH";
-      throw new BadCommand((writes() ? Failures.refused(why) : Failures.unavailable(why)).text());
-    }
     CompletableFuture<Resp> reply =
-        sawAChange
-            ? CompletableFuture.completedFuture(new Resp.NullArray())
-            : new Execution(
-                    context,
-                    memory,
-                    reads,
-                    List.copyOf(queued),
-                    new Execution.Watches(
-                        Map.copyOf(watchedKeys), Map.copyOf(stamps), Map.copyOf(watchedPrefixes)),
-                    timeout)
-                .start();
+        writes()
+            ? from.lastWrites()
+                .run(DataCommand.writtenKeys(queued), unchanged -> run(from, unchanged, timeout))
+            : run(from, Watches.NONE, timeout);
     return reply.whenComplete((_, _) -> clear());
+  }
+
+  private CompletableFuture<Resp> run(Conversation from, Watches unchanged, Duration timeout) {
+    Watches own = watches();
+    List<DataCommand> commands = List.copyOf(queued);
+    BiFunction<Watches, Duration, CompletableFuture<Resp>> run =
+        (watches, time) ->
+            watches.agreeWith(unchanged)
+                ? new Execution(from, commands, watches.plus(unchanged), time).start()
+                : CompletableFuture.completedFuture(new Resp.NullArray());
+    if (sawAChange) {
+      return CompletableFuture.completedFuture(new Resp.NullArray());
+    } else if (mayBeResumed && caller.mayGoOnAfterABreak()) {
+      List<Key> keys = commands.stream().flatMap(command -> command.keys().stream()).toList();
+      return new LostWatches(context, caller, own, keys, writes(), timeout, run).start();
+    }
+    return run.apply(own, timeout);
+  }
+
+  /** A library sends a whole transaction again only in one piece, and with no watch before it. */
+  boolean couldBeResent() {
+    return cameWhole && !isWatching();
   }
 
   private void requireRights(Conversation from) {
@@ -341,6 +406,12 @@ final class Transaction {
   }
 
   void clear() {
+    trail.onEnd();
+    mayBeResumed = false;
+    forget();
+  }
+
+  private void forget() {
     queued.clear();
     watchedKeys.clear();
     stamps.clear();
@@ -357,14 +428,13 @@ final class Transaction {
     multiFailed = false;
     openedWithoutLogin = false;
     toldOfNoLogin = false;
-    mayBeResumed = false;
   }
 
   /** Gives its memory back, and has the next {@code EXEC} fail. */
   void shed() {
     if (heldBytes > 0) {
       boolean wasOpen = open;
-      clear();
+      forget();
       open = wasOpen;
       broken = true;
     }
@@ -389,6 +459,12 @@ final class Transaction {
 
   private void requireOpen(String command) {
     if (!open) {
+      // The first attempt's reply may have been lost, and an ERR would say that nothing ran.
+      boolean mayHaveRun = command.equals("EXEC") && mayBeResumed && caller.isLibraryThatMayGoOn();
+      lostMulti.ruleOut();
+      if (mayHaveRun) {
+        throw new BadCommand(Failures.unknown(MAY_HAVE_RUN).text());
+      }
       throw new BadCommand("ERR " + command + " without MULTI");
     }
   }

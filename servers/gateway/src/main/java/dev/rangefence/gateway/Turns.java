@@ -2,7 +2,9 @@ package dev.rangefence.gateway;
 
 import dev.rangefence.core.Key;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -18,6 +20,26 @@ final class Turns {
 
   boolean hasLine(Key key) {
     return lastInLine.containsKey(key);
+  }
+
+  /**
+   * Starts a write that cannot lose a race, once those now in line at its keys have ended. It takes
+   * no place in line, so that such writes still share commits, and it waits half its time at most.
+   */
+  CompletableFuture<Resp> giveWay(
+      List<Key> keys, Executor loop, Duration limit, Supplier<CompletableFuture<Resp>> work) {
+    CompletableFuture<?>[] ahead =
+        keys.stream()
+            .map(lastInLine::get)
+            .filter(Objects::nonNull)
+            .toArray(CompletableFuture<?>[]::new);
+    if (ahead.length == 0) {
+      return work.get();
+    }
+    return CompletableFuture.allOf(ahead)
+        .thenApply(_ -> true)
+        .completeOnTimeout(false, limit.toNanos() / 2, TimeUnit.NANOSECONDS)
+        .thenComposeAsync(_ -> work.get(), loop);
   }
 
   /** Starts {@code work} on {@code loop} once those ahead have ended, or {@code limit} has. */

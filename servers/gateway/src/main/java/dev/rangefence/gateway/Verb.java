@@ -34,6 +34,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     OPEN,
     /** Concerns the connection or the gateway only. */
     LOCAL,
+    MULTI,
     READ,
     /** A read that no other may overtake. */
     WATCH,
@@ -62,7 +63,18 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     add("GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::get));
     add("MGET", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::getAll));
     add("EXISTS", data(Kind.READ, 2, MANY, KeyWords.ALL, DataCommands::exists));
-    add("RF.GET", data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::getWithVersion));
+    Verb plainGet = data(Kind.READ, 2, 2, KeyWords.FIRST, DataCommands::getWithVersion);
+    add(
+        "RF.GET",
+        new Verb(
+            Kind.READ,
+            2,
+            3,
+            KeyWords.FIRST,
+            (from, it, time) ->
+                it.size() == 2
+                    ? plainGet.action.start(from, it, time)
+                    : LoneCommands.readExactly(from, DataCommands.getExactly(it), time)));
     add("RF.LIST", data(Kind.READ, 2, 6, KeyWords.FIRST, DataCommands::list));
     add("SET", data(Kind.WRITE, 3, MANY, KeyWords.FIRST, DataCommands::set));
     add("SETNX", data(Kind.WRITE, 3, 3, KeyWords.FIRST, DataCommands::setAllIfAbsent));
@@ -96,7 +108,10 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
             1,
             KeyWords.NONE,
             (from, _, time) -> from.transaction().exec(from, time)));
-    add("MULTI", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().multi()));
+    add(
+        "MULTI",
+        new Verb(
+            Kind.MULTI, 1, 1, KeyWords.NONE, (from, _, time) -> from.transaction().multi(time)));
     add("DISCARD", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().discard()));
     add("UNWATCH", immediate(Kind.LOCAL, 1, 1, (from, _) -> from.transaction().unwatch()));
 
@@ -207,9 +222,12 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
       if (!writes(from)) {
         Duration time = timeLeft.plus(READ_GRACE);
         return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
-      } else if (from.shard().resends().isResend(from.sender(), () -> hashOf(from, command))) {
-        throw new BadCommand(Failures.unknown(Resends.WHY).text());
-      } else if (timeLeft.isPositive()) {
+      }
+      from.lastWrites()
+          .begin(
+              () -> hashOf(from, command),
+              kind == Kind.WRITE || from.transaction().couldBeResent());
+      if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);
       }
       throw new BadCommand(

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Many connections and one pool, some of whose clients stall. */
 class MemoryTest {
@@ -112,6 +113,34 @@ class MemoryTest {
     assertThat(stalled.getFirst().channel.isOpen()).isFalse();
     rigs.forEach(rig -> rig.channel.close());
     assertThat(pool.usedBytes()).isZero();
+  }
+
+  @Test
+  void stalledReadersOfManyValuesStayWithinTheLimitAndLeaveRoomForSmallReadsAllAlong() {
+    for (int version = 2; version < 40; version++) {
+      stalledReader(version);
+    }
+    Rig healthy = connect();
+
+    for (int second = 0; second < 12; second++) {
+      assertThat(healthy.ask("GET usual")).startsWith("$50000|");
+      pass(1000);
+    }
+    assertThat(pool.usedBytes()).as("with no client's help").isLessThan(LIMIT_BYTES / 2);
+    assertThat(healthy.ask("GET large")).startsWith(LARGE);
+  }
+
+  @Test
+  @ExpectedToFail("readers that stall on different large values fail others' large reads for 5 s")
+  void stalledReadersOfManyValuesKeepNobodyFromReadingLargeOnes() {
+    for (int version = 2; version < 9; version++) {
+      stalledReader(version);
+    }
+    Rig healthy = connect();
+    String atOnce = healthy.ask("GET large");
+    pass(700);
+
+    assertThat(atOnce + healthy.replies()).startsWith(LARGE);
   }
 
   @Test

@@ -3,35 +3,19 @@ package dev.rangefence.gateway;
 import static java.time.Duration.ZERO;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Key;
-import dev.rangefence.core.link.ClusterId;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions that are under way when a gateway stops, and what reaches the next gateway. */
 class RestartTest {
-  private Path note;
-  private Rig old;
-  private Rig next;
-
-  @BeforeEach
-  void start(@TempDir Path folder) {
-    note = folder.resolve("note");
-    old = new Rig(note, Restart.RECONNECT_TIME);
-    next = new Rig(folder.resolve("another"), ZERO);
-  }
+  private final Rig old = new Rig();
+  private final Rig next = new Rig(old, ZERO);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
@@ -90,38 +74,6 @@ class RestartTest {
     assertThat(old.memory.usedBytes()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aTransactionThatMayHaveLostItsWatchIsNotApplied(boolean drained) {
-    old.ask("WATCH k");
-    if (drained) {
-      old.drain();
-      old.pass(RedisSession.DRAIN_LIMIT);
-      old.shard.restart().onDrained();
-    }
-    Rig unguarded = new Rig(note, ZERO);
-    Rig halfGuarded = new Rig(unguarded);
-
-    assertThat(unguarded.ask("MULTI", "SET k granted", "EXEC")).contains("-REFUSED");
-    assertThat(halfGuarded.ask("WATCH {k}2", "MULTI", "SET k granted", "EXEC"))
-        .contains("-REFUSED");
-    assertThat(unguarded.client.table).isEmpty();
-    assertThat(unguarded.ask("MULTI", "SET k again", "EXEC")).endsWith("*1|+OK|");
-  }
-
-  @Test
-  void noneIsSuspectedAfterADrainThatCutNoWatchOrLaterOrInAnotherCluster() throws IOException {
-    old.ask("WATCH k", "UNWATCH");
-    Rig late = new Rig(note, Restart.RECONNECT_TIME);
-    old.drain();
-    old.shard.restart().onDrained();
-    Rig afterDrain = new Rig(note, ZERO);
-    Files.writeString(note, new ClusterId(2, 2).toString());
-
-    assertThat(List.of(late, afterDrain, new Rig(note, ZERO)))
-        .allSatisfy(rig -> assertThat(rig.ask("MULTI", "SET k v", "EXEC")).endsWith("*1|+OK|"));
-  }
-
   @Test
   void aWriteThatIsSentAgainAfterItsConnectionBrokeUndoesNoRevocation() {
     Rig revoker = new Rig(old);
@@ -164,23 +116,7 @@ class RestartTest {
   }
 
   @Test
-  void aDrainLeavesTheNoteOfTheGatewayAfterIt() {
-    old.ask("WATCH k", "UNWATCH");
-    new Rig(note, ZERO).ask("WATCH k");
-    old.shard.restart().onDrained();
-
-    assertThat(new Rig(note, ZERO).ask("MULTI", "SET k v", "EXEC")).contains("-REFUSED");
-  }
-
-  @Test
-  void aGatewayThatCouldLeaveNoNoteDoesNotStart() throws IOException {
-    Path underAFile = Files.createFile(note).resolve("note");
-
-    assertThatThrownBy(() -> new Rig(underAFile, ZERO)).hasCauseInstanceOf(IOException.class);
-  }
-
-  @Test
-  @ExpectedToFail("a Redis client that lost a reply on its way sends the write again, unnoticed")
+  @ExpectedToFail("a client with no handshake that lost a reply sends the write again, unnoticed")
   void norDoesOneWhoseReplyWasLostOnItsWay() {
     Rig reconnected = new Rig(old);
     old.ask("SET acl editor");
@@ -192,20 +128,11 @@ class RestartTest {
   }
 
   @Test
-  @ExpectedToFail("the rest of a MULTI that lost its connection is applied if its EXEC comes late")
+  @ExpectedToFail("a client with no handshake has the rest of a cut MULTI applied if EXEC is late")
   void theRestOfACutTransactionIsRefusedHoweverLateItsEndComes() {
     next.ask("SET {t}b v");
     next.pass(CutTransaction.WAIT);
     next.ask("EXEC");
-
-    assertThat(next.client.table).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail("a client that reconnects to another gateway commits without its WATCH")
-  void aTransactionThatLostItsWatchIsNotAppliedByAnotherGatewayEither() {
-    old.ask("WATCH k");
-    next.ask("MULTI", "SET k granted", "EXEC");
 
     assertThat(next.client.table).isEmpty();
   }

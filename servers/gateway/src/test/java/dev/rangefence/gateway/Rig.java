@@ -2,27 +2,23 @@ package dev.rangefence.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.net.Accounts;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** One Redis connection with no socket, on a clock that the test moves. */
 final class Rig implements Clock {
-  static final ClusterId CLUSTER = new ClusterId(1, 1);
-
   final ScriptedClient client;
+
+  /** Has the cluster's keys that are marks, so that {@link #client} has only the users'. */
+  final ScriptedClient marks;
+
   final EmbeddedChannel channel = new EmbeddedChannel();
   final MemoryPool memory;
   final LoopContext shard;
@@ -37,32 +33,44 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
-    this(accounts, memory, rig -> rig.restart(newNote()), Restart.RECONNECT_TIME);
+    this(accounts, memory, new ScriptedClient(), new ScriptedClient(), Caller.RECONNECT_TIME);
   }
 
-  /** A connection to a gateway that has this note, and started {@code age} ago. */
-  Rig(Path note, Duration age) {
-    this(null, new MemoryPool(1 << 20), rig -> rig.restart(note), age);
+  /** A connection to another gateway of the same cluster, which started {@code age} ago. */
+  Rig(Rig peer, Duration age) {
+    this(null, new MemoryPool(1 << 20), peer.client, peer.marks, age);
   }
 
-  private Rig(Accounts accounts, MemoryPool memory, Function<Rig, Restart> start, Duration age) {
+  private Rig(
+      Accounts accounts,
+      MemoryPool memory,
+      ScriptedClient client,
+      ScriptedClient marks,
+      Duration age) {
     this.memory = memory;
-    client = new ScriptedClient();
-    Restart restart = start.apply(this);
+    this.client = client;
+    this.marks = marks;
     nowNanos = age.toNanos();
-    shard = attach(accounts, restart, new Turns(), new Resends(this));
+    shard = attach(accounts, new Turns(), new Resends(this));
   }
 
   /** Another connection to the same gateway. */
   Rig(Rig first) {
     memory = first.memory;
     client = first.client;
+    marks = first.marks;
     nowNanos = first.nowNanos;
     LoopContext other = first.shard;
-    shard = attach(other.accounts(), other.restart(), other.turns(), other.resends());
+    shard = attach(other.accounts(), other.turns(), other.resends());
   }
 
-  private LoopContext attach(Accounts accounts, Restart restart, Turns turns, Resends resends) {
+  /** Says which library it is, as stock clients do on each connection. */
+  Rig as(String library) {
+    ask("CLIENT SETINFO lib-name " + library);
+    return this;
+  }
+
+  private LoopContext attach(Accounts accounts, Turns turns, Resends resends) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
@@ -76,22 +84,11 @@ final class Rig implements Clock {
             new LargeReads(this),
             meters,
             turns,
-            restart,
+            new Marks(marks, this, channel.eventLoop()),
+            0,
             resends);
     RedisSession.attach(channel, context, 7);
     return context;
-  }
-
-  private static Path newNote() {
-    return Path.of("target", "notes", UUID.randomUUID().toString());
-  }
-
-  private Restart restart(Path note) {
-    try {
-      return new Restart(note, this, () -> CLUSTER);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   static String encode(String... words) {

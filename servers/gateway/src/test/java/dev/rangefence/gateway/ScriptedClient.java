@@ -21,6 +21,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Condition.IfStamp;
+import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class ScriptedClient implements RangefenceClient {
   final Map<Key, Versioned> table = new HashMap<>();
   final Map<Key, WriteOutcome> failing = new HashMap<>();
   final List<Held> held = new ArrayList<>();
+  WriteOutcome failingAll;
   boolean holding;
   int largeValuesFetched;
   int valuesInSnapshots;
@@ -73,7 +75,11 @@ final class ScriptedClient implements RangefenceClient {
   public CompletableFuture<WriteOutcome> write(
       Key key, Bytes value, Condition condition, Duration timeout) {
     return run(
-        timeout, () -> failing.containsKey(key) ? failing.get(key) : apply(key, value, condition));
+        timeout,
+        () -> {
+          boolean fails = failingAll != null || failing.containsKey(key);
+          return fails ? failing.getOrDefault(key, failingAll) : apply(key, value, condition);
+        });
   }
 
   private Versioned find(Key key) {
@@ -122,6 +128,15 @@ final class ScriptedClient implements RangefenceClient {
               : find(check.key()).version();
       if (!check.condition().allows(current)) {
         return new BatchOutcome.Conflict(check.key(), current);
+      }
+    }
+    for (Transaction.PrefixCheck check : batch.prefixChecks()) {
+      Fingerprint found = Fingerprint.EMPTY;
+      for (Key key : table.keySet().stream().filter(check.prefix()::matches).sorted().toList()) {
+        found = found.plus(key, find(key).version());
+      }
+      if (!found.equals(check.expected())) {
+        return new BatchOutcome.Conflict(check.prefix().asKey(), Version.ABSENT);
       }
     }
     Version version = new Version(++lastVersion);

@@ -1,6 +1,8 @@
 package dev.rangefence.gateway;
 
 import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.client.Reason;
@@ -9,6 +11,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +109,102 @@ class TransactionsTest {
 
     rig.ask("WATCH a");
     assertThat(rig.ask("MULTI", "SET b 1", "EXEC")).endsWith("*1|+OK|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis-py;GET b", "jedis;GET b", "Lettuce;WATCH a"})
+  void norThatOfOneUnderTheSameTagOnceTheFailureHasBeenHeeded(String client) {
+    String[] nameAndStep = client.split(";", -1);
+    rig.as(nameAndStep[0]);
+    rig.client.failing.put(Key.of("a"), new WriteOutcome.Refused(Reason.TIMEOUT, "no owner"));
+    assertThat(rig.ask("WATCH a")).startsWith("-UNAVAILABLE");
+    rig.client.failing.clear();
+
+    assertThat(rig.ask(nameAndStep[1], "MULTI", "SET {a}x 1", "EXEC")).endsWith("*1|+OK|");
+  }
+
+  @Test
+  @ExpectedToFail("a failed WATCH fails a pool's next transaction under its tag, for most clients")
+  void norThatOfAnyOtherNextUser() {
+    norThatOfOneUnderTheSameTagOnceTheFailureHasBeenHeeded("Lettuce;GET b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DEL {t}k {t}x,:1|",
+    "DEL {t}k {t}none,:0|",
+    "MULTI;DEL {t}k;EXEC,*1|:0|",
+    "MULTI;EXISTS {t}k;DEL {t}k {t}x;EXEC,*2|:0|:1|",
+    "WATCH {t}k;MULTI;DEL {t}k;DEL {t}x;EXEC,*2|:0|:1|",
+    "RF.WATCH {t}k;MULTI;DEL {t}k;EXEC,*1|:0|"
+  })
+  void aDeleteOfAKeyWithNoValueBreaksNoWatch(String commands, String reply) {
+    rig.ask("SET {t}x v", "WATCH {t}k");
+
+    assertThat(other.ask(commands.split(";", -1))).endsWith(reply);
+    assertThat(rig.ask("MULTI", "SET {t}k v", "EXEC")).endsWith("*1|+OK|");
+  }
+
+  @Test
+  void butAKeyThatGetsAValueJustBeforeTheCommitIsDeleted() {
+    rig.client.holding = true;
+    rig.ask("MULTI", "DEL k", "EXEC");
+    assertThat(rig.finish(0, ZERO) + rig.finish(0, ZERO)).isEmpty();
+    rig.client.holding = false;
+    other.ask("SET k v");
+
+    assertThat(rig.finish(0, ZERO)).isEqualTo("*1|:1|");
+    assertThat(rig.client.table).isEmpty();
+  }
+
+  @Test
+  void keysThatComeAndGoStarveNoDelete() {
+    rig.client.holding = true;
+    String reply = rig.ask("DEL {t}a {t}b");
+    while (reply.isEmpty()) {
+      // A commit fails, both keys are probed, and then one flips.
+      for (int step = 0; step < 3 && reply.isEmpty(); step++) {
+        reply = rig.finish(0, ofMillis(10));
+      }
+      rig.client.holding = false;
+      other.ask(rig.client.table.isEmpty() ? "SET {t}a v" : "DEL {t}a");
+      rig.client.holding = true;
+    }
+
+    assertThat(reply).startsWith(":");
+  }
+
+  @Test
+  void aDeleteOfTheMostKeysFitsBesideAWatch() {
+    String keys = IntStream.range(0, 1024).mapToObj(i -> " {t}" + i).collect(joining());
+
+    assertThat(rig.ask("SET {t}1023 v", "WATCH {t}w", "MULTI", "DEL" + keys, "EXEC"))
+        .endsWith("*1|:1|");
+  }
+
+  @Test
+  void aStreamOfPlainWritesStarvesNoTransaction() {
+    assertThat(transactBesideWritesOf(other)).startsWith("*2|");
+  }
+
+  @Test
+  @ExpectedToFail("a transaction that reads a key is refused while others write it without pause")
+  void norDoesOneThatComesFromElsewhere() {
+    assertThat(transactBesideWritesOf(new Rig(rig, Caller.RECONNECT_TIME))).startsWith("*2|");
+  }
+
+  /** The writer always gets in between the transaction's read and its commit, if it is let. */
+  private String transactBesideWritesOf(Rig writer) {
+    rig.client.holding = true;
+    rig.ask("MULTI", "GET k", "SET k mine", "EXEC");
+    String reply = "";
+    while (reply.isEmpty()) {
+      rig.client.holding = false;
+      writer.ask("SET k theirs");
+      rig.client.holding = true;
+      reply = rig.finish(0, ofMillis(10));
+    }
+    return reply;
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.rangefence.node.StartupException;
 import dev.rangefence.raft.Consensus;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
+import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.jraft.JRaftConsensus;
 import dev.rangefence.raft.jraft.RaftSettings;
@@ -21,6 +22,7 @@ import dev.rangefence.store.replicated.Lane;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -59,13 +61,14 @@ public final class StorageNode implements RunningNode {
             READER_THREADS, Thread.ofPlatform().name("reader-", 0).daemon().factory());
     List<Loop> links = host.newLoops("links", LINK_THREADS);
     Loop first = links.getFirst();
+    Executor workers = Workers.orStop(readers, first);
     server =
         StorageServer.start(
             new GroupContext(
                 consensus,
                 host.network(),
                 engines,
-                readers,
+                workers,
                 () -> takeFloor(host.network(), first),
                 settings.splitBytes(),
                 settings.faultTesting(),
@@ -77,7 +80,7 @@ public final class StorageNode implements RunningNode {
 
     controllerLog =
         new ControllerLogWitness(
-            settings.folder(), host.network(), first, readers, server::controllers);
+            settings.folder(), host.network(), first, workers, server::controllers);
     tracker = ClusterTracker.forDisk(host.network(), first, host.controllers());
     host.addHealthCheck("cluster", tracker::trouble);
     host.addHealthCheck("replicas", server::trouble);

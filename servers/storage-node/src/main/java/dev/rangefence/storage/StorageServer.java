@@ -20,6 +20,7 @@ import dev.rangefence.storage.group.TransferMessage;
 import dev.rangefence.storage.group.TransferMessage.Deliver;
 import dev.rangefence.storage.group.TransferMessage.TryAgain;
 import dev.rangefence.store.backup.BackupMessage;
+import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.NodeReport;
 import dev.rangefence.store.directory.Order;
@@ -191,6 +192,9 @@ public final class StorageServer {
       if (group != null) {
         return group.receive(delivery);
       }
+    } else if (request instanceof TransferMessage.OnRecord(GroupMark through)) {
+      Optional.ofNullable(groups.get(through.group())).ifPresent(it -> it.noteOnRecord(through));
+      return completedFuture(new TransferMessage.Noted());
     }
     return completedFuture(new TryAgain(null));
   }

@@ -1,6 +1,7 @@
 package dev.rangefence.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
@@ -9,6 +10,8 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.Cursor;
+import dev.rangefence.store.Page;
 import dev.rangefence.store.backup.ClusterView;
 import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
@@ -17,13 +20,14 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G15: a group goes back or is lost, and the controllers are emptied to go on without it. */
 final class LostDisksStoriesTest {
@@ -130,8 +134,6 @@ final class LostDisksStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a receiver that goes back to the middle of a copy serves that part of the tablet")
   void aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords() {
     long opened = end(other) + 1;
     long handedOver = end(tablet.group()) + List.of("Begin", "Freeze", "HandOver").size();
@@ -153,6 +155,20 @@ final class LostDisksStoriesTest {
     assertThat(look().done()).isFalse();
 
     down.forEach(storage::start);
+    assertWholeWithout(List.of());
+  }
+
+  @Test
+  void aWordGivenWhileAllWereDownDoesNotMakeTheFirstToReturnTheHeirOfAll() {
+    List<String> first = membersOf(tablet.group());
+    restartWithout(
+        NODES.stream().filter(node -> !node.equals(first.getFirst())).toList(), Map.of());
+    giveUp(true);
+
+    first.subList(1, first.size()).forEach(storage::start);
+    world.runFor(Duration.ofSeconds(10));
+    NODES.stream().filter(node -> !first.contains(node)).forEach(storage::start);
+
     assertWholeWithout(List.of());
   }
 
@@ -192,6 +208,34 @@ final class LostDisksStoriesTest {
     goOnFrom(Map.of());
 
     assertWholeWithout(List.of());
+  }
+
+  @Test
+  void beforeAnyRecoveryAViewWithoutTheLostGroupHasEveryOtherKeyAndNamesWhatItLacks() {
+    membersOf(tablet.group()).forEach(storage::crash);
+    world.runFor(Duration.ofSeconds(10));
+    StorageOverview overview = storage.overview();
+    SimProcess backup = world.process("backup", Role.CLIENT);
+    assertThatThrownBy(() -> world.await(ClusterView.open(backup, backup.loop(), overview)))
+        .hasMessageContaining("has no leader");
+
+    ClusterView view = world.await(ClusterView.open(backup, backup.loop(), overview, true));
+
+    List<Key> found = new ArrayList<>();
+    for (Cursor cursor = Cursor.over(Interval.ALL); cursor != null; ) {
+      Page page = world.await(view.keys(cursor));
+      page.entries().forEach(entry -> found.add(entry.key()));
+      cursor = page.next();
+    }
+    Predicate<Key> missing =
+        key -> view.missing().stream().anyMatch(it -> it.contains(key.position()));
+    assertThat(found)
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(KEYS.stream().filter(missing.negate()).toList());
+    assertThat(KEYS.stream().filter(missing))
+        .contains(KEY)
+        .allMatch(
+            key -> overview.leaderOf(overview.locate(key.position()).orElseThrow()).isEmpty());
   }
 
   private List<String> membersOf(int group) {

@@ -11,6 +11,7 @@ import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Peer;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.core.time.Loop;
 import dev.rangefence.placement.Placement;
 import dev.rangefence.placement.PlacementGate;
 import dev.rangefence.placement.PlacementSettings;
@@ -62,6 +63,9 @@ final class SimStorage {
   boolean floorsAvailable = true;
   boolean storageIsNew = true;
   int initialNodes = 3;
+
+  /** The threads that read the disk wait for this. */
+  CompletableFuture<Void> diskReads = CompletableFuture.completedFuture(null);
 
   /** How many of the controllers a storage node is told of at its start. */
   int seeds = CONTROLLERS.size();
@@ -118,6 +122,7 @@ final class SimStorage {
             process.loop(),
             PlacementSettings.defaults().withGoneAfter(GONE_AFTER).withInitialNodes(initialNodes));
       } else {
+        Loop readers = process.newLoop();
         servers.put(
             name,
             StorageServer.start(
@@ -125,7 +130,7 @@ final class SimStorage {
                     consensus,
                     process,
                     MemoryEngine.OPENER,
-                    process.newLoop(),
+                    task -> diskReads.thenRun(() -> readers.execute(task)),
                     this::floor,
                     splitBytes,
                     faultTesting,

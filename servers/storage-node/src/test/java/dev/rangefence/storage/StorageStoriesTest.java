@@ -25,6 +25,7 @@ import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,19 @@ final class StorageStoriesTest {
   void prepare(@TempDir Path folder) {
     storage = new SimStorage(7, folder);
     world = storage.world;
+  }
+
+  @Test
+  void groupsThatAreOnlyCutOffFromTheControllersAreNotCalledOut() {
+    Token token = storage.up().own();
+    world.wires().hold("storage-*", "controller-*");
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(storage.read(KEY)).isEqualTo(Stored.ABSENT);
+    assertThat(storage.write(KEY, Version.of(token, 1), OPEN)).isEqualTo(APPLIED);
+    assertThat(storage.overview().problems(Instant.EPOCH))
+        .isNotEmpty()
+        .allMatch(line -> line.endsWith("it is down, or cut off from them"));
   }
 
   @Test

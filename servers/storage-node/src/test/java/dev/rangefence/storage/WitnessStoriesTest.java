@@ -3,6 +3,7 @@ package dev.rangefence.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
@@ -13,6 +14,7 @@ import dev.rangefence.raft.Witnesses.Occasion;
 import dev.rangefence.raft.Witnesses.Question;
 import dev.rangefence.raft.fake.FakeGroup;
 import dev.rangefence.storage.group.Group;
+import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Store;
 import dev.rangefence.store.Stored;
 import dev.rangefence.store.WriteResult;
@@ -27,7 +29,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G11: what a replica that starts without a leader is told, at the worst moments. */
 final class WitnessStoriesTest {
@@ -120,8 +121,6 @@ final class WitnessStoriesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a write that is read, but never acknowledged, has no mark that outlives its reader")
   void aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord() {
     storage.crash(asker);
     SimStorage.CONTROLLERS.forEach(storage::crash);
@@ -137,6 +136,77 @@ final class WitnessStoriesTest {
 
     LogPosition onRecord = world.await(ask(Occasion.UNVOUCHED, 0)).acknowledged();
     assertThat(!seen || onRecord.reaches(written)).as("unseen, or on record").isTrue();
+  }
+
+  @Test
+  void noKindOfReadShowsAWriteThatIsNotOnRecordAndOtherKeysAreRead() {
+    Key other = leaveAWriteUnrecorded();
+
+    assertOnlyReadsOfTheKeyFail(other);
+
+    storage.start(asker);
+    world.runFor(Duration.ofSeconds(2));
+    assertThat(storage.read(KEY).version()).isEqualTo(Version.of(token, 2));
+  }
+
+  @Test
+  void norDoesTheNextLeaderWhichServesOtherKeysWithNoController() {
+    Key other = leaveAWriteUnrecorded();
+
+    storage.servers.keySet().stream()
+        .filter(node -> !node.equals(leader) && !node.equals(asker))
+        .forEach(group::elect);
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(group.leader()).isPresent().get().isNotEqualTo(leader);
+    assertOnlyReadsOfTheKeyFail(other);
+  }
+
+  @Test
+  void aReadThatMeetsAWriteOnItsWayToTheRecordIsAnsweredAsSoonAsItIsThere() {
+    storage.crash(asker);
+    write(1);
+    world.wires().hold(leader, "controller-*");
+    storage.call(store -> store.write(KEY, Version.of(token, 2), OPEN));
+    world.runFor(Duration.ofMillis(50));
+    CompletableFuture<Stored> read = storage.call(store -> store.read(KEY));
+    world.runFor(Duration.ofMillis(50));
+    assertThat(read).isNotDone();
+
+    world.wires().release(leader, "controller-*");
+    world.runFor(Duration.ofMillis(50));
+
+    assertThat(read).isCompletedWithValue(new Stored(Version.of(token, 2), OPEN));
+  }
+
+  /** Returns another key of the group, whose write is on record. */
+  private Key leaveAWriteUnrecorded() {
+    Key other =
+        IntStream.range(0, 100)
+            .mapToObj(i -> Key.of("key-" + i))
+            .filter(key -> storage.tabletOf(key).group() == id)
+            .findFirst()
+            .orElseThrow();
+    storage.write(other, Version.of(token, 1), OPEN);
+    write(1);
+    world.runFor(Duration.ofMillis(100));
+    storage.crash(asker);
+    SimStorage.CONTROLLERS.forEach(storage::crash);
+    assertThat(storage.write(KEY, Version.of(token, 2), OPEN)).isNotEqualTo(APPLIED);
+    return other;
+  }
+
+  private void assertOnlyReadsOfTheKeyFail(Key other) {
+    List<CompletableFuture<?>> reads =
+        List.of(
+            storage.call(store -> store.read(KEY)),
+            storage.call(store -> store.versions(List.of(KEY))),
+            storage.call(store -> store.list(KEY, null, 10)),
+            storage.call(store -> store.scan(Cursor.over(Interval.at(KEY.position())))));
+    assertThat(storage.read(other).value()).isEqualTo(OPEN);
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(reads).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(storage.read(other).value()).isEqualTo(OPEN);
   }
 
   @Test

@@ -92,12 +92,17 @@ public final class DiskDisasters {
    * For a cluster that is created anew with new cache servers, beside an old one that is cut off.
    */
   public static @Nullable String failureWithNewServers(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(true));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, false));
   }
 
-  /** For a cluster that is created anew with a shorter term, which its founding cannot outwait. */
+  /** For a cluster that is created anew with a shorter term, and that the other servers follow. */
   public static @Nullable String failureWithAShorterTerm(long seed) {
-    return failureOf(seed, run -> run.recreateBesideAnOldServer(false));
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(false, true));
+  }
+
+  /** The same with new cache servers, so that no process knows of the longer term. */
+  public static @Nullable String failureWithNewServersAndAShorterTerm(long seed) {
+    return failureOf(seed, run -> run.recreateBesideAnOldServer(true, true));
   }
 
   private static @Nullable String failureOf(long seed, Consumer<DiskDisasters> story) {
@@ -135,7 +140,10 @@ public final class DiskDisasters {
         rollBackTo(List.of(0L, 0L));
         cluster.controllers.forEach(cluster::forgetLabel);
       }
-      case RECREATED -> recreate();
+      case RECREATED -> {
+        stopStorage();
+        startOnNewDisks();
+      }
     }
     cluster.controllers.forEach(cluster::start);
     cluster.controllers.forEach(this::setClock);
@@ -207,18 +215,21 @@ public final class DiskDisasters {
     awaitService();
   }
 
-  private void recreateBesideAnOldServer(boolean newServers) {
+  private void recreateBesideAnOldServer(boolean newServers, boolean shorterTerm) {
     awaitService();
+    // Storage goes first, so that the old lease has all of its term left when the founding begins.
+    stopStorage();
     String former = pick(cluster.caches);
     world.wires().hold(former, "controller-*");
     world.wires().hold("controller-*", former);
     cluster.controllers.forEach(cluster::kill);
-    recreate();
+    startOnNewDisks();
     if (newServers) {
       List<String> others = cluster.caches.stream().filter(name -> !name.equals(former)).toList();
       others.forEach(cluster::kill);
       others.forEach(cluster::start);
-    } else {
+    }
+    if (shorterTerm) {
       cluster.useShortestLeaseTerm();
     }
     cluster.controllers.forEach(cluster::start);
@@ -238,9 +249,12 @@ public final class DiskDisasters {
     }
   }
 
-  private void recreate() {
+  private void stopStorage() {
     cluster.storage.forEach(cluster::kill);
     run(1000);
+  }
+
+  private void startOnNewDisks() {
     cluster.replaceDisks();
     counters.forEach(Counter::forgetAcknowledged);
     cluster.storage.forEach(cluster::start);

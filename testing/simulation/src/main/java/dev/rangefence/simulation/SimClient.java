@@ -42,7 +42,7 @@ final class SimClient {
   private final Timeline timeline;
   private final RandomGenerator random;
   private final Tally tally;
-  private final Map<Key, Version> lastSeen = new HashMap<>();
+  private final Map<Key, Condition> lastSeen = new HashMap<>();
 
   SimClient(SimProcess process, RangefenceClient api, Workload workload, Recorder recorder) {
     this.process = process;
@@ -61,7 +61,7 @@ final class SimClient {
         recorded.read(keys),
         answers -> {
           seen.read(keys, answers).require(ONE_INSTANT);
-          lastSeen.put(first, answers.getFirst().version());
+          lastSeen.put(first, Recorder.conditionOn(answers.getFirst()));
         });
   }
 
@@ -125,7 +125,7 @@ final class SimClient {
 
   Condition pickCondition(Key key) {
     return switch (random.nextInt(8)) {
-      case 0, 1 -> Condition.ifVersion(lastSeen.getOrDefault(key, Version.ABSENT));
+      case 0, 1 -> lastSeen.getOrDefault(key, Condition.ifAbsent());
       case 2 -> Condition.ifAbsent();
       case 3 -> Condition.ifPresent();
       default -> Condition.always();

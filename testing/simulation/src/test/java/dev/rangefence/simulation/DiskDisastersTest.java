@@ -2,6 +2,7 @@ package dev.rangefence.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Token;
 import dev.rangefence.mutation.Mutant;
 import java.lang.classfile.CodeBuilder;
@@ -119,14 +120,14 @@ class DiskDisastersTest {
   }
 
   @Test
-  void withNoWaitBeforeFollowingASuccessorAPeerThatIsCutOffGoesOnServing() {
+  void withALongTermPromisedAnOldServerOutlastsAFoundingWithAShorterOne() {
     ClassDesc duration = describe(Duration.class);
     assertCaught(
-        "failureWithAShorterTerm",
+        "failureWithNewServersAndAShorterTerm",
         "SINGLE_OWNER",
-        "cache.ClusterMember",
-        "patience",
-        code -> code.getstatic(duration, "ZERO", duration).areturn());
+        "controller.leader.LeaseSession",
+        "promisedTerm",
+        code -> code.getstatic(describe(ControllerSettings.class), "MAX_TERM", duration).areturn());
   }
 
   @Test
@@ -138,7 +139,8 @@ class DiskDisastersTest {
                 .flatMap(seed ->
                     Stream.of(
                         DiskDisasters.failureWithNewServers(seed),
-                        DiskDisasters.failureWithAShorterTerm(seed))))
+                        DiskDisasters.failureWithAShorterTerm(seed),
+                        DiskDisasters.failureWithNewServersAndAShorterTerm(seed))))
         .containsOnlyNulls();
   }
 

@@ -10,6 +10,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.control.admin.AdminClient;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
@@ -74,6 +75,12 @@ public final class FullHeapStory {
             CacheSettings.defaults().withLoops(1).withMemoryBytes(16 << 20));
     cluster = new SimCluster(world, disk.getPath("/raft"), new Tally(), shape);
     world.runFor(ofSeconds(15));
+    SimProcess operator = world.process("operator", Role.CLIENT);
+    AdminClient mover = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
+    // A read must keep one server's values while it waits for the other's.
+    for (Key key : KEYS) {
+      world.await(mover.move(key.position(), key.position() < 0 ? "cache-1" : "cache-2"));
+    }
     admin = client(new FragileProcess(cluster.newProcess("admin", Role.CLIENT), true));
   }
 

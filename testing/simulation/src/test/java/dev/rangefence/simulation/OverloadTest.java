@@ -26,7 +26,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Below capacity nothing should fail, and above it only the surplus, as a refusal. */
 class OverloadTest {
@@ -86,7 +85,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("a light writer with a short timeout waits in the storage queue of a flood")
   void aLightWriterLosesLittleBesideAFlood() {
     RangefenceClient flooder = client("flooder");
     RangefenceClient light = client("light");
@@ -100,8 +98,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "an overload leaves some writes unknown, where all of the surplus should be refused")
   void noWriteOfAnOverloadIsUnknown() {
     List<RangefenceClient> flooders = List.of(client("patient"), client("hasty"));
     cluster.storage.forEach(name -> world.wires().limit(name, 1000));

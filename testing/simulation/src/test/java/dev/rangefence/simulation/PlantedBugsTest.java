@@ -71,6 +71,17 @@ class PlantedBugsTest {
   }
 
   @Test
+  void withAnOfferedGuardUsedAfterAllTwoServersOwnAKey() {
+    Mutant mutant = new Mutant("cache.owner.Fallbacks", "admit", Mutant::returnTrue);
+    assertThat(LongStream.rangeClosed(1, 5).mapToObj(OfferedGuardStory::failureOf))
+        .containsOnlyNulls();
+    assertThat(
+            LongStream.rangeClosed(1, 5)
+                .mapToObj(seed -> mutant.failureOf(OfferedGuardStory.class, seed)))
+        .anyMatch(failure -> failure != null && failure.contains("SINGLE_OWNER"));
+  }
+
+  @Test
   void withAnyOfferTurnedDownTwoServersOwnAKey() {
     assertCaughtInMoves(
         "SINGLE_OWNER", new Mutant("cache.owner.GuardOffers", "isRecorded", Mutant::returnTrue));

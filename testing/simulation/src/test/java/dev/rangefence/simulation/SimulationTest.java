@@ -32,7 +32,7 @@ class SimulationTest {
   }
 
   @Test
-  void soDoesEverySeedThatInterruptsMoves() {
+  void everySeedThatInterruptsMovesKeepsThePromises() {
     assertThat(Simulate.run(-40, 40))
         .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
   }

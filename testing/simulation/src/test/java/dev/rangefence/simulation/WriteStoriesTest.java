@@ -5,12 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.jimfs.Configuration;
-import com.google.common.jimfs.Jimfs;
-import dev.rangefence.cache.CacheSettings;
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
-import dev.rangefence.client.ClientBuilder;
 import dev.rangefence.client.Condition;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.Location;
@@ -18,77 +14,24 @@ import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.client.WriteOutcome.Committed;
 import dev.rangefence.client.WriteOutcome.Unknown;
-import dev.rangefence.control.admin.AdminClient;
-import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
-import dev.rangefence.core.link.Role;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Request;
-import dev.rangefence.testkit.SimProcess;
-import dev.rangefence.testkit.SimWorld;
-import java.io.IOException;
-import java.nio.file.FileSystem;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A grant stalls on its way to the owner, and its client gives up on it. A revocation is then
  * acknowledged. Whenever the grant arrives, the revocation stands.
  */
-class WriteStoriesTest {
-  private static final String OWNER = "cache-1";
-  private static final Key ACL = Key.of("acl:alice");
-
-  private final SimWorld world = new SimWorld(1);
-  private final FileSystem disk = Jimfs.newFileSystem(Configuration.unix());
-  private SimCluster cluster;
-  private RangefenceClient app;
-  private RangefenceClient other;
-
-  @BeforeEach
-  void start() {
-    Simulate.silenceLogs();
-    SimCluster.Shape shape =
-        new SimCluster.Shape(
-            3,
-            ControllerSettings.defaults().withRanges(6).withSharder(false),
-            CacheSettings.defaults().withLoops(2).withMemoryBytes(16 << 20));
-    cluster = new SimCluster(world, disk.getPath("/raft"), new Tally(), shape);
-    world.runFor(ofSeconds(15));
-    SimProcess operator = world.process("operator", Role.CLIENT);
-    AdminClient admin = new AdminClient(operator, operator.loop(), cluster.controllerAddresses());
-    world.await(admin.move(ACL.position(), OWNER));
-    app = client("app");
-    other = client("other");
-    world.await(app.putAsync(ACL, Bytes.utf8("viewer")));
-    world.await(other.putAsync(ACL, Bytes.utf8("viewer")));
-  }
-
-  @AfterEach
-  void end() throws IOException {
-    cluster.close();
-    disk.close();
-  }
-
-  private RangefenceClient client(String name) {
-    return builder(name, cluster.caches).build();
-  }
-
-  private ClientBuilder builder(String name, List<String> seeds) {
-    SimProcess process = cluster.newProcess(name, Role.CLIENT);
-    return RangefenceClient.builder(seeds.stream().map(SimWorld::addressOf).toList())
-        .loop(process.loop())
-        .network(process);
-  }
-
+class WriteStoriesTest extends WriteStory {
   private CompletableFuture<WriteOutcome> stalledGrant(String from, Duration timeout) {
     world.wires().holdAt(from, OWNER, Request.Write.class::isInstance);
     return app.write(ACL, Bytes.utf8("editor"), Condition.always(), timeout);
@@ -97,10 +40,6 @@ class WriteStoriesTest {
   private void revoke(RangefenceClient client) {
     assertThat(world.await(client.write(ACL, Bytes.utf8("none"), Condition.always())))
         .isInstanceOf(Committed.class);
-  }
-
-  private long count(String server, Count count) {
-    return cluster.cache(server).cache().count(count);
   }
 
   /** Also requires that the grant did reach the owner. */
@@ -162,6 +101,69 @@ class WriteStoriesTest {
     world.await(app.putAsync(ACL, Bytes.utf8("none")));
 
     assertGrantArrivesInVain();
+  }
+
+  @Test
+  void aGrantOfAClientThatHasClosedDoesNotUndoTheRevocation() {
+    CompletableFuture<WriteOutcome> grant = stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(10));
+    app.close();
+    assertThat(world.await(grant)).isInstanceOf(Unknown.class);
+
+    revoke(other);
+    assertGrantArrivesInVain();
+  }
+
+  @Test
+  void aClientThatClosesHearsTheOutcomeOfAWriteThatIsAtStorage() {
+    world.wires().hold(OWNER, "storage-*");
+    CompletableFuture<WriteOutcome> grant = app.write(ACL, Bytes.EMPTY, Condition.always());
+    world.runFor(ofMillis(10));
+    app.close();
+    world.runFor(ofSeconds(2));
+    world.wires().heal();
+
+    assertThat(world.await(grant)).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  @ExpectedToFail("the last write of a client that is killed can be taken up until its deadline")
+  void aGrantOfAClientThatWasKilledDoesNotUndoTheRevocation() {
+    stalledGrant("app", ofSeconds(60));
+    world.runFor(ofMillis(10));
+    world.wires().hangUp("app", OWNER);
+    cluster.process("app").pause();
+
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofMillis(500));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void aGrantThatIsCancelledBeforeItIsSentNeverLeaves() {
+    cut();
+    world.await(app.getAsync(ACL));
+    world.runFor(ofMillis(200));
+    CompletableFuture<?> grant = app.putAsync(ACL, Bytes.utf8("editor"));
+    world.runFor(ofMillis(10));
+    grant.cancel(false);
+
+    revoke(other);
+    world.wires().heal();
+    world.runFor(ofSeconds(2));
+    assertThat(world.await(other.getAsync(ACL)).value().toUtf8()).isEqualTo("none");
+  }
+
+  @Test
+  void aLargeWriteOutlastsTheSilenceOfASlowLink() {
+    world.wires().holdAt("app", OWNER, Request.Write.class::isInstance);
+    CompletableFuture<WriteOutcome> large =
+        app.write(ACL, Bytes.wrap(new byte[4 << 20]), Condition.always(), ofSeconds(30));
+    world.runFor(ofSeconds(12));
+    world.wires().heal();
+
+    assertThat(world.await(large)).isInstanceOf(Committed.class);
   }
 
   @Test

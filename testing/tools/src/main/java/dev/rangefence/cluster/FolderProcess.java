@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.input.ReversedLinesFileReader;
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 final class FolderProcess {
   private static final Duration DEATH_LIMIT = Duration.ofMinutes(1);
   private static final String MARK = "-Drangefence.folder=";
+  private static final String SCRATCH = "-Djava.io.tmpdir=";
+  private static final Pattern MARKED = Pattern.compile(MARK + "(.*?) " + SCRATCH);
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private final Path folder;
@@ -72,6 +76,16 @@ final class FolderProcess {
     }
   }
 
+  /** Whether it runs under a path that no longer leads to its folder, and so cannot work. */
+  boolean wasMoved() {
+    Matcher marked = MARKED.matcher(handle().flatMap(it -> it.info().commandLine()).orElse(""));
+    try {
+      return marked.find() && !Files.isSameFile(Path.of(marked.group(1)), folder);
+    } catch (IOException gone) {
+      return true;
+    }
+  }
+
   private String mark() {
     return MARK + folder;
   }
@@ -88,8 +102,7 @@ final class FolderProcess {
     ProcessBuilder builder = JavaCommand.of(profile, words);
     builder.command().add(1, mark());
     // RocksDB and Netty unpack their libraries, and a killed process would leave them behind.
-    builder.command().add(2, "-Djava.io.tmpdir=" + scratch);
-    builder.environment().put("STATE_DIRECTORY", folder.toString());
+    builder.command().add(2, SCRATCH + scratch);
     builder.command().addAll(0, how.commandPrefix());
     if (lasting && Files.isExecutable(SETSID)) {
       builder.command().addFirst(SETSID.toString());

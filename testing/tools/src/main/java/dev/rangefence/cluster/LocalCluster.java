@@ -218,6 +218,10 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts the fault proxy, if the cluster has one and it is down. */
   public void startProxy() {
+    if (allProcesses().stream().anyMatch(FolderProcess::wasMoved)) {
+      throw new ClusterException(
+          folder + " was renamed while its nodes ran. Run 'rangefence cluster down' on it first");
+    }
     if (spec().faults()) {
       proxy.serve(layout, isLasting());
     }

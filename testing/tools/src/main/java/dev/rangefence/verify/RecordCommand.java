@@ -5,7 +5,6 @@ import dev.rangefence.cluster.ConnectOptions;
 import dev.rangefence.cluster.Waiting;
 import dev.rangefence.net.internal.SystemClock;
 import dev.rangefence.verify.history.History;
-import dev.rangefence.verify.history.HistoryFile;
 import dev.rangefence.verify.history.Recorder;
 import dev.rangefence.verify.load.Audit;
 import dev.rangefence.verify.load.Load;
@@ -70,7 +69,7 @@ final class RecordCommand implements Callable<Integer> {
     Traffic traffic = new Traffic(clients, keys, queries, writes, Traffic.USUAL.valueBytes());
     int id = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     Recorder recorder = new Recorder(SystemClock.INSTANCE, id);
-    HistoryFile.write(recorder.history(), file); // A bad path shows now, not after the run.
+    recorder.save(file); // A bad path shows now, not after the run.
     try (ClusterAccess cluster = connect.open();
         Load load =
             new Load(
@@ -85,7 +84,7 @@ final class RecordCommand implements Callable<Integer> {
       load.stop();
       Audit.by(load.clients().getFirst());
     } finally {
-      HistoryFile.write(recorder.history(), file);
+      recorder.save(file);
     }
     History history = recorder.history();
     spec.commandLine()

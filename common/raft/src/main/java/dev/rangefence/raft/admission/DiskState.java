@@ -7,5 +7,10 @@ public enum DiskState {
   /** It has been one. It may have been rolled back since, but nothing shows that. */
   INTACT,
   /** It has lost data, or another disk has been used under its name. */
-  BEHIND
+  BEHIND,
+  /**
+   * It is intact, but was last a full member at another address, so it may be a copy whose original
+   * still runs. Only reports say this, and it is never stored.
+   */
+  MOVED
 }

@@ -68,10 +68,16 @@ final class Obstacles {
     List<String> behind = roll.votersWhoseDisksAre(DiskState.BEHIND);
     String losses =
         behind.isEmpty() ? "" : " (empty or outdated disks: " + String.join(", ", behind) + ")";
+    List<String> moved = roll.votersWhoseDisksAre(DiskState.MOVED);
+    String copies =
+        moved.isEmpty()
+            ? ""
+            : ". At a new address, %s may be a copy, and counts only with every voter up: start one that is gone on an empty folder"
+                .formatted(String.join(", ", moved));
     return roll.silentVoters().isEmpty()
         ? "waiting for a current disk%s: bring one back, or see \"Lost disks\" in deployment.md"
             .formatted(losses)
-        : "waiting for %s%s: start them, or repair the network"
-            .formatted(String.join(", ", roll.silentVoters()), losses);
+        : "waiting for %s%s: start them, or repair the network%s"
+            .formatted(String.join(", ", roll.silentVoters()), losses, copies);
   }
 }

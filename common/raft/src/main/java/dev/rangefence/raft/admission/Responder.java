@@ -46,7 +46,7 @@ final class Responder {
         roster.self(),
         roster.lineage(),
         roster.boots(),
-        roster.disk(),
+        roster.reportedDisk(),
         replica.state(),
         roster.addresses().contacts(),
         proof);

@@ -150,12 +150,16 @@ final class RollCall {
    * Why the witnesses are asked, if these reports are enough to do without a leader. A majority
    * must answer, so that no earlier leader can go on. And the intact disks among them must meet
    * every majority, so that the longest log has all that was committed, short of a hidden rollback.
-   * Before there are intact disks, it takes every voter.
+   * Before there are intact disks, it takes every voter. So it does for a disk that has moved to
+   * count, since its original could make a majority with the silent ones, unheard by any witness.
    */
   Optional<Occasion> occasion() {
     int majority = voters.size() / 2 + 1;
     int answered = voters.size() - silentVoters().size();
     int intact = votersWhoseDisksAre(DiskState.INTACT).size();
+    if (answered == voters.size()) {
+      intact += votersWhoseDisksAre(DiskState.MOVED).size();
+    }
     boolean unanimous =
         answered == voters.size() && votersWhoseDisksAre(DiskState.BEHIND).isEmpty();
     if (!isVoter() || answered < majority || !(unanimous || intact + majority > voters.size())) {

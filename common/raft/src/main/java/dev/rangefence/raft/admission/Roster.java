@@ -28,7 +28,8 @@ public final class Roster {
   /**
    * A roster on disk.
    *
-   * @param address where the node last was
+   * @param address where the node last was. An intact disk keeps the one at which it was last a
+   *     full member
    * @param lineage a random number drawn when the group was founded, which tells it from any other
    *     group of that name; 0 until known
    * @param founders the first voters, who stand until the log names any
@@ -56,6 +57,7 @@ public final class Roster {
 
   private long lineage;
   private DiskState disk;
+  private Address home;
   private List<Boot> boots = List.of();
   private List<String> voters = List.of();
 
@@ -84,6 +86,7 @@ public final class Roster {
     durable = stored;
     lineage = stored.lineage();
     disk = stored.disk();
+    home = disk == DiskState.INTACT && stored.address() != null ? stored.address() : self.address();
     drawn = Boot.numberOf(self.name(), stored.boots());
     stored.boots().forEach(boot -> numbers.put(boot.name(), boot.number()));
     publish();
@@ -152,6 +155,7 @@ public final class Roster {
   /** Says, durably, what the disk is. */
   public CompletableFuture<Boolean> mark(DiskState state) {
     disk = state;
+    home = self.address();
     return save();
   }
 
@@ -170,8 +174,12 @@ public final class Roster {
     return disk;
   }
 
+  DiskState reportedDisk() {
+    return disk == DiskState.INTACT && !home.equals(self.address()) ? DiskState.MOVED : disk;
+  }
+
   boolean isMarkStored() {
-    return durable.disk() == disk;
+    return durable.disk() == disk && home.equals(durable.address());
   }
 
   boolean isForeign(long otherLineage) {
@@ -268,14 +276,7 @@ public final class Roster {
       kept.put(self.name(), drawn);
     }
     Image image =
-        new Image(
-            self.name(),
-            self.address(),
-            lineage,
-            disk,
-            asList(kept),
-            founders,
-            addresses.members());
+        new Image(self.name(), home, lineage, disk, asList(kept), founders, addresses.members());
     if (image.equals(durable)) {
       result.complete(true);
       return;

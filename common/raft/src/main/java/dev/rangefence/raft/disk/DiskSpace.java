@@ -2,6 +2,7 @@ package dev.rangefence.raft.disk;
 
 import java.io.File;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,11 +14,19 @@ public final class DiskSpace {
   private static final long LAST_BYTES = 1 << 20;
 
   private final LongSupplier gauge;
+  private final BooleanSupplier access;
   private final long reserveBytes;
+  private volatile boolean writable;
   private volatile long freeBytes;
   private long claimedBytes;
 
   public DiskSpace(LongSupplier gauge, long reserveBytes) {
+    this(gauge, () -> true, reserveBytes);
+  }
+
+  DiskSpace(LongSupplier gauge, BooleanSupplier access, long reserveBytes) {
+    this.access = access;
+    this.writable = access.getAsBoolean();
     this.gauge = gauge;
     this.reserveBytes = reserveBytes;
     this.freeBytes = gauge.getAsLong();
@@ -28,12 +37,19 @@ public final class DiskSpace {
     File file = folder.toFile();
     return new DiskSpace(
         file::getUsableSpace,
+        file::canWrite,
         Math.min(reserveBytes, file.getTotalSpace() / LARGEST_SHARE_RESERVED));
   }
 
   /** Asks the file system again. */
   public void measure() {
     freeBytes = gauge.getAsLong();
+    writable = access.getAsBoolean();
+  }
+
+  /** What new replicas may take. A disk that has turned read-only has none, whatever is free. */
+  public long spareBytes() {
+    return (writable ? freeBytes : 0) - reserveBytes;
   }
 
   /** Sets room aside for a large copy, so that several cannot fill the disk and all fail. */

@@ -12,6 +12,7 @@ import dev.rangefence.raft.Names;
 import dev.rangefence.raft.Replica;
 import dev.rangefence.raft.StateMachine;
 import dev.rangefence.raft.Witnesses;
+import dev.rangefence.raft.Workers;
 import dev.rangefence.raft.admission.RosterFile;
 import dev.rangefence.raft.disk.DiskSpace;
 import dev.rangefence.raft.disk.Throttle;
@@ -93,8 +94,10 @@ public final class JRaftConsensus implements Consensus {
             self,
             settings,
             loop,
-            Executors.newCachedThreadPool(
-                Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
+            Workers.orStop(
+                Executors.newCachedThreadPool(
+                    Thread.ofPlatform().daemon().name("raft-disk-", 0).factory()),
+                loop),
             new Caller<>(network, RaftMessage.PROTOCOL, loop),
             new Caller<>(network, SnapshotMessage.PROTOCOL, loop),
             new Caller<>(network, SuccessionMessage.PROTOCOL, loop),
@@ -112,7 +115,7 @@ public final class JRaftConsensus implements Consensus {
 
   @Override
   public long spareBytes() {
-    return context.disk().freeBytes() - context.disk().reserveBytes();
+    return context.disk().spareBytes();
   }
 
   @Override

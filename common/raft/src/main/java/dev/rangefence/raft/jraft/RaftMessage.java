@@ -15,7 +15,7 @@ sealed interface RaftMessage {
   int APPEND_BYTES = 1 << 20;
 
   Protocol<RaftMessage> PROTOCOL =
-      Protocol.of("raft", 3, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
+      Protocol.of("raft", 4, RaftMessage.class, Role.STORAGE, Role.CONTROLLER)
           .openTo(Protocol.Audience.NEWCOMERS)
           .withMaxFrameBytes(Limits.MAX_FRAME_BYTES + 2 * APPEND_BYTES);
 

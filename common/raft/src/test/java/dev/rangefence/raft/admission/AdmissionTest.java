@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G9 in simulated time, with Raft played by hand. */
 class AdmissionTest {
@@ -249,6 +250,68 @@ class AdmissionTest {
     assertThat(node(1).admission.obstacle()).contains("has replaced this one");
     world.runFor(Duration.ofSeconds(10));
     assertThat(node(1).follows()).isTrue();
+  }
+
+  @Test
+  void aCopyAtAnotherAddressAndASecondDiskThatGoesBackLoseNothing() {
+    assertACopyAndARollbackLoseNothing("elsewhere");
+  }
+
+  @Test
+  @ExpectedToFail("a copy that has its original's address too passes for a restart")
+  void aCopyAtTheSameAddressAndASecondDiskThatGoesBackLoseNothing() {
+    assertACopyAndARollbackLoseNothing("host-1");
+  }
+
+  /** The original's side hears no witness, and ends with a process for every voter. */
+  private void assertACopyAndARollbackLoseNothing(String hostOfCopy) {
+    found(3);
+    Disk earlier = node(2).disk;
+    node(0).reachable = node(1).reachable = false;
+    node(2).leader = null;
+    Node twin = new Node("node-1", hostOfCopy);
+    twin.disk = node(1).disk;
+    twin.start();
+    world.runFor(Duration.ofSeconds(10));
+    if (twin.follows()) {
+      node(2).lead();
+    }
+
+    twin.kill();
+    witnessesAnswer = false;
+    node(0).reachable = node(1).reachable = true;
+    node(2).disk = earlier;
+    node(2).start();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(followers()).hasSize(3);
+    assertThat(node(0).prove().join().orElseThrow()).isGreaterThan(acknowledged);
+  }
+
+  @Test
+  void aDiskAtANewAddressCountsOnceEveryVoterHasAnsweredAndFromThenOn() {
+    found(3);
+    nodes.forEach(Node::kill);
+    Node moved = new Node("node-1", "elsewhere");
+    moved.disk = node(1).disk;
+    node(2).start();
+    for (int starts = 0; starts < 2; starts++) {
+      moved.start();
+      world.runFor(Duration.ofSeconds(10));
+      assertThat(followers()).isEmpty();
+    }
+    assertThat(node(2).admission.obstacle()).contains("waiting for node-0", "node-1 may be a copy");
+
+    node(0).wipe();
+    node(0).start();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(followers()).hasSize(3);
+
+    nodes.forEach(Node::kill);
+    moved.start();
+    node(2).start();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(followers()).containsExactly(node(2), moved);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.Member;
 import dev.rangefence.raft.Replica;
+import dev.rangefence.raft.admission.Copies;
 import dev.rangefence.raft.history.Sequence.Prefix;
 import dev.rangefence.raft.history.Sequence.Write;
 import java.io.IOException;
@@ -169,12 +170,16 @@ public final class Trial implements AutoCloseable {
     return seat(member.name(), newFolder());
   }
 
-  /** Starts a second process on a copy of the member's folder, at an address of its own. */
+  /**
+   * Starts a second process on a copy of the member's folder, which cannot tell that it has moved.
+   */
   NodeProcess twin(NodeProcess member, DiskImage image) throws IOException {
     note("copy " + member);
     Path copy = newFolder();
     image.restoreTo(copy, false);
-    return launch(member.name(), newAddress(), copy);
+    Address address = newAddress();
+    Copies.settle(copy, new Member(member.name(), address));
+    return launch(member.name(), address, copy);
   }
 
   /** Makes {@code process} the one of its name that the operator means to keep. */

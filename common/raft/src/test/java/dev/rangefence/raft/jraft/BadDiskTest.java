@@ -55,12 +55,12 @@ class BadDiskTest {
       group.cutOff.add(laggard.name);
       victim.kill();
       Path earlierDisk = victim.backUp();
-      victim.start();
+      victim.startOnTheSamePort();
       group.write(5, 100);
 
       keeper.kill();
       mishap.strike(victim, earlierDisk);
-      victim.start();
+      victim.startOnTheSamePort();
       group.cutOff.clear();
       group.assertNobodyLeads();
       assertThat(victim.trouble()).contains("waiting");

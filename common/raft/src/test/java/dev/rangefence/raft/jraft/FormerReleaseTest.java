@@ -38,8 +38,8 @@ class FormerReleaseTest {
     try (TestGroup group = open()) {
       assertThat(group.nodes).allSatisfy(it -> assertThat(it.diary.lines).isEqualTo(LINES));
       group.nodes.forEach(TestNode::kill);
-      group.nodes.get(1).start();
-      group.nodes.get(2).start();
+      group.nodes.get(1).startOnTheSamePort();
+      group.nodes.get(2).startOnTheSamePort();
       group.write(5, 10);
       group.awaitAgreement();
     }

@@ -3,6 +3,7 @@ package dev.rangefence.raft.jraft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.raft.Outcome;
+import dev.rangefence.raft.admission.Copies;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,7 +38,7 @@ class IdentityTest {
 
       second.kill();
       replacement.kill();
-      third.start();
+      third.startOnTheSamePort();
       old.frozen = false;
       group.await("the predecessor to learn", () -> old.trouble() != null);
       group.assertNobodyLeads();
@@ -83,6 +84,7 @@ class IdentityTest {
       old.frozen = true;
       third.frozen = true;
       TestNode twin = group.newNode(old.name, old.backUp());
+      Copies.settle(twin.folder, twin.member);
       twin.open(group.founders());
       group.write(5, 10);
 
@@ -96,6 +98,26 @@ class IdentityTest {
       group.await("it to wait", () -> String.valueOf(outdated.trouble()).contains("newer data"));
 
       second.start();
+      group.write(5, 10);
+      group.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aTwinAtAnotherAddressMakesNoMajorityWhileAVoterIsMissing() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(5, 10);
+      group.awaitAgreement();
+      TestNode old = group.nodes.get(0);
+      TestNode third = group.nodes.get(2);
+      old.frozen = true;
+      third.frozen = true;
+      TestNode twin = group.newNode(old.name, old.backUp());
+      twin.open(group.founders());
+
+      group.await("it to wait", () -> String.valueOf(twin.trouble()).contains("may be a copy"));
+
+      third.frozen = false;
       group.write(5, 10);
       group.awaitAgreement();
     }
@@ -121,7 +143,7 @@ class IdentityTest {
 
       keeper.frozen = true;
       forgetful.rollBackTo(earlierDisk);
-      forgetful.start();
+      forgetful.startOnTheSamePort();
       laggard.frozen = false;
       group.write(5, 10);
 
@@ -143,7 +165,7 @@ class IdentityTest {
       group.await("it to wait", () -> mistake.trouble().contains("outdated disks"));
       mistake.kill();
 
-      followers.getFirst().start();
+      followers.getFirst().startOnTheSamePort();
       group.write(5, 10);
     }
   }

@@ -206,7 +206,7 @@ class ReplicationTest {
       List<TestNode> rest = group.others(gone);
       group.nodes.forEach(TestNode::kill);
       for (TestNode node : rest) {
-        node.start();
+        node.startOnTheSamePort();
       }
       group.write(5, 100);
       gone.start();

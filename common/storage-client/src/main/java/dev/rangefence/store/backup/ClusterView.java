@@ -21,6 +21,7 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletInfo;
+import dev.rangefence.store.directory.TabletPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,10 @@ public final class ClusterView {
   private final long id;
   private final Map<Integer, Address> leaders = new TreeMap<>();
   private final IntervalMap<Tablet> tablets = new IntervalMap<>();
+
+  /** The positions that the view may do without. */
+  private final IntervalMap<Boolean> excused = new IntervalMap<>();
+
   private Timer keeper = Timer.NONE;
   private long pauseNanos;
 
@@ -60,9 +65,18 @@ public final class ClusterView {
   /** Tries once. It fails if a leader changes or a tablet changes groups meanwhile. */
   public static CompletableFuture<ClusterView> open(
       Network network, Loop loop, StorageOverview overview) {
+    return open(network, loop, overview, false);
+  }
+
+  /**
+   * @param withoutMissing whether to leave out the groups that have no leader. The view then has no
+   *     keys at their positions, which are {@link #missing}
+   */
+  public static CompletableFuture<ClusterView> open(
+      Network network, Loop loop, StorageOverview overview, boolean withoutMissing) {
     return CompletableFuture.supplyAsync(() -> new ClusterView(network, loop), loop)
         .thenCompose(view ->
-            CompletableFuture.runAsync(() -> view.findLeaders(overview), loop)
+            CompletableFuture.runAsync(() -> view.findLeaders(overview, withoutMissing), loop)
                 .thenCompose(_ -> view.tellAll(new BackupMessage.Probe()))
                 .thenCompose(_ -> view.openAndConfirm())
                 .thenApply(_ -> view)
@@ -78,13 +92,23 @@ public final class ClusterView {
     return Duration.ofNanos(pauseNanos);
   }
 
+  public List<Interval> missing() {
+    return tablets.gaps(Interval.ALL);
+  }
+
+  /** Zero at a position that is missing. */
   public int groupAt(long position) {
-    return tabletAt(position).group();
+    Tablet tablet = tablets.get(position);
+    return tablet == null ? 0 : tablet.group();
   }
 
   /** The next keys that have a value, all from one group. Their values are left empty. */
   public CompletableFuture<Page> keys(Cursor cursor) {
-    Tablet tablet = tabletAt(cursor.interval().first());
+    Tablet tablet = tablets.get(cursor.interval().first());
+    if (tablet == null) {
+      long last = tablets.gaps(cursor.interval()).getFirst().last();
+      return CompletableFuture.completedFuture(new Page(List.of(), cursor.beyond(last)));
+    }
     Interval here = requireNonNull(cursor.interval().intersection(tablet.bounds()));
     Step step = new BackupMessage.ReadKeys(new Cursor(here, cursor.after()));
     return ask(tablet.group(), step, SLOW, BackupMessage.Keys.class)
@@ -112,9 +136,19 @@ public final class ClusterView {
     return tellAll(new BackupMessage.Close()).exceptionally(_ -> null).thenRun(caller::close);
   }
 
-  private void findLeaders(StorageOverview overview) {
+  private void findLeaders(StorageOverview overview, boolean withoutMissing) {
+    boolean leavesOut =
+        withoutMissing
+            && !overview.ready()
+            && overview.tablets().stream().anyMatch(it -> overview.leaderOf(it).isPresent());
     for (TabletInfo tablet : overview.tablets()) {
       int group = tablet.route().group();
+      boolean leaderless = overview.leaderOf(tablet).isEmpty();
+      // One that was handed over to a lost group stays between the two.
+      if (leavesOut && (leaderless || tablet.phase() == TabletPhase.HANDED_OVER)) {
+        excused.put(tablet.route().bounds(), true);
+        continue;
+      }
       leaders.computeIfAbsent(
           group,
           _ ->
@@ -122,7 +156,11 @@ public final class ClusterView {
                   .leaderOf(tablet)
                   .flatMap(name ->
                       overview.nodes().stream().filter(node -> node.name().equals(name)).findAny())
-                  .orElseThrow(() -> unavailable("storage group " + group + " has no leader"))
+                  .orElseThrow(() ->
+                      unavailable(
+                          "storage group "
+                              + group
+                              + " has no leader (--without-missing leaves it out)"))
                   .address());
     }
   }
@@ -133,7 +171,7 @@ public final class ClusterView {
             ask(group, new BackupMessage.Open(), BackupMessage.LONGEST_PAUSE, Opened.class)
                 .thenAccept(opened -> opened.tablets().forEach(bounds -> add(group, bounds))))
         .thenCompose(_ -> {
-          if (!tablets.gaps(Interval.ALL).isEmpty()) {
+          if (!missing().stream().allMatch(gap -> excused.gaps(gap).isEmpty())) {
             throw unavailable("a tablet is between two groups");
           }
           return tellAll(new BackupMessage.Confirm());
@@ -152,10 +190,6 @@ public final class ClusterView {
       throw unavailable("a tablet has just changed groups");
     }
     tablets.put(bounds, new Tablet(group, bounds));
-  }
-
-  private Tablet tabletAt(long position) {
-    return requireNonNull(tablets.get(position));
   }
 
   private CompletableFuture<Void> tellAll(Step step) {

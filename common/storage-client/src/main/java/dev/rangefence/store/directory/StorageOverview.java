@@ -100,7 +100,7 @@ public record StorageOverview(
     return nodes.stream().map(Node::counters).reduce(StorageCounters.ZERO, StorageCounters::plus);
   }
 
-  /** The groups whose keys can be neither written nor fetched. */
+  /** The groups of which no leader reports. Unless it is only cut off, their keys are out. */
   public List<Group> leaderless() {
     return groups.stream().filter(group -> group.leader() == null && hasTablets(group)).toList();
   }
@@ -115,7 +115,7 @@ public record StorageOverview(
   /** What is amiss, in an operator's words. */
   public List<String> problems(Instant now) {
     List<String> problems = new ArrayList<>();
-    leaderless().forEach(it -> problems.add(describe(it, "has no leader, so its keys are out")));
+    leaderless().forEach(it -> problems.add(describe(it, whyLeaderless(it))));
     degraded().forEach(it -> problems.add(describe(it, "cannot lose another node")));
     Map<String, String> zones = nodes.stream().collect(toMap(Node::name, Node::zone));
     if (zones.values().stream().filter(zone -> !zone.isEmpty()).distinct().count() > 1) {
@@ -139,6 +139,17 @@ public record StorageOverview(
     return zones.stream()
         .filter(zone -> !zone.isEmpty() && 2 * Collections.frequency(zones, zone) >= zones.size())
         .findFirst();
+  }
+
+  /** Only a member that reports can show that the fault is not in the way to the controllers. */
+  private String whyLeaderless(Group group) {
+    boolean unheard =
+        nodes.stream()
+            .filter(node -> group.members().contains(node.name()))
+            .allMatch(node -> node.state() == NodeState.SILENT || node.state() == NodeState.GONE);
+    return unheard
+        ? "does not report to the controllers: it is down, or cut off from them"
+        : "has no leader that reports, so its keys are out unless that one is only cut off";
   }
 
   private boolean hasTablets(Group group) {

@@ -2,6 +2,7 @@ package dev.rangefence.store.history;
 
 import dev.rangefence.store.HolderId;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -13,6 +14,17 @@ public final class Gate {
   /** One failed look may be a connection that is about to be replaced. */
   private static final int FAILED_LOOKS_IN_AN_OUTAGE = 3;
 
+  /** Has marks kept where they outlive both this process and the database's disk (H8). */
+  @FunctionalInterface
+  public interface Recorder {
+    /**
+     * Yields true once {@code mark}, which this gate has confirmed on {@code instance}, is kept.
+     * Yields false if the controllers do not answer, or no longer admit that instance. Any thread.
+     */
+    CompletableFuture<Boolean> whenRecorded(long instance, CommitMark mark);
+  }
+
+  private volatile Recorder recorder = (_, _) -> CompletableFuture.completedFuture(true);
   private volatile BooleanSupplier awaited = () -> true;
   private volatile HolderId holder = HolderId.NOBODY;
   private int failedLooks;
@@ -66,6 +78,16 @@ public final class Gate {
   public void trustRulingWhile(BooleanSupplier awaited, HolderId holder) {
     this.holder = holder;
     this.awaited = awaited;
+  }
+
+  /** Only cache servers call it, since no other process answers clients. */
+  public void recordWith(Recorder next) {
+    recorder = next;
+  }
+
+  /** An answer that rests on these commits waits for this. See {@link Recorder#whenRecorded}. */
+  public CompletableFuture<Boolean> whenRecorded(long instance, CommitMark restsOn) {
+    return recorder.whenRecorded(instance, restsOn);
   }
 
   /** The controllers do not overlook this process while a guard names this holder (H6). */

@@ -38,7 +38,7 @@ public interface RestorableStore extends Store {
 
   /**
    * Starts life number {@code life} on the tables of {@code instance}, and voids every guard, with
-   * a floor of at least {@code floor} (H4, G6). It is an {@link #admit} as well.
+   * a floor of at least {@code floor} (H4, G6). An {@link #admit} must follow before it is used.
    */
   CompletableFuture<Sighting> beginLife(long instance, long life, Token floor);
 }

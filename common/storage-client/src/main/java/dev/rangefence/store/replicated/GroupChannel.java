@@ -73,14 +73,19 @@ final class GroupChannel implements LeaderSearch.Listener {
   private final WriteWindow window;
   private final Deque<PendingRequest> installs = new ArrayDeque<>();
   private final Deque<PendingRequest> writes = new ArrayDeque<>();
+
+  /** Writes with little time. They get every other turn, so that neither kind starves the other. */
+  private final Deque<PendingRequest> hurried = new ArrayDeque<>();
+
   private final Deque<PendingRequest> reads = new ArrayDeque<>();
-  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, reads);
+  private final List<Deque<PendingRequest>> queues = List.of(installs, writes, hurried, reads);
   private final Map<Long, Attempt> inFlight = new LinkedHashMap<>();
   private long lastAttempt;
   private int readsInFlight;
   private long probedNanos;
   private long answeredNanos;
   private boolean searching;
+  private boolean lastWasHurried;
 
   /** The installs of one turn of the loop share messages, since a takeover has thousands. */
   private boolean gathering;
@@ -109,8 +114,11 @@ final class GroupChannel implements LeaderSearch.Listener {
   }
 
   void submit(PendingRequest pending) {
+    if (pending.isHurried()) {
+      window.hurry(pending.patienceNanos, loop.clock().nanos());
+    }
     if (pending.isRead() || pending.isWrite()) {
-      (pending.isRead() ? reads : writes).add(pending);
+      (pending.isRead() ? reads : pending.isHurried() ? hurried : writes).add(pending);
       flush();
       return;
     }
@@ -152,6 +160,7 @@ final class GroupChannel implements LeaderSearch.Listener {
       return waiting;
     }
     shedOverdue(writes, now);
+    shedOverdue(hurried, now);
     shedOverdue(reads, now);
     return null;
   }
@@ -200,13 +209,24 @@ final class GroupChannel implements LeaderSearch.Listener {
       }
       send(PendingRequest.together(some, loop.clock().nanos()), leader);
     }
-    while (!writes.isEmpty() && window.hasRoom()) {
-      window.sent(writes.element().writeBytes());
-      send(writes.remove(), leader);
-    }
+    sendWrites(leader);
     while (!reads.isEmpty() && readsInFlight < MAX_READS_IN_FLIGHT) {
       readsInFlight++;
       send(reads.remove(), leader);
+    }
+  }
+
+  private void sendWrites(LeaderPath leader) {
+    while (!(writes.isEmpty() && hurried.isEmpty()) && window.hasRoom()) {
+      boolean hurries = !hurried.isEmpty() && (!lastWasHurried || writes.isEmpty());
+      PendingRequest next = (hurries ? hurried : writes).remove();
+      if (hurries && next.isOverdue(loop.clock().nanos() + window.queueNanos())) {
+        next.reply.complete(new Shed(WriteResult.Reason.OVERLOADED));
+      } else {
+        lastWasHurried = hurries;
+        window.sent(next.writeBytes());
+        send(next, leader);
+      }
     }
   }
 

@@ -55,7 +55,12 @@ final class GroupRouter implements GroupChannel.Listener {
 
   /** The future completes on the loop, never inside this call. */
   CompletableFuture<Reply> send(long position, Request request) {
-    PendingRequest pending = new PendingRequest(position, request, loop.clock().nanos());
+    return send(position, request, PendingRequest.PATIENCE_NANOS);
+  }
+
+  CompletableFuture<Reply> send(long position, Request request, long patienceNanos) {
+    PendingRequest pending =
+        new PendingRequest(position, request, loop.clock().nanos(), patienceNanos);
     int bytes = pending.writeBytes();
     // Reads stop at half, so that a flood of misses cannot shut out writes and installs.
     int limit = pending.isRead() ? MAX_OPEN_REQUESTS / 2 : MAX_OPEN_REQUESTS;

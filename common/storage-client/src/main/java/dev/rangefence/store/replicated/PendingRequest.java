@@ -13,10 +13,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** One request on its way to an answer, through any number of redirects. */
 final class PendingRequest {
-  private static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
+  static final long PATIENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
   final long position;
   final Request request;
+
+  /** For how long it may wait to be sent. */
+  final long patienceNanos;
 
   /** Completes with a final answer, or with {@code Shed} or {@code InDoubt} for want of one. */
   final CompletableFuture<Reply> reply = new CompletableFuture<>();
@@ -30,10 +33,15 @@ final class PendingRequest {
   List<PendingRequest> parts = List.of();
 
   PendingRequest(long position, Request request, long nowNanos) {
+    this(position, request, nowNanos, PATIENCE_NANOS);
+  }
+
+  PendingRequest(long position, Request request, long nowNanos, long patienceNanos) {
+    this.patienceNanos = patienceNanos;
     this.position = position;
     this.request = request;
     this.writeBytes = request instanceof Apply(Write write) ? write.cost() : 0;
-    this.deadlineNanos = nowNanos + PATIENCE_NANOS;
+    this.deadlineNanos = nowNanos + patienceNanos;
   }
 
   static PendingRequest together(List<PendingRequest> installs, long nowNanos) {
@@ -48,6 +56,10 @@ final class PendingRequest {
 
   boolean isWrite() {
     return request instanceof Apply;
+  }
+
+  boolean isHurried() {
+    return patienceNanos < PATIENCE_NANOS;
   }
 
   /** Nothing unless it is a write. */

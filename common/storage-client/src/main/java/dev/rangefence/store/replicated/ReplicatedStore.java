@@ -183,8 +183,13 @@ public final class ReplicatedStore implements Store {
 
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
+    return writeSoon(write, PendingRequest.PATIENCE_NANOS);
+  }
+
+  @Override
+  public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
     return router
-        .send(write.position(), new Apply(write))
+        .send(write.position(), new Apply(write), withinNanos)
         .thenApply(reply ->
             switch (reply) {
               case Written(WriteResult result) -> result;

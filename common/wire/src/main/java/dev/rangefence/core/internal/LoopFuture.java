@@ -13,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * throws, as does waiting for any stage that is derived from it.
  */
 public final class LoopFuture<T extends @Nullable Object> extends CompletableFuture<T> {
+  /** Hears that a caller has stopped waiting. */
+  public interface Abandonment {
+    void note(boolean cancelled);
+  }
+
   /** Set before any caller has the future. */
   private @Nullable Loop loop;
 
   /** Shared with the stages that are derived from this one. */
-  private @Nullable AtomicReference<@Nullable Runnable> onAbandoned;
+  private @Nullable AtomicReference<@Nullable Abandonment> onAbandoned;
 
   public static void requireMayBlock(Loop loop) {
     if (loop.inLoop()) {
@@ -56,32 +61,32 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
    * completed by hand, or a wait for it is cut short. It runs before the dependents do, which a
    * callback would not.
    */
-  public void whenAbandoned(AtomicReference<@Nullable Runnable> action) {
+  public void whenAbandoned(AtomicReference<@Nullable Abandonment> action) {
     onAbandoned = action;
   }
 
   @Override
   public boolean cancel(boolean mayInterrupt) {
-    abandon();
+    abandon(true);
     return super.cancel(mayInterrupt);
   }
 
   @Override
   public boolean complete(T value) {
-    abandon();
+    abandon(false);
     return super.complete(value);
   }
 
   @Override
   public boolean completeExceptionally(Throwable thrown) {
-    abandon();
+    abandon(false);
     return super.completeExceptionally(thrown);
   }
 
-  private void abandon() {
-    Runnable action = onAbandoned == null ? null : onAbandoned.get();
+  private void abandon(boolean cancelled) {
+    Abandonment action = onAbandoned == null ? null : onAbandoned.get();
     if (action != null) {
-      action.run();
+      action.note(cancelled);
     }
   }
 
@@ -97,7 +102,7 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
     try {
       return super.get();
     } catch (InterruptedException stoppedWaiting) {
-      abandon();
+      abandon(false);
       throw stoppedWaiting;
     }
   }
@@ -109,7 +114,7 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
     try {
       return super.get(timeout, unit);
     } catch (InterruptedException | TimeoutException stoppedWaiting) {
-      abandon();
+      abandon(false);
       throw stoppedWaiting;
     }
   }

@@ -44,6 +44,9 @@ public final class ClusterTracker implements AutoCloseable {
   /** Signs of life are passed on from node to node, so an answer may well repeat the last. */
   private static final int MAX_ANSWERS_WITHOUT_NEWS = 2;
 
+  /** How long a sign of life may take to reach a node that is asked. */
+  private static final Duration RELAY_TIME = Duration.ofSeconds(3);
+
   /** The most addresses of each kind that one count asks. */
   public static final int SAMPLE = 5;
 
@@ -52,11 +55,6 @@ public final class ClusterTracker implements AutoCloseable {
     /** Some more addresses of the present cluster's cache servers. */
     default List<Address> servers() {
       return List.of();
-    }
-
-    /** How long the present cluster must have shown no sign of life before it is left. */
-    default Duration patience() {
-      return Duration.ZERO;
     }
 
     /** Must end with {@link Affiliation#change}, unless the process is closing. */
@@ -73,6 +71,7 @@ public final class ClusterTracker implements AutoCloseable {
   private int firstSeed;
   private long newsMillis;
   private long newsNanos;
+  private @Nullable Count previous;
   private Timer next = Timer.NONE;
   private boolean closed;
   private volatile @Nullable String trouble;
@@ -151,7 +150,8 @@ public final class ClusterTracker implements AutoCloseable {
   }
 
   /** Acts on a count of all known addresses. */
-  private void judge(Map<ClusterId, Integer> votes) {
+  private void judge(Count count) {
+    Map<ClusterId, Integer> votes = count.votes;
     ClusterId ours = affiliation.id();
     int most = votes.values().stream().max(Integer::compare).orElse(0);
     List<ClusterId> leading =
@@ -163,9 +163,9 @@ public final class ClusterTracker implements AutoCloseable {
       report(null);
     } else if (leading.size() > 1) {
       report("the addresses " + seeds + " belong to different clusters: " + leading);
-    } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours))) {
+    } else if (ours != null && (affiliation.isFixed() || !succeeds(leading.get(0), ours, count))) {
       report(strangers(leading.get(0), ours));
-    } else if (ours == null || loop.clock().nanos() - newsNanos >= follower.patience().toNanos()) {
+    } else {
       report(null);
       LOG.log(
           ours == null ? Level.DEBUG : Level.WARNING,
@@ -176,9 +176,34 @@ public final class ClusterTracker implements AutoCloseable {
     }
   }
 
-  private boolean succeeds(ClusterId theirs, ClusterId ours) {
+  private boolean succeeds(ClusterId theirs, ClusterId ours, Count count) {
     return theirs.foundedMillis()
-        > Math.max(ours.foundedMillis(), affiliation.signOfLife().wallMillis());
+            > Math.max(ours.foundedMillis(), affiliation.signOfLife().wallMillis())
+        || (previous != null && isYoungerThanTheSilence(theirs, previous, count));
+  }
+
+  /**
+   * Compares no two clusters' clocks. A sign that came to a node between two counts is fresh, and
+   * so tells its cluster's age. That is set against the time since ours was last heard at work,
+   * less a tenth for drift.
+   */
+  private boolean isYoungerThanTheSilence(ClusterId theirs, Count earlier, Count later) {
+    Duration silence =
+        Duration.ofNanos((earlier.startNanos - newsNanos) / 10 * 9).minus(RELAY_TIME);
+    for (Map.Entry<Address, ClusterQuery.Member> answer : later.answers.entrySet()) {
+      ClusterQuery.Member before = earlier.answers.get(answer.getKey());
+      long signMillis = answer.getValue().alive().wallMillis();
+      long ageMillis = signMillis - theirs.foundedMillis();
+      if (before != null
+          && theirs.equals(before.cluster())
+          && theirs.equals(answer.getValue().cluster())
+          && signMillis > before.alive().wallMillis()
+          && ageMillis >= 0
+          && ageMillis < silence.toMillis()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private String strangers(ClusterId theirs, ClusterId ours) {
@@ -201,6 +226,7 @@ public final class ClusterTracker implements AutoCloseable {
   /** One question to some addresses, which ends early once most of them agree on a first id. */
   private final class Count {
     private final List<Address> asked;
+    private final long startNanos = loop.clock().nanos();
     private final boolean ofEveryone = contact == null;
     private final Map<Address, ClusterQuery.Member> answers = new LinkedHashMap<>();
     private final Map<ClusterId, Integer> votes = new LinkedHashMap<>();
@@ -268,8 +294,9 @@ public final class ClusterTracker implements AutoCloseable {
         hear(answers);
       }
       if (ofEveryone) {
-        judge(votes);
+        judge(this);
       }
+      previous = this;
       if (first) {
         hear(answers);
       }

@@ -17,6 +17,14 @@ public interface Loop extends Executor {
   /** Whether the caller is running on this loop. */
   boolean inLoop();
 
+  /**
+   * Whether it goes on while another thread waits in real time. A simulated or closed loop does
+   * not.
+   */
+  default boolean runsByItself() {
+    return false;
+  }
+
   /** Queues {@code task}, from any thread. It never runs inside this call. */
   @Override
   void execute(Runnable task);

@@ -48,6 +48,11 @@ public final class NettyLoop implements Loop {
   }
 
   @Override
+  public boolean runsByItself() {
+    return !eventLoop.isShuttingDown();
+  }
+
+  @Override
   public void execute(Runnable task) {
     try {
       eventLoop.execute(() -> runReporting(task));

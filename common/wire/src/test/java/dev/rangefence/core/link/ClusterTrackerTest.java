@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterTrackerTest {
   private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
@@ -18,6 +19,10 @@ class ClusterTrackerTest {
   private final SimWorld world = new SimWorld(1);
   private final SimProcess client = world.process("client", Role.CLIENT);
   private final Affiliation affiliation = client.affiliation();
+
+  /** Of the clocks of whatever is founded or started from now on. */
+  private Duration skew = Duration.ZERO;
+
   private final ClusterId ours = found();
 
   @Test
@@ -77,6 +82,70 @@ class ClusterTrackerTest {
   }
 
   @Test
+  void aSuccessorWhoseClocksAreAnHourBehindIsFollowed() {
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+
+    NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
+    world.runFor(Duration.ofSeconds(8));
+    skew = Duration.ofHours(-1);
+    ClusterId successor = found();
+    NODES.forEach(node -> start(node, successor));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(affiliation.id()).isEqualTo(successor);
+  }
+
+  @Test
+  void aContemporaryWhoseClocksAreAnHourBehindIsNotFollowedHoweverLongOursIsSilent() {
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+    skew = Duration.ofHours(-1);
+    ClusterId contemporary = found();
+    world.runFor(Duration.ofSeconds(3));
+
+    NODES.forEach(node -> world.process(node, Role.CONTROLLER).crash());
+    world.runFor(A_WHILE);
+    NODES.forEach(node -> start(node, contemporary));
+    world.runFor(A_WHILE);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  void aContemporaryThatStoppedWorkingWhileYoungDoesNotPassForYoung() {
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+    ClusterId contemporary = found();
+    var lastSign = new Affiliation.SignOfLife(contemporary.foundedMillis() + 1, List.of());
+    world.runFor(Duration.ofSeconds(3));
+
+    for (String name : NODES) {
+      SimProcess node = world.process(name, Role.CONTROLLER);
+      node.affiliation().join(contemporary);
+      node.affiliation().note(contemporary, lastSign);
+      ClusterQuery.serve(node, node.loop(), node.affiliation());
+    }
+    world.runFor(A_WHILE);
+
+    assertThat(affiliation.id()).isEqualTo(ours);
+  }
+
+  @Test
+  @ExpectedToFail("a successor whose clocks are behind is not followed if it came within seconds")
+  void aSuccessorWhoseClocksAreAnHourBehindIsFollowedHoweverSoonItCame() {
+    NODES.forEach(node -> start(node, ours));
+    track(NODES);
+
+    skew = Duration.ofHours(-1);
+    ClusterId successor = found();
+    NODES.forEach(node -> start(node, successor));
+    world.runFor(A_WHILE);
+
+    assertThat(affiliation.id()).isEqualTo(successor);
+  }
+
+  @Test
   void aClusterThatRanBesideOursIsNotFollowedThoughItTakesEveryAddress() {
     NODES.forEach(node -> start(node, ours));
     ClusterTracker tracker = track(NODES);
@@ -124,12 +193,13 @@ class ClusterTrackerTest {
 
   private ClusterId found() {
     world.runFor(Duration.ofMillis(10));
-    return ClusterId.draw(world.random(), client.clock().wallMillis());
+    return ClusterId.draw(world.random(), client.clock().wallMillis() + skew.toMillis());
   }
 
   /** Starts a controller of {@code cluster} that is at work for as long as it runs. */
   private void start(String name, ClusterId cluster) {
     SimProcess node = world.process(name, Role.CONTROLLER);
+    long skewMillis = skew.toMillis();
     node.affiliation().join(cluster);
     ClusterQuery.serve(node, node.loop(), node.affiliation());
     node.loop()
@@ -139,7 +209,8 @@ class ClusterTrackerTest {
                 node.affiliation()
                     .note(
                         cluster,
-                        new Affiliation.SignOfLife(client.clock().wallMillis(), addresses(NODES))));
+                        new Affiliation.SignOfLife(
+                            client.clock().wallMillis() + skewMillis, addresses(NODES))));
   }
 
   private static List<Address> addresses(List<String> names) {

@@ -78,6 +78,12 @@ public final class AdminClient implements AutoCloseable {
     return ask(new GetStatus(), Status.class).thenApply(Status::status);
   }
 
+  /** The cache servers that {@link #status} no longer lists, because their leases ran out. */
+  public CompletableFuture<List<ExpiredServer>> expiredServers() {
+    return ask(new AdminMessage.ListExpired(), AdminMessage.Expired.class)
+        .thenApply(AdminMessage.Expired::servers);
+  }
+
   /** The range that holds {@code position}. */
   public CompletableFuture<RangeInfo> locate(long position) {
     return ask(new Locate(position), Ranges.class).thenApply(reply -> reply.ranges().getFirst());

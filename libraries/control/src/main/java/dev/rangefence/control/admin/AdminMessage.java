@@ -23,7 +23,10 @@ public sealed interface AdminMessage {
 
   /** Whether this is a request that changes nothing. */
   default boolean onlyLooks() {
-    return this instanceof GetStatus || this instanceof Locate || this instanceof ListRanges;
+    return this instanceof GetStatus
+        || this instanceof Locate
+        || this instanceof ListRanges
+        || this instanceof ListExpired;
   }
 
   @Tag(1)
@@ -35,6 +38,12 @@ public sealed interface AdminMessage {
   /** Asks for the range at {@code from} and some of those after it. */
   @Tag(3)
   record ListRanges(long from) implements AdminMessage {}
+
+  @Tag(12)
+  record ListExpired() implements AdminMessage {}
+
+  @Tag(40)
+  record Expired(List<ExpiredServer> servers) implements AdminMessage {}
 
   @Tag(4)
   record Move(long position, @AtMost(MAX_NAME_BYTES) String to) implements AdminMessage {}

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface LeaseMessage {
   Protocol<LeaseMessage> PROTOCOL =
-      Protocol.of("lease", 3, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
+      Protocol.of("lease", 4, LeaseMessage.class, Role.CACHE).servedBy(Role.CONTROLLER);
 
   /**
    * How long after its fence a range that was taken from an ended lease stays without an owner. The
@@ -129,6 +129,10 @@ public sealed interface LeaseMessage {
   @Tag(50)
   record Ruled(long round, Ruling ruling) implements LeaseMessage {}
 
+  /** The controllers have committed this mark for the instance of the latest {@link Ruled} (H8). */
+  @Tag(51)
+  record Recorded(CommitMark mark) implements LeaseMessage {}
+
   /**
    * Answers {@link Hello} with a term, and all of the lease's ranges as of change {@code number}.
    */
@@ -181,7 +185,10 @@ public sealed interface LeaseMessage {
   @Tag(42)
   record Halted(String reason) implements LeaseMessage {}
 
-  /** Another process is renewing a lease under the same name, or for the same address. */
+  /**
+   * Another process is renewing a lease under the same name, or for the same address. After a
+   * welcome it says that another asks for this lease's address.
+   */
   @Tag(41)
   record NameTaken(Address holder) implements LeaseMessage {}
 }

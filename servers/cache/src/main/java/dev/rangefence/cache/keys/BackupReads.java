@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If this server or a reader has some version of the key, a round first asks storage for the
  * version alone, which answers every reader for whom that value is at hand (G5: a version names one
- * value). For the others it reads the value, and keeps that as a hint, which is never a hit.
+ * value). For the others it reads the value, and keeps that as a hint, which is never a hit. If
+ * there turns out to be none, it asks for the version after all, whose stamp bounds the absence
+ * (C12).
  */
 final class BackupReads {
   private static final int CONCURRENT_CHECKS = 2;
@@ -65,6 +67,7 @@ final class BackupReads {
     private final Rounds rounds;
     private boolean valueQueued;
     private boolean answered;
+    private boolean askedForStamp;
 
     Round(Rounds rounds) {
       this.rounds = rounds;
@@ -83,6 +86,7 @@ final class BackupReads {
 
     @Override
     public void checked(@Nullable Stamp stamp) {
+      askedForStamp = true;
       if (stamp == null || !rounds.confirm(stamp)) {
         valueQueued = true;
         values.read(rounds.key, this);
@@ -104,7 +108,11 @@ final class BackupReads {
 
     @Override
     public void found(Stored stored) {
-      rounds.found(stored);
+      if (stored.version().isAbsent() && !askedForStamp) {
+        versions.ask(this);
+      } else {
+        rounds.found(stored);
+      }
     }
 
     @Override
@@ -155,7 +163,7 @@ final class BackupReads {
 
     /** Says whether that answered every reader of the round, which is then over. */
     boolean confirm(Stamp stamp) {
-      answerFromCopies(stamp.version(), sinceNanos(stamp));
+      answerFromCopies(stamp.boundedVersion(), sinceNanos(stamp));
       boolean all = sent.isEmpty();
       if (all) {
         endRound();
@@ -164,7 +172,7 @@ final class BackupReads {
     }
 
     private void answerFromCopies(Version version, long sinceNanos) {
-      Stored whole = version.isAbsent() ? Stored.ABSENT : null;
+      Stored whole = version.isAbsent() ? new Stored(version, null) : null;
       List<Reader> readers = takeSent();
       for (Reader reader : readers) {
         if (!version.isAbsent() && isConfirmed(reader.held(), version)) {

@@ -4,6 +4,7 @@ import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.protocol.CacheStats.Count;
@@ -99,7 +100,7 @@ final class Checks {
     open++;
     List<KeyCheck> ofStamps = new ArrayList<>(0);
     for (KeyCheck check : transaction.keyChecks()) {
-      if (check.condition() instanceof Condition.IfStamp) {
+      if (check.condition() instanceof Condition.IfStamp || check.boundedAbsence() != null) {
         ofStamps.add(check);
       } else {
         findVersion(check.key(), version -> decide(check, version));
@@ -176,7 +177,7 @@ final class Checks {
         stamps -> {
           if (stamps.stream().allMatch(Stamp::isKnown)) {
             Iterator<Stamp> each = stamps.iterator();
-            checks.forEach(check -> decide(check, each.next().lastWrite()));
+            checks.forEach(check -> decideBy(check, each.next()));
           } else {
             end(() -> listener.undecided(Decline.UNAVAILABLE));
           }
@@ -196,6 +197,21 @@ final class Checks {
             onFound.accept(stamps);
           }
         });
+  }
+
+  private void decideBy(KeyCheck check, Stamp stamp) {
+    Version seen = check.boundedAbsence();
+    if (seen == null) {
+      decide(check, stamp.lastWrite());
+    } else if (stamp.present()) {
+      decide(check, stamp.version());
+    } else if (Absence.lasts(seen, stamp.lastWrite())) {
+      passOne();
+    } else {
+      // A leased copy with the same bound would make every further attempt fail too.
+      shard.leases().recallKey(check.key());
+      end(() -> listener.failed(check.key(), stamp.boundedVersion()));
+    }
   }
 
   private void decide(KeyCheck check, Version current) {

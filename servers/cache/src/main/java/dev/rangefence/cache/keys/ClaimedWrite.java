@@ -4,6 +4,7 @@ import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
@@ -108,7 +109,9 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
   @Override
   public void failed(Key key, Version current) {
     if (mayGoOn()) {
-      write.reply(new Reply.Conflict(key, current));
+      long bound = shard.ownership().lastVersion(write.position());
+      write.reply(
+          new Reply.Conflict(key, current.isAbsent() ? Absence.of(current, bound) : current));
       release();
     }
   }

@@ -81,8 +81,11 @@ final class Commit {
 
   private void attempt() {
     long sentNanos = shard.loop().clock().nanos();
+    long hurryNanos = members.getFirst().write().pending().hurryNanos();
     Futures.whenDone(
-        shard.store().write(write),
+        doubted || hurryNanos == 0
+            ? shard.store().write(write)
+            : shard.store().writeSoon(write, hurryNanos),
         shard.loop(),
         (result, _) -> {
           shard.writeGate().storageAnswered(write.cost(), sentNanos, shard.loop().clock().nanos());
@@ -131,6 +134,10 @@ final class Commit {
       shard.ownership().guardRefused(write.position(), write.version().token());
     }
     if (doubted) {
+      if (reason == WriteResult.Reason.REJECTED) {
+        // Every resend may meet the same constraint, so only a fence can end the doubt.
+        shard.ownership().retireToken(write.position(), write.version().token());
+      }
       resendLater();
       return;
     }

@@ -4,6 +4,7 @@ import dev.rangefence.cache.memory.Entries;
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.cache.owner.Lease;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.protocol.AskTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,27 @@ public final class Hits implements AutoCloseable {
     return place == Entries.ABSENT
         ? shared.keySets().absentSinceNanos(position)
         : entries.at(place).sinceNanos();
+  }
+
+  /**
+   * The encoded version of a key that was just found to have no value (C12). It looks again once it
+   * has the bound, which could otherwise be above a whole life of the key.
+   */
+  public long absence(AskTable keys, int index) {
+    long position = keys.position(index);
+    long bound = shared.ownership().lastVersion(position);
+    return absence(bound, shared.vouchFor(position, keys.hash(index), entries.locate(keys, index)));
+  }
+
+  /** The same for one key. */
+  public long absence(Key key) {
+    long bound = shared.ownership().lastVersion(key.position());
+    return absence(bound, shared.locate(key));
+  }
+
+  private long absence(long bound, long place) {
+    boolean absent = place != Entries.NOWHERE && entries.at(place).versionValue() == 0;
+    return Absence.upTo(absent ? bound : 0);
   }
 
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */

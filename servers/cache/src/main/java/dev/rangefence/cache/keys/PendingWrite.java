@@ -69,6 +69,13 @@ final class PendingWrite {
     return request.lastTry();
   }
 
+  /** The time until its deadline if its client has so little that it must not queue, or else 0. */
+  long hurryNanos() {
+    ServerTime deadline = request.deadline();
+    long leftNanos = deadline == null ? MAX_WAIT_NANOS : deadline.nanos() - clock.nanos();
+    return request.lastTry() && leftNanos < MAX_WAIT_NANOS ? Math.max(1, leftNanos) : 0;
+  }
+
   /** How long it can still wait, and then reach storage. */
   long nanosToSpare() {
     ServerTime deadline = request.deadline();

@@ -16,10 +16,16 @@ import org.jspecify.annotations.Nullable;
  * number of messages does not grow with the load. On the shard's loop.
  *
  * <p>A batch is as slow as its slowest group. One that stalls is given up, so that its keys can go
- * one by one, and a group without a leader holds up only its own. If storage was merely slow, the
- * answer that follows spares it those reads.
+ * one by one, and a group without a leader holds up only its own. That costs storage a value for
+ * each version, which would keep slow storage slow. So a batch has stalled only once it has taken
+ * much longer than the last, and a late answer still counts.
  */
 final class VersionChecks {
+  private static final long MAX_PATIENCE_NANOS = 500_000_000;
+
+  /** An answer that is older says nothing of storage's pace. */
+  private static final long MEMORY_NANOS = 1_000_000_000;
+
   private static final int KEYS_PER_BATCH = 512;
   private static final int MIN_KEYS_PER_TURN = 64;
   private static final long NANOS_PER_FURTHER_KEY = 100_000;
@@ -49,6 +55,8 @@ final class VersionChecks {
 
   private boolean sendDue;
   private long nextSendNanos;
+  private long answeredNanos;
+  private long latencyNanos;
 
   /**
    * @param gapNanos the least time from one batch to the next, unless that is full
@@ -82,7 +90,8 @@ final class VersionChecks {
 
   private void send() {
     sendDue = false;
-    nextSendNanos = shard.loop().clock().nanos() + gapNanos;
+    long sentNanos = shard.loop().clock().nanos();
+    nextSendNanos = sentNanos + gapNanos;
     List<Check> batch = new ArrayList<>();
     while (batch.size() < KEYS_PER_BATCH && !queue.isEmpty()) {
       batch.add(queue.remove());
@@ -90,24 +99,29 @@ final class VersionChecks {
     batch.forEach(Check::sending);
     shard.counters().add(Count.STORAGE_READS, batch.size());
     CompletableFuture<@Nullable List<Stamp>> first = new CompletableFuture<>();
-    Timer stall = shard.loop().schedule(ReadBudget.STALLED_NANOS, () -> first.complete(null));
+    Timer stall = shard.loop().schedule(patienceNanos(sentNanos), () -> first.complete(null));
     List<Key> keys = batch.stream().map(Check::key).toList();
-    shard
-        .store()
-        .stampsByLease(keys)
-        .whenComplete((stamps, _) -> {
+    Futures.whenDone(
+        shard.store().stampsByLease(keys),
+        shard.loop(),
+        (stamps, _) -> {
+          stall.cancel();
+          if (stamps != null) {
+            answeredNanos = shard.loop().clock().nanos();
+            latencyNanos = answeredNanos - sentNanos;
+          }
           if (!first.complete(stamps) && stamps != null) {
             shard.loop().execute(() -> reportLate(batch, stamps));
           }
         });
     Futures.whenDone(
-        first,
-        shard.loop(),
-        (stamps, _) -> {
-          stall.cancel();
-          report(batch, stamps, 0, shard.loop().clock().nanos());
-        });
+        first, shard.loop(), (stamps, _) -> report(batch, stamps, 0, shard.loop().clock().nanos()));
     sendSoon();
+  }
+
+  private long patienceNanos(long nowNanos) {
+    long usualNanos = nowNanos - answeredNanos < MEMORY_NANOS ? latencyNanos : 0;
+    return Math.min(MAX_PATIENCE_NANOS, ReadBudget.STALLED_NANOS + 3 * usualNanos);
   }
 
   private static void reportLate(List<Check> batch, List<Stamp> stamps) {

@@ -66,6 +66,13 @@ public final class ReadLeases {
     rowsOf(idOf(key)).unblock(key.hashCode());
   }
 
+  /** Recalls the leases on {@code key}, which nobody waits for. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void recallKey(Key key) {
+    block(key);
+    unblock(key);
+  }
+
   /**
    * Recalls every lease in the slices that {@code interval} touches. In the interval itself, grants
    * must already have stopped (L6).

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles an unfinished move between its two servers (M7). The target offers its token to the old
@@ -54,7 +55,11 @@ final class GuardOffers {
   private final Fallbacks fallbacks;
   private final MapHistory maps;
   private final Consumer<MapUpdate> onMap;
+  private final MapRelay relay;
   private final Set<Offer> open = new LinkedHashSet<>();
+
+  /** Of the peers' maps, once for each time that the controllers fall silent. */
+  private @Nullable CompletableFuture<Void> poll;
 
   GuardOffers(
       Network network,
@@ -64,20 +69,34 @@ final class GuardOffers {
       Holdings holdings,
       Fallbacks fallbacks,
       MapHistory maps,
+      MapRelay relay,
       Consumer<MapUpdate> onMap) {
     this.loop = loop;
     this.keeper = keeper;
     this.holdings = holdings;
     this.fallbacks = fallbacks;
     this.maps = maps;
+    this.relay = relay;
     this.onMap = onMap;
     this.caller = new Caller<>(network, PROTOCOL, loop);
     server.answer(
         PROTOCOL,
         loop,
         (peer, request) ->
-            CompletableFuture.completedFuture(
-                request instanceof Offer offer ? answer(offer) : new Answer(false)));
+            request instanceof Offer offer
+                ? catchUp(offer).thenApply(_ -> answer(offer))
+                : CompletableFuture.completedFuture(new Answer(false)));
+  }
+
+  /** If only a third server heard that the move was recorded, its clients go to the target. */
+  private CompletableFuture<Void> catchUp(Offer offer) {
+    CacheServer self = keeper.self();
+    if (self == null || !keeper.isTermOver() || isRecorded(offer)) {
+      return CompletableFuture.completedFuture(null);
+    } else if (poll == null) {
+      poll = relay.poll(self, onMap);
+    }
+    return poll;
   }
 
   private Message answer(Offer offer) {
@@ -138,6 +157,7 @@ final class GuardOffers {
   /** The controllers are back and will place the ranges, or the lease has ended. */
   void stopRepeating() {
     open.clear();
+    poll = null;
   }
 
   void close() {

@@ -50,6 +50,11 @@ final class HeldRange {
   /** It is a merge or a fresh token of ranges that have served here. */
   boolean continuesService;
 
+  /**
+   * The grant of the move that brings it here, which may since have been split, until it serves.
+   */
+  @Nullable Grant arrivesBy;
+
   volatile Stage stage = Stage.HELD;
   boolean controllerKnowsFenced;
   @Nullable Install install;

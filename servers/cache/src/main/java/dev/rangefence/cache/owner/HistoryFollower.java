@@ -19,7 +19,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache server's part in the database's history (H2 to H7). It sets the gate by the controller's
+ * A cache server's part in the database's history (H2 to H8). It sets the gate by the controller's
  * rulings, and reports what this server has acknowledged. It also looks at the database itself, so
  * that hits stop after a restore even if the controllers cannot see it. One loop only.
  */
@@ -31,7 +31,9 @@ final class HistoryFollower {
   private static final int LOOKS_BEFORE_A_COMPLAINT = 30;
 
   private final RestorableStore store;
+  private final Loop loop;
   private final LeaseKeeper keeper;
+  private final MarkRecorder recorder;
   private final SequencedSet<CacheServer> leasesHeld = new LinkedHashSet<>();
   private final Runnable endTenures;
   private Timer ticker = Timer.NONE;
@@ -51,8 +53,10 @@ final class HistoryFollower {
   private boolean closed;
 
   /** Closes the gate, so make it before the server takes any request. */
-  HistoryFollower(RestorableStore store, LeaseKeeper keeper, Runnable endTenures) {
+  HistoryFollower(RestorableStore store, Loop loop, LeaseKeeper keeper, Runnable endTenures) {
     this.store = store;
+    this.loop = loop;
+    this.recorder = new MarkRecorder(loop, this::reportNews);
     this.keeper = keeper;
     this.endTenures = endTenures;
     store.gate().follow(ruled.ruling());
@@ -63,17 +67,19 @@ final class HistoryFollower {
     return lease != null && lease.termNanosLeft() > 0;
   }
 
-  void start(Loop loop) {
+  void start() {
     ticker = loop.every(RestorableStore.LOOK_PAUSE, this::tick);
   }
 
   void close() {
     closed = true;
     ticker.cancel();
+    recorder.giveUp();
   }
 
   void onRuled(Ruled next) {
     ruled = next;
+    recorder.onRuled(next.ruling());
     setGate();
     ruledUnder = keeper.lease();
     report();
@@ -89,11 +95,13 @@ final class HistoryFollower {
     }
   }
 
+  void onRecorded(LeaseMessage.Recorded answer) {
+    recorder.onRecorded(answer.mark());
+  }
+
   private void tick() {
     CommitMark mark = store.gate().mark();
-    if (!mark.equals(reported)) {
-      report();
-    }
+    reportNews();
     if (!looking) {
       looking = true;
       store.look().thenAccept(sighting -> onSighting(sighting, mark));
@@ -132,6 +140,7 @@ final class HistoryFollower {
       case Ruling.Open open -> {
         serveOnly(open.mark().life(), "the database was restored or has failed over");
         store.gate().trustRulingWhile(this::isAwaited, keeper.holder());
+        store.gate().recordWith(recorder);
         store.gate().follow(open);
       }
       case Ruling.Closed shut -> {
@@ -149,6 +158,12 @@ final class HistoryFollower {
       endTenures.run();
     }
     lifeServed = life;
+  }
+
+  private void reportNews() {
+    if (!store.gate().mark().equals(reported)) {
+      report();
+    }
   }
 
   private void report() {

@@ -1,5 +1,7 @@
 package dev.rangefence.cache.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.cache.owner.HeldRange.Stage;
 import dev.rangefence.cache.owner.Tenure.Phase;
 import dev.rangefence.control.lease.Claim;
@@ -18,6 +20,7 @@ import dev.rangefence.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,6 +128,17 @@ final class Holdings implements GuardInstaller.Listener {
     return sequence > Version.MAX_SEQUENCE ? null : Version.of(token, (int) sequence);
   }
 
+  /**
+   * For any thread. A token counts only once its guard is in, as the last owner may still write.
+   */
+  long lastVersion(long position) {
+    HeldRange range = heldOrReleasedAt(position);
+    return range == null || !range.guardIn
+        ? 0
+        : Version.of(range.writeToken, (int) Math.min(range.sequence.get(), Version.MAX_SEQUENCE))
+            .value();
+  }
+
   /** For any thread. Storage refuses every token up to {@code highest} in {@code interval}. */
   void guardsRefused(Interval interval, Token highest) {
     List<HeldRange> refused = new ArrayList<>();
@@ -137,6 +151,14 @@ final class Holdings implements GuardInstaller.Listener {
     }
     if (!refused.isEmpty()) {
       loop.execute(() -> lostGuards.add(refused));
+    }
+  }
+
+  void retireToken(long position, Token token) {
+    for (HeldRange range : ranges.values(Interval.at(position))) {
+      if (range.claim.token().equals(token)) {
+        wantToken(range, Token.NONE);
+      }
     }
   }
 
@@ -275,7 +297,12 @@ final class Holdings implements GuardInstaller.Listener {
     range.controllerKnowsFenced = grant.fenced();
     range.guardIn = same != null && same.guardIn;
     range.wasGuarded = same != null && same.wasGuarded;
-    if (!grant.fenced() && expected.gaps(claim.interval()).isEmpty()) {
+    if (same != null) {
+      range.arrivesBy = same.arrivesBy;
+    } else if (!grant.fenced() && expected.gaps(claim.interval()).isEmpty()) {
+      range.arrivesBy = grant;
+    }
+    if (range.arrivesBy != null) {
       arriving.add(range);
     }
     expected.remove(claim.interval());
@@ -322,6 +349,7 @@ final class Holdings implements GuardInstaller.Listener {
     }
     if (mayBeginToServe()) {
       arriving.remove(range);
+      range.arrivesBy = null;
       if (tenures.guarded(range.claim.interval(), loop.clock().nanos())) {
         confirmations.serving(range.claim);
       }
@@ -348,17 +376,27 @@ final class Holdings implements GuardInstaller.Listener {
    * falls back here (M6). The others' tokens are given up for good, and returned (M7).
    */
   List<Grant> giveUpUnfinished() {
-    List<Grant> unfinished = new ArrayList<>();
+    Map<Grant, List<Interval>> unrecorded = new LinkedHashMap<>();
     for (HeldRange range : List.copyOf(arriving)) {
       boolean installing = range.controllerKnowsFenced && !range.wasGuarded;
       if (!installing && arriving.remove(range) && range.stage == Stage.HELD) {
         if (!range.controllerKnowsFenced) {
           range.wasGuarded = false; // It must not vouch for what is written under that guard (M1).
-          unfinished.add(range.grant);
+          unrecorded
+              .computeIfAbsent(requireNonNull(range.arrivesBy), _ -> new ArrayList<>())
+              .add(range.claim.interval());
         }
         recall(range);
       }
     }
+    // The old owner has heard of no split, so it can take only the whole.
+    List<Grant> unfinished =
+        unrecorded.entrySet().stream()
+            .filter(move ->
+                Suspensions.without(List.of(move.getKey().claim().interval()), move.getValue())
+                    .isEmpty())
+            .map(Map.Entry::getKey)
+            .toList();
     unfinished.forEach(grant -> fallbacks.onOffering(grant.claim()));
     return unfinished;
   }

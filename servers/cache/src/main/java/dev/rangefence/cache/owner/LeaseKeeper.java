@@ -56,6 +56,9 @@ final class LeaseKeeper {
   private static final int MAX_SCOUT_TICKS = 10;
   private static final int MAX_SESSION_TICKS = 30;
 
+  /** Time for the server that has this one's address to join, at its slowest pace of attempts. */
+  private static final Duration GIVING_WAY = Duration.ofSeconds(3);
+
   /** The rest of the agent. */
   interface Listener {
     Renew renewal();
@@ -87,10 +90,10 @@ final class LeaseKeeper {
   private final ControllerFinder finder;
   private final Listener listener;
   private final StorageRenewals storageRenewals;
+  private final AddressCheck addressCheck;
   private volatile CacheServer self;
   private volatile HeldLease lease;
   private Level newsLevel = Level.INFO;
-  private volatile Duration term = Duration.ZERO;
   private long nonce;
   private LeaseMessage.LogEntry seen = LeaseMessage.LogEntry.NONE;
   private @Nullable Session session;
@@ -118,6 +121,7 @@ final class LeaseKeeper {
     this.loop = loop;
     this.listener = listener;
     this.lease = new HeldLease(loop.clock());
+    this.addressCheck = new AddressCheck(network, loop, self, this::giveWayTo);
   }
 
   void start() {
@@ -159,11 +163,6 @@ final class LeaseKeeper {
         : Optional.of(why.isEmpty() ? "no lease from the controllers" : why);
   }
 
-  /** The term of the latest renewal, or zero. For any thread. */
-  Duration term() {
-    return term;
-  }
-
   /** Drops the message if there is no session, since the next one starts from whole state. */
   void send(LeaseMessage message) {
     if (session != null && session.welcomed) {
@@ -182,6 +181,7 @@ final class LeaseKeeper {
     closed = true;
     ticker.cancel();
     lease.end();
+    addressCheck.stop();
     dropScout();
     hangUp();
   }
@@ -199,11 +199,23 @@ final class LeaseKeeper {
   }
 
   private void hangUp() {
+    hangUp(Duration.ZERO);
+  }
+
+  private void hangUp(Duration pause) {
     if (session != null) {
       session.link.close();
       session = null;
       dropScout();
-      loop.schedule(backoff.nextNanos(loop.random()), this::connect);
+      loop.schedule(pause.toNanos() + backoff.nextNanos(loop.random()), this::connect);
+    }
+  }
+
+  private void giveWayTo(String other) {
+    if (session != null && session.welcomed) {
+      warnOnce("giving up the lease: " + other + " answers at the address " + self.address());
+      hangUp(GIVING_WAY);
+      forgetLease();
     }
   }
 
@@ -335,6 +347,7 @@ final class LeaseKeeper {
           doubtLease(halted.reason());
           miss(null);
         }
+        case NameTaken _ when welcomed -> addressCheck.start();
         case NameTaken taken -> {
           warnOnce(
               taken.holder().equals(self.address())
@@ -356,7 +369,6 @@ final class LeaseKeeper {
         storageRenewals.beforeRenewal(lease, vouched);
         lease.extend(asked, granted);
         storageRenewals.afterRenewal(lease, vouched);
-        term = granted;
         lastWarning = "";
         long roundTripNanos = loop.clock().nanos() - asked.nanos();
         asked = null;

@@ -9,6 +9,7 @@ import dev.rangefence.core.link.Protocol;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.link.Server;
 import dev.rangefence.core.time.Loop;
+import dev.rangefence.protocol.map.CacheServer;
 import dev.rangefence.protocol.map.MapUpdate;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,9 +20,14 @@ import java.util.function.Consumer;
  * to each of a thousand. Updates are committed facts, so any source is as good as any other.
  */
 final class MapRelay {
-  private static final Protocol<Message> PROTOCOL =
-      Protocol.of("map-relay", 1, Message.class, Role.CACHE);
+  static final Protocol<Message> PROTOCOL = Protocol.of("map-relay", 1, Message.class, Role.CACHE);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** A range is out while a poll waits for a dead peer. */
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(300);
+
+  /** Each costs the lease's loop a handshake. */
+  private static final int MAX_POLLED = 32;
 
   sealed interface Message {}
 
@@ -53,14 +59,31 @@ final class MapRelay {
       return;
     }
     fetching = true;
-    caller
-        .call(peer, new Since(history.map().epoch()), TIMEOUT)
-        .whenComplete((reply, failure) -> {
-          fetching = false;
+    ask(peer, TIMEOUT, onUpdate).whenComplete((_, _) -> fetching = false);
+  }
+
+  /** Catches up with what any peer has heard. It completes normally, whoever is silent. */
+  CompletableFuture<Void> poll(CacheServer self, Consumer<MapUpdate> onUpdate) {
+    return CompletableFuture.allOf(
+        history.map().servers().stream()
+            .map(CacheServer::address)
+            .filter(peer -> !peer.equals(self.address()))
+            .distinct()
+            .limit(MAX_POLLED)
+            .map(peer -> ask(peer, POLL_TIMEOUT, onUpdate))
+            .toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> ask(
+      Address peer, Duration timeout, Consumer<MapUpdate> onUpdate) {
+    return caller
+        .call(peer, new Since(history.map().epoch()), timeout)
+        .handle((reply, _) -> {
           caller.disconnect(peer);
           if (reply instanceof Update(MapUpdate update)) {
             onUpdate.accept(update);
           }
+          return null;
         });
   }
 

@@ -112,10 +112,11 @@ public final class OwnerAgent implements Ownership {
             fallbacks);
     this.audit = new GuardAudit(store, keeper::holder, holdings, loop.clock(), links);
     this.offers =
-        new GuardOffers(network, server, loop, keeper, holdings, fallbacks, maps, this::applyMap);
+        new GuardOffers(
+            network, server, loop, keeper, holdings, fallbacks, maps, relay, this::applyMap);
     this.history =
         store instanceof RestorableStore database
-            ? new HistoryFollower(database, keeper, holdings::releaseAll)
+            ? new HistoryFollower(database, loop, keeper, holdings::releaseAll)
             : null;
   }
 
@@ -149,7 +150,7 @@ public final class OwnerAgent implements Ownership {
     loop.execute(() -> {
       keeper.start();
       if (history != null) {
-        history.start(loop);
+        history.start();
       }
       sweeper = loop.every(Duration.ofSeconds(1), this::sweep);
     });
@@ -164,11 +165,6 @@ public final class OwnerAgent implements Ownership {
   public Optional<String> storageTrouble() {
     return Optional.of("it does not answer this server, for some keys or all")
         .filter(_ -> storageWatch.hasLastingTrouble());
-  }
-
-  /** The term of the latest renewal, or zero. For any thread. */
-  public Duration leaseTerm() {
-    return keeper.term();
   }
 
   /** Throws unless ranges, tenures and the map are consistent. On the agent's loop. */
@@ -214,6 +210,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public long lastVersion(long position) {
+    return holdings.lastVersion(position);
+  }
+
+  @Override
   public void runAside(Runnable task) {
     loop.execute(task);
   }
@@ -236,6 +237,11 @@ public final class OwnerAgent implements Ownership {
   @Override
   public void guardRefused(long position, Token token) {
     holdings.guardsRefused(Interval.at(position), token);
+  }
+
+  @Override
+  public void retireToken(long position, Token token) {
+    loop.execute(() -> holdings.retireToken(position, token));
   }
 
   @Override
@@ -375,6 +381,7 @@ public final class OwnerAgent implements Ownership {
                   keeper.renewNow();
                 });
         case LeaseMessage.Ruled ruled when history != null -> history.onRuled(ruled);
+        case LeaseMessage.Recorded recorded when history != null -> history.onRecorded(recorded);
         case LeaseMessage.Ruled _ -> loop.execute(this::stopForWantOfTheStore);
         default -> Invariant.check(false, "a controller sends no " + message.getClass());
       }

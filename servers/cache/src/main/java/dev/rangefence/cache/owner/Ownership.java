@@ -52,6 +52,13 @@ public interface Ownership extends AutoCloseable {
    */
   @Nullable Version nextVersion(Tenure tenure, long position);
 
+  /**
+   * The value of a version that is below every one given to {@code position} from now on, by any
+   * server, and not below any that it has had. It is 0 unless this server's guard is in there
+   * (C12).
+   */
+  long lastVersion(long position);
+
   /** Runs a short task on a thread that serves no reads, if the server has one. */
   default void runAside(Runnable task) {
     task.run();
@@ -71,6 +78,9 @@ public interface Ownership extends AutoCloseable {
    * fresh token is in, {@link #nextVersion} gives nothing for that range. Hits go on.
    */
   void guardRefused(long position, Token token);
+
+  /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */
+  void retireToken(long position, Token token);
 
   /** Storage lost the guards of {@code interval} (G6). As above, for every range there at once. */
   void guardsLost(Interval interval, Token floor);

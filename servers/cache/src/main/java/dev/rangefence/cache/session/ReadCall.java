@@ -10,6 +10,7 @@ import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.link.Link;
 import dev.rangefence.core.time.Timer;
 import dev.rangefence.protocol.AnswerBatch;
@@ -201,7 +202,9 @@ final class ReadCall {
           long ageNanos = Ages.of(instantNanos, sinceNanos);
           boolean leased =
               isToLease(keys, index, ageNanos) && grantLease(keys, index, version, hits);
-          if (!answerWithNoValue(
+          if (version == Version.ABSENT.value()) {
+            answers.absent(index, leased, ageNanos, hits.absence(keys, index));
+          } else if (!answerWithNoValue(
               answers, index, keys.heldVersion(index), version, entry.length(), leased, ageNanos)) {
             answers.foundReady(index, leased, ageNanos, version, entry.answerAddress());
             bytes += entry.length();
@@ -235,9 +238,7 @@ final class ReadCall {
       int length,
       boolean leased,
       long ageNanos) {
-    if (version == Version.ABSENT.value()) {
-      answers.absent(index, leased, ageNanos);
-    } else if (version == held) {
+    if (version == held) {
       unchanged++;
       answers.unchanged(index, leased, ageNanos);
     } else if (length >= Request.Read.LARGE_BYTES && request.smallOnly()) {
@@ -322,6 +323,7 @@ final class ReadCall {
     private final Key key;
     private final long heldVersion;
     private final boolean wantsLease;
+    private final long bound;
     private volatile Trace.Wait wait = Trace.Wait.NOTHING;
 
     Miss(int index, Key key, long heldVersion, boolean wantsLease) {
@@ -329,6 +331,7 @@ final class ReadCall {
       this.key = key;
       this.heldVersion = heldVersion;
       this.wantsLease = wantsLease;
+      this.bound = shared.ownership().lastVersion(key.position());
     }
 
     @Override
@@ -391,7 +394,9 @@ final class ReadCall {
       try (Hits hits = shared.hits()) {
         long version = stored.version().value();
         boolean leased = wantsLease && grantLease(alone(), 0, version, hits);
-        if (!answerWithNoValue(
+        if (stored.version().isAbsent()) {
+          one.absent(index, leased, ageNanos, Absence.of(stored.version(), bound).encode());
+        } else if (!answerWithNoValue(
             one, index, heldVersion, version, value.length(), leased, ageNanos)) {
           one.found(index, leased, ageNanos, version, value);
         }

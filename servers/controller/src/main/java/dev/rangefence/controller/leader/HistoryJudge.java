@@ -3,6 +3,7 @@ package dev.rangefence.controller.leader;
 import dev.rangefence.control.admin.AdminMessage;
 import dev.rangefence.control.lease.LeaseMessage.Acknowledged;
 import dev.rangefence.control.lease.LeaseMessage.Outlived;
+import dev.rangefence.control.lease.LeaseMessage.Recorded;
 import dev.rangefence.control.lease.LeaseMessage.Ruled;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.ControllerState;
@@ -17,26 +18,31 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rules which instance of the database the cluster may use (H2 to H6).
+ * Rules which instance of the database the cluster may use (H2 to H6), and commits the marks that
+ * cache servers wait for (H8).
  *
  * <pre>
  * open --another instance--> examining --nothing lacking, same lineage--> open
- *                            examining --nothing lacking, new lineage--> new life --> open
+ *                            examining --nothing lacking, new lineage--> new life --> examining
  *                            examining --new lineage, and nobody can vouch for it--> refused
  * any  --commits lacking---> refused --they are back, or the operator gives them up--> examining
  * </pre>
  *
  * <p>A restart and a rollback look alike until the database is compared with all that was
- * acknowledged, and the newest of that is known only to cache servers. So an examination ends only
- * when the holder of every lease has closed its gate and reported its mark, or its lease has ended.
- * Until then nobody writes to the new instance, whose counts therefore cannot catch up with the
- * marks and hide a loss. A lease that ended in silence leaves a doubt. That does not hold up a
- * restart, or a plain crash would need an operator, but it holds up any other copy of the database.
+ * acknowledged, and what was acknowledged while no controller answered is known only to cache
+ * servers. So an examination ends only when the holder of every lease has closed its gate and
+ * reported its mark, or its lease has ended. Until then nobody writes to the new instance, whose
+ * counts therefore cannot catch up with the marks and hide a loss. A lease that ended in silence
+ * leaves a doubt. That does not hold up a restart, or a plain crash would need an operator, but it
+ * holds up any other copy of the database.
  */
 final class HistoryJudge {
   private static final Logger LOG = System.getLogger(HistoryJudge.class.getName());
@@ -65,6 +71,9 @@ final class HistoryJudge {
 
   /** The leases whose holders have answered the current ruling. */
   private final Set<Long> answered = new HashSet<>();
+
+  /** Each server's latest mark, until it has been told that this is committed. */
+  private final Map<ServerRecord, CommitMark> unrecorded = new LinkedHashMap<>();
 
   private final Absentees absentees;
   private CommitMark acknowledged;
@@ -103,6 +112,12 @@ final class HistoryJudge {
 
   void onAcknowledged(ServerRecord from, Acknowledged report) {
     acknowledged = acknowledged.max(report.mark());
+    if (state.database().mark().covers(report.mark())) {
+      tellRecorded(from);
+    } else {
+      unrecorded.put(from, report.mark());
+      recordMark();
+    }
     if (ruled != null && ruled.round() == report.round()) {
       answered.add(from.id());
       CacheServer server = state.server(from.id());
@@ -155,12 +170,30 @@ final class HistoryJudge {
     store.gate().note(state.database());
   }
 
-  private void tick() {
-    acknowledged = acknowledged.max(store.gate().mark());
+  /** One commit at a time, which all the reports that came during the one before it share. */
+  private void recordMark() {
     if (!recording && !state.database().mark().covers(acknowledged)) {
       recording = true;
-      term.commit(new Command.RaiseMark(acknowledged)).thenRun(() -> recording = false);
+      term.commit(new Command.RaiseMark(acknowledged))
+          .thenRun(() -> {
+            recording = false;
+            unrecorded.keySet().forEach(this::tellRecorded);
+            unrecorded.values().removeIf(state.database().mark()::covers);
+            recordMark();
+          });
     }
+  }
+
+  /** Under any other ruling nothing waits, and the next one has each server report again. */
+  private void tellRecorded(ServerRecord server) {
+    if (ruled != null && !isInDoubt()) {
+      server.send(new Recorded(state.database().mark()));
+    }
+  }
+
+  private void tick() {
+    acknowledged = acknowledged.max(store.gate().mark());
+    recordMark();
     if (!judging) {
       judging = true;
       boolean complete = isClosedToAll();
@@ -233,7 +266,7 @@ final class HistoryJudge {
       judging = true;
       term.commit(new Command.TakeFloor())
           .thenCompose(fresh -> store.admit(found.id(), found.mark().life(), new Token(fresh)))
-          .thenAccept(done -> onCommitted(found, done));
+          .thenAccept(done -> onCommitted(found, done, this::admit));
     } else if (known.absent().isEmpty() || found.id() == lossAcceptedOn) {
       beginLife(found);
     } else {
@@ -274,14 +307,14 @@ final class HistoryJudge {
     term.commit(new Command.TakeFloor())
         .thenCompose(
             floor -> store.beginLife(found.id(), Math.max(floor, lastLife + 1), new Token(floor)))
-        .thenAccept(done -> onCommitted(found, done));
+        .thenAccept(done -> onCommitted(found, done, this::adoptLife));
   }
 
-  private void onCommitted(Instance on, Sighting done) {
+  private void onCommitted(Instance on, Sighting done, Consumer<Instance> next) {
     judging = false;
     lastSightNanos = term.nanos();
     if (done instanceof Instance begun) {
-      admit(begun);
+      next.accept(begun);
     } else if (done instanceof Sighting.Unreachable(String why) && !closed && lacking == null) {
       examined = on.id();
       rule(
@@ -293,7 +326,24 @@ final class HistoryJudge {
     }
   }
 
+  /**
+   * Takes the new life and lineage, but not yet the instance, which then looks restarted. Its
+   * admission makes it forget that it was an awaited standby, and by then no leader needs to ask.
+   */
+  private void adoptLife(Instance begun) {
+    adopt(new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()), () -> rule(EXAMINING));
+  }
+
   private void admit(Instance instance) {
+    adopt(
+        instance,
+        () -> {
+          absentees.onAdmittedInUse();
+          rule(admitted());
+        });
+  }
+
+  private void adopt(Instance instance, Runnable then) {
     judging = true;
     term.commit(new Command.AdmitDatabase(instance))
         .thenRun(() -> {
@@ -301,8 +351,7 @@ final class HistoryJudge {
           lacking = null;
           lossAcceptedOn = Instance.NONE.id();
           acknowledged = acknowledged.max(instance.mark());
-          absentees.onAdmittedInUse();
-          rule(admitted());
+          then.run();
         });
   }
 

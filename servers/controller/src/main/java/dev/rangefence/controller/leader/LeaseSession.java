@@ -12,6 +12,7 @@ import dev.rangefence.control.lease.LeaseMessage.Renew;
 import dev.rangefence.control.lease.LeaseMessage.Renewed;
 import dev.rangefence.control.lease.LeaseMessage.WantTokens;
 import dev.rangefence.control.lease.LeaseMessage.Welcome;
+import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.LeaseHolder;
 import dev.rangefence.controller.state.Range;
@@ -101,6 +102,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           && leader.leases.isPresent(other)
           && holder(other.id(), hello.nonce()) == null) {
         link.send(call, new NameTaken(other.address()));
+        if (!other.name().equals(self.name())) {
+          other.send(new NameTaken(other.address())); // It may be the one that is wrong.
+        }
         return;
       }
     }
@@ -141,7 +145,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
         call,
         new Welcome(
             known.id(),
-            holder.term(),
+            promisedTerm(),
             holder.changes(),
             grants,
             leader.leaderTerm.controllers(),
@@ -159,11 +163,10 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     leader.leaderTerm.confirmWithOthers(
         () -> {
           if (!from.doomed) {
-            Duration term = Duration.ofNanos(from.termNanos);
             link.send(
                 call,
                 new Renewed(
-                    term,
+                    promisedTerm(),
                     leader.leaderTerm.controllers(),
                     leader.isVouchedEverywhere(),
                     leader.leaderTerm.applied()));
@@ -171,6 +174,11 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           }
         },
         link::close);
+  }
+
+  /** However long the lease's own term is. A cluster in this one's place cannot know that (I3). */
+  private static Duration promisedTerm() {
+    return ControllerSettings.MIN_TERM;
   }
 
   private @Nullable LeaseHolder holder(long lease, long nonce) {

@@ -354,6 +354,7 @@ public final class ControllerState {
     LeaseHolder holder = holder(lease);
     if (holder != null) {
       expiredLeases++;
+      effects.expired.add(holder.server());
       if (holder.drained()) {
         drainedProcesses.add(DrainedProcess.of(holder));
         if (drainedProcesses.size() > MAX_DRAINED_PROCESSES) {

@@ -26,7 +26,7 @@ public final class Doubts {
 
   private final IntervalMap<Token> limits = new IntervalMap<>();
 
-  /** Issued since the doubts began. A tablet that has lost all its tokens starts from one (G6). */
+  /** Issued since the doubts began. Earlier releases let a tablet start from one (G6). */
   private final Set<Token> floors = new LinkedHashSet<>();
 
   Doubts(Image image) {

@@ -40,6 +40,9 @@ public final class Effects {
   public final List<CacheServer> joined = new ArrayList<>();
   public final List<Long> ended = new ArrayList<>();
 
+  /** Those whose leases have ended by running out. */
+  public final List<CacheServer> expired = new ArrayList<>();
+
   final List<MapUpdate.Span> spans = new ArrayList<>();
   final List<Long> left = new ArrayList<>();
 

@@ -104,6 +104,10 @@ public final class StorageWitness {
   private boolean looking;
   private boolean sawAll;
   private final long ledSinceNanos;
+
+  /** When this leader last heard of storage, or of a part of it, for the first time. */
+  private long foundNanos;
+
   private long lookedNanos;
   private long waitingSinceNanos;
   private int failedLooks;
@@ -127,6 +131,7 @@ public final class StorageWitness {
     this.store = store;
     this.listener = listener;
     this.ledSinceNanos = leaderTerm.nanos();
+    this.foundNanos = ledSinceNanos;
     this.waitingSinceNanos = ledSinceNanos;
     leaderTerm.every(TICK, this::tick);
     leaderTerm.soon(this::tick);
@@ -160,10 +165,13 @@ public final class StorageWitness {
 
   /**
    * Whether a lease that controllers in this one's place granted, and of which neither the state
-   * nor storage has a trace, has run out (I3, G6).
+   * nor storage has a trace, has run out (I3, G6). Storage may have prolonged it until it was
+   * replaced or lost its guards (L10), which shows only once every group has answered.
    */
   public boolean hasOutlastedEarlierLeases() {
-    return leaderTerm.passed(settings.leaseTerm().plus(LeaseMessage.FENCE_GRACE), ledSinceNanos);
+    return state.doubts().isEmpty()
+        && leaderTerm.passed(settings.leaseTerm().plus(LeaseMessage.FENCE_GRACE), ledSinceNanos)
+        && leaderTerm.passed(LeaseMessage.FENCE_GRACE, foundNanos);
   }
 
   public void close() {
@@ -271,6 +279,7 @@ public final class StorageWitness {
             ? found.cluster()
             : ClusterId.draw(loop.random(), loop.clock().wallMillis());
     LOG.log(Level.INFO, "the cluster's id is " + id);
+    foundNanos = leaderTerm.nanos();
     return commit(new Command.Identify(id, !found.used()));
   }
 
@@ -318,6 +327,7 @@ public final class StorageWitness {
             ? "every storage group has now answered"
             : "some storage groups are silent, and their ranges get no new owners until they"
                 + " answer");
+    foundNanos = leaderTerm.nanos();
     return commit(new Command.Doubt(left));
   }
 
@@ -339,6 +349,7 @@ public final class StorageWitness {
   }
 
   private CompletableFuture<Void> vouch() {
+    foundNanos = leaderTerm.nanos();
     return leaderTerm
         .commit(
             new Command.Vouch(

@@ -2,8 +2,7 @@ package dev.rangefence.launcher.roles;
 
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
+import dev.rangefence.node.HostSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,8 +31,7 @@ abstract class MemberCommand extends NodeCommand {
   @Override
   final Address advertised(Address listening) {
     Address address = Objects.requireNonNullElse(advertise, listening);
-    InetAddress host = new InetSocketAddress(address.host(), address.port()).getAddress();
-    if (host != null && host.isAnyLocalAddress()) {
+    if (HostSettings.isWildcard(address)) {
       throw new IllegalArgumentException(
           "others cannot reach "
               + address

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Holds back a leader's acknowledgements until no single rollback could hide them (G11): until the
@@ -34,6 +35,7 @@ final class AcknowledgementGate {
   private final Loop loop;
   private final Replica<?, ?> replica;
   private final PlacementQueries placement;
+  private final Consumer<GroupMark> onRecord;
   private final Deque<Held> held = new ArrayDeque<>();
   private long graceNanos;
   private boolean watching;
@@ -41,7 +43,13 @@ final class AcknowledgementGate {
   private boolean saving;
   private volatile boolean stuck;
 
-  AcknowledgementGate(int group, Loop loop, Replica<?, ?> replica, PlacementQueries placement) {
+  AcknowledgementGate(
+      int group,
+      Loop loop,
+      Replica<?, ?> replica,
+      PlacementQueries placement,
+      Consumer<GroupMark> onRecord) {
+    this.onRecord = onRecord;
     this.group = group;
     this.loop = loop;
     this.replica = replica;
@@ -62,6 +70,10 @@ final class AcknowledgementGate {
     held.add(entry);
     advance();
     return entry.released();
+  }
+
+  boolean isIdle() {
+    return held.isEmpty();
   }
 
   /** Says so if acknowledgements have been held back for seconds. For any thread. */
@@ -131,6 +143,9 @@ final class AcknowledgementGate {
   }
 
   private void release(GroupMark through, boolean acknowledged) {
+    if (acknowledged) {
+      onRecord.accept(through);
+    }
     while (!held.isEmpty() && through.reaches(held.element().position())) {
       stuck = false;
       held.remove().released().complete(acknowledged);

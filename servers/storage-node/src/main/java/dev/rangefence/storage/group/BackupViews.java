@@ -49,6 +49,7 @@ final class BackupViews {
   private final class View {
     final LeaderTerm term;
     final List<TabletState> tablets = ownedTablets();
+    final long lastWrite = machine.unrecorded().behind(Interval.ALL);
     final KeptRecords records = machine.keepRecords();
     Timer expiry = Timer.NONE;
 
@@ -119,6 +120,9 @@ final class BackupViews {
   private CompletableFuture<BackupMessage> confirm(long id, View view) {
     boolean current = view.tablets.equals(ownedTablets());
     resume(id);
+    if (!machine.unrecorded().isOnRecord(view.lastWrite)) {
+      return completedFuture(unavailable("a storage group has yet to put its writes on record"));
+    }
     return current
         ? leads(view.term)
         : completedFuture(unavailable("a storage group changed while the others were asked"));

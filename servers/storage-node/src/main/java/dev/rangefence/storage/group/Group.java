@@ -184,6 +184,15 @@ public final class Group {
     });
   }
 
+  /** An index names the same entry here only if both logs have entries of that term. */
+  public void noteOnRecord(GroupMark through) {
+    loop.run(() -> {
+      if (replica().position().term() == through.term()) {
+        machine.unrecorded().noteOnRecord(through.index());
+      }
+    });
+  }
+
   /** Yields the group's tablets afterwards, or fails with a {@link StorageAdminException}. */
   public CompletableFuture<List<TabletInfo>> obey(Order order) {
     return onLoop(() ->
@@ -301,9 +310,10 @@ public final class Group {
       leading = null;
     }
     if (leads) {
-      LeaderTerm term = new LeaderTerm(id, loop, replica(), machine, context.readers(), outside);
+      LeaderTerm term = new LeaderTerm(id, loop, replica(), machine, context, outside, transfers);
       Committer committer = new Committer(term, () -> standing(false));
       TabletMaintenance upkeep = new TabletMaintenance(term, context, transfers);
+      loop.execute(term::tick);
       Timer ticker =
           loop.every(
               TICK,
@@ -311,6 +321,7 @@ public final class Group {
                 heed(outside.witness().markOf(id).promisedTerm());
                 committer.flush();
                 upkeep.tick();
+                term.tick();
                 publish();
               });
       leading =

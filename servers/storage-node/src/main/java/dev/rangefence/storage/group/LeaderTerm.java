@@ -1,6 +1,7 @@
 package dev.rangefence.storage.group;
 
 import dev.rangefence.core.codec.MalformedException;
+import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.raft.Outcome;
 import dev.rangefence.raft.Replica;
@@ -10,6 +11,7 @@ import dev.rangefence.storage.tablet.Command.Result;
 import dev.rangefence.storage.tablet.Records;
 import dev.rangefence.storage.tablet.TabletMachine;
 import dev.rangefence.storage.tablet.Tablets;
+import dev.rangefence.storage.tablet.Unrecorded;
 import dev.rangefence.store.directory.GroupMark;
 import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
@@ -28,10 +30,13 @@ final class LeaderTerm {
   final Loop loop;
   final Replica<Command, Result> replica;
   final Outside outside;
+  final HeldReplies heldReplies = new HeldReplies(this);
   private final AcknowledgementGate gate;
+  private final RecordNews news;
   private final int group;
   private final TabletMachine machine;
   private final Executor readers;
+  private GroupMark recorded;
   private boolean over;
 
   LeaderTerm(
@@ -39,19 +44,51 @@ final class LeaderTerm {
       Loop loop,
       Replica<Command, Result> replica,
       TabletMachine machine,
-      Executor readers,
-      Outside outside) {
+      GroupContext context,
+      Outside outside,
+      Caller<TransferMessage> peers) {
     this.group = group;
     this.outside = outside;
-    this.gate = new AcknowledgementGate(group, loop, replica, outside.placement());
+    this.gate =
+        new AcknowledgementGate(group, loop, replica, outside.placement(), this::noteOnRecord);
+    this.recorded = GroupMark.none(group);
     this.loop = loop;
     this.replica = replica;
     this.machine = machine;
-    this.readers = readers;
+    this.readers = context.readers();
+    this.news = new RecordNews(this, peers, context.consensus().self().name());
   }
 
   void end() {
     over = true;
+    heldReplies.expire();
+  }
+
+  /** Puts what earlier leaders have left on record, unless a new entry is about to. */
+  void tick() {
+    if (!over && recorded.index() < tablets().appliedIndex() && gate.isIdle()) {
+      gate.pass(0);
+    }
+    news.tick();
+    heldReplies.expire();
+  }
+
+  Unrecorded unrecorded() {
+    return machine.unrecorded();
+  }
+
+  /** How far this term has put the log on record. */
+  GroupMark recorded() {
+    return recorded;
+  }
+
+  private void noteOnRecord(GroupMark through) {
+    if (!over) {
+      recorded = recorded.merge(through);
+      unrecorded().noteOnRecord(through.index());
+      news.spread();
+      heldReplies.release();
+    }
   }
 
   boolean isOver() {

@@ -34,6 +34,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * A leader's reads (G8). Each waits for a barrier that began after it arrived, and only then looks
  * for its tablet. A replica that is deposed or still recovering fails the barrier, so it can never
  * report a key absent that it merely has not heard of. An owner's question may let the leader's
- * lease stand in for the barrier (G14).
+ * lease stand in for the barrier (G14). A reply that shows records goes through {@link
+ * HeldReplies}.
  */
 final class QuorumReads {
   private static final int MAX_OPEN_KEYS = 16_384;
@@ -55,13 +57,18 @@ final class QuorumReads {
   private static final int MAX_RUNNING_CHUNKS = 8;
   private static final int MAX_BRIEF_KEYS = 16;
 
+  /**
+   * @param shown the entry that must be on record before the reply, if it were made now, may leave.
+   *     Zero for an answer about guards, which shows no record
+   */
   private record Open(
       List<Long> positions,
+      LongSupplier shown,
       boolean brief,
       Supplier<Function<Records, Reply>> plan,
       CompletableFuture<Reply> reply) {}
 
-  private record Job(Open open, Function<Records, Reply> work) {}
+  private record Job(Open open, long shown, Function<Records, Reply> work) {}
 
   private final LeaderTerm term;
   private final Supplier<Reply> notLeader;
@@ -111,6 +118,8 @@ final class QuorumReads {
   CompletableFuture<Reply> list(ListKeys list) {
     return admit(
         List.of(list.prefix().position()),
+        false,
+        false,
         () -> {
           Token guard = guardOf(list.prefix());
           return records ->
@@ -125,8 +134,8 @@ final class QuorumReads {
 
   /** Speaks for the tablets that reach into {@code window}, if {@code position} is here. */
   CompletableFuture<Reply> highestToken(long position, Interval window) {
-    return admit(
-        List.of(position),
+    return admitAhead(
+        position,
         () -> {
           List<Tablet> owned =
               term.tablets().all().stream()
@@ -140,34 +149,39 @@ final class QuorumReads {
           List<Interval> floorless =
               owned.stream().filter(Tablet::isFloorLost).map(Tablet::bounds).toList();
           Token written = floorlessTokens.highestIn(floorless, term.tablets().floorLostAt());
-          Reply reply =
-              written == null
-                  ? new Later()
-                  : new Highest(new HighestToken(known.max(written), bounds));
-          return _ -> reply;
+          return written == null
+              ? new Later()
+              : new Highest(new HighestToken(known.max(written), bounds));
         });
   }
 
-  /**
-   * A lease that lapses sends all its server's reads here (L10). So its question has room of its
-   * own, and waits for no thread.
-   */
   CompletableFuture<Reply> guards(ReadGuards read) {
-    List<Long> position = List.of(read.intervals().getFirst().first());
+    return admitAhead(read.intervals().getFirst().first(), () -> term.tablets().answer(read));
+  }
+
+  /**
+   * A lease that lapses sends all its server's reads here (L10), and controllers that have just
+   * started renew none until they are vouched for (I4). So those questions have room of their own,
+   * and wait for no thread.
+   */
+  private CompletableFuture<Reply> admitAhead(long position, Supplier<Reply> answer) {
     Supplier<Function<Records, Reply>> plan =
         () -> {
-          Reply reply = term.tablets().answer(read);
+          Reply reply = answer.get();
           return _ -> reply;
         };
     return admit(
-        new Open(position, true, plan, new CompletableFuture<>()), false, 2 * MAX_OPEN_KEYS);
+        new Open(List.of(position), () -> 0, true, plan, new CompletableFuture<>()),
+        false,
+        2 * MAX_OPEN_KEYS);
   }
 
   CompletableFuture<Reply> scan(Scan scan) {
     Cursor cursor = scan.cursor();
     long first = cursor.interval().first();
     return admit(
-        List.of(first),
+        first,
+        () -> term.unrecorded().behind(cursor.interval()),
         () -> {
           long last =
               Math.min(
@@ -178,8 +192,11 @@ final class QuorumReads {
   }
 
   private CompletableFuture<Reply> admit(
-      List<Long> positions, Supplier<Function<Records, Reply>> plan) {
-    return admit(positions, false, false, plan);
+      long position, LongSupplier shown, Supplier<Function<Records, Reply>> plan) {
+    return admit(
+        new Open(List.of(position), shown, false, plan, new CompletableFuture<>()),
+        false,
+        MAX_OPEN_KEYS);
   }
 
   /**
@@ -192,8 +209,9 @@ final class QuorumReads {
       boolean brief,
       boolean byLease,
       Supplier<Function<Records, Reply>> plan) {
+    LongSupplier shown = () -> term.unrecorded().behind(positions);
     return admit(
-        new Open(positions, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
+        new Open(positions, shown, brief, plan, new CompletableFuture<>()), byLease, MAX_OPEN_KEYS);
   }
 
   private CompletableFuture<Reply> admit(Open open, boolean byLease, int maxOpenKeys) {
@@ -237,7 +255,7 @@ final class QuorumReads {
     if (reply == null) {
       confirmed.add(open);
     } else {
-      open.reply().complete(reply);
+      term.heldReplies.send(open.shown().getAsLong(), reply, open.reply());
     }
   }
 
@@ -248,7 +266,7 @@ final class QuorumReads {
         Open open = confirmed.remove();
         Reply refusal = refusal(open);
         if (refusal == null) {
-          chunk.add(new Job(open, open.plan().get()));
+          chunk.add(new Job(open, open.shown().getAsLong(), open.plan().get()));
         } else {
           open.reply().complete(refusal);
         }
@@ -268,7 +286,7 @@ final class QuorumReads {
         return term.tablets().turnAway(position);
       }
     }
-    return null;
+    return term.heldReplies.isHopeless(open.shown().getAsLong()) ? new Later() : null;
   }
 
   private void run(List<Job> chunk) {
@@ -280,7 +298,7 @@ final class QuorumReads {
             if (replies == null) {
               open.reply().complete(new Later());
             } else if (i < replies.size()) {
-              open.reply().complete(replies.get(i));
+              term.heldReplies.send(chunk.get(i).shown(), replies.get(i), open.reply());
             } else {
               confirmed.add(open);
             }

@@ -12,10 +12,13 @@ import dev.rangefence.storage.tablet.Command.Freeze;
 import dev.rangefence.storage.tablet.Command.HandOver;
 import dev.rangefence.storage.tablet.Command.Import;
 import dev.rangefence.storage.tablet.Command.Open;
+import dev.rangefence.storage.tablet.Command.Seal;
 import dev.rangefence.storage.tablet.RecordCopy;
 import dev.rangefence.storage.tablet.Tablet;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.directory.GroupRoute;
+import dev.rangefence.store.directory.StorageAdminException;
+import dev.rangefence.store.directory.TabletPhase;
 import dev.rangefence.store.directory.TabletRoute;
 import java.time.Duration;
 import java.util.Iterator;
@@ -24,8 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drives one tablet's move, on the sending leader: copy, catch up, freeze, copy the rest, hand
- * over, activate (G7). Writes wait only from the freeze on, and reads only from the hand-over.
+ * Drives one tablet's move, on the sending leader: copy, catch up, freeze, copy the rest, seal,
+ * hand over, activate (G7). Writes wait only from the freeze on, and reads only from the hand-over.
  *
  * <p>Which keys changed during the copy is known only here, so no other term may finish the copy:
  * {@link TabletMaintenance} aborts a move that it finds unattended before the hand-over, and
@@ -82,9 +85,29 @@ final class TabletSender {
 
   /** Completes the move of a tablet that has been handed over. Any leader may do so, repeatedly. */
   CompletableFuture<Void> finish(Tablet tablet) {
+    TabletRoute route = tablet.route();
+    TabletRoute arriving = arriving(tablet);
+    Activate activate = Activate.of(arriving, tablet);
     return courier
-        .deliver(Activate.of(arriving(tablet), tablet), HASTE)
-        .thenCompose(_ -> term.commit(new Discard(tablet.route())));
+        .deliver(activate, HASTE)
+        .exceptionallyCompose(failure ->
+            StorageAdminException.in(failure).kind() == StorageAdminException.Kind.REFUSED
+                ? copyAgain(route, arriving).thenCompose(_ -> courier.deliver(activate, HASTE))
+                : CompletableFuture.failedFuture(failure))
+        .thenCompose(_ -> term.commit(new Discard(route)));
+  }
+
+  /**
+   * Fills a receiver that has gone back to before its seal (G15). One that has lost the tablet
+   * altogether refuses the first, empty page, and is left to the recovery.
+   */
+  private CompletableFuture<Void> copyAgain(TabletRoute handedOver, TabletRoute arriving) {
+    return send(arriving, List.of(), PATIENCE)
+        .thenCompose(_ -> copyAll(arriving))
+        .thenCompose(_ ->
+            term.tablets().find(handedOver, TabletPhase.HANDED_OVER) == null
+                ? LeaderTerm.unavailable("the tablet was dropped while it was being copied")
+                : courier.deliver(new Seal(arriving), PATIENCE));
   }
 
   private TabletRoute arriving(Tablet tablet) {
@@ -128,10 +151,10 @@ final class TabletSender {
 
   private CompletableFuture<Void> copyRest(TabletRoute arriving, long deadlineNanos) {
     long leftNanos = deadlineNanos - term.loop.clock().nanos();
-    if (backlog.isEmpty()) {
-      return completedFuture(null);
-    } else if (leftNanos <= 0) {
+    if (leftNanos <= 0) {
       return LeaderTerm.unavailable("the tablet's last changes took too long to copy");
+    } else if (backlog.isEmpty()) {
+      return courier.deliver(new Seal(arriving), Duration.ofNanos(leftNanos));
     }
     return copyWave(arriving, Duration.ofNanos(leftNanos))
         .thenCompose(_ -> copyRest(arriving, deadlineNanos));

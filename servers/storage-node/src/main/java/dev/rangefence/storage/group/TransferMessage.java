@@ -8,10 +8,13 @@ import dev.rangefence.storage.tablet.Command;
 import dev.rangefence.store.directory.GroupMark;
 import org.jspecify.annotations.Nullable;
 
-/** How the group that sends a tablet gets entries into the log of the group that receives it. */
+/**
+ * How the group that sends a tablet gets entries into the log of the group that receives it, and
+ * what else storage nodes tell each other outside their logs.
+ */
 public sealed interface TransferMessage {
   Protocol<TransferMessage> PROTOCOL =
-      Protocol.of("tablet-transfer", 2, TransferMessage.class, Role.STORAGE);
+      Protocol.of("tablet-transfer", 3, TransferMessage.class, Role.STORAGE);
 
   /**
    * @param sender the position in the sending group's log that the step rests on (G11)
@@ -28,4 +31,11 @@ public sealed interface TransferMessage {
   /** The step may or may not be applied. Every step may be repeated. */
   @Tag(2)
   record TryAgain(@Nullable Address leader) implements TransferMessage {}
+
+  /** A leader's {@link RecordNews}. */
+  @Tag(3)
+  record OnRecord(GroupMark through) implements TransferMessage {}
+
+  @Tag(4)
+  record Noted() implements TransferMessage {}
 }

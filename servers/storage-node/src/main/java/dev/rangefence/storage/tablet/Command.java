@@ -89,7 +89,15 @@ public sealed interface Command {
   @Tag(21)
   record Import(TabletRoute tablet, List<RecordCopy> records) implements Arrival {}
 
+  /** Follows the last {@link Import}, so a log that has it has them all. */
+  @Tag(24)
+  record Seal(TabletRoute tablet) implements Arrival {}
+
+  /** The activation in the logs of earlier releases, which had no {@link Seal}. */
   @Tag(23)
+  record ActivateUnsealed(TabletRoute tablet, Guards.Image guards) implements MoveStep {}
+
+  @Tag(25)
   record Activate(TabletRoute tablet, Guards.Image guards) implements Arrival {
     public static Activate of(TabletRoute arriving, Tablet handedOver) {
       return new Activate(arriving, handedOver.guards.image());

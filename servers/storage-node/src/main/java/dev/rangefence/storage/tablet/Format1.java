@@ -79,6 +79,6 @@ final class Format1 {
 
   private static Command activate(ByteBuf in) {
     OldActivate old = ACTIVATE.read(in);
-    return new Command.Activate(old.tablet(), old.guards().upgrade());
+    return new Command.ActivateUnsealed(old.tablet(), old.guards().upgrade());
   }
 }

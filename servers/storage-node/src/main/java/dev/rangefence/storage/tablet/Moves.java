@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * sender:   SERVING -Begin-> COPYING -Freeze-> FROZEN -HandOver-> HANDED_OVER -Discard-> (gone)
  *                            COPYING or FROZEN -Abort-> SERVING
- * receiver: (none) -Open-> INCOMING -Import*-> INCOMING -Activate-> SERVING
+ * receiver: (none) -Open-> INCOMING -Import*, Seal-> INCOMING -Activate-> SERVING
  *                          INCOMING -Discard-> (gone)
  * </pre>
  *
@@ -36,7 +36,9 @@ import org.jspecify.annotations.Nullable;
  * earlier attempt matches anything.
  *
  * <p>Records are copied one by one, so the receiver may hold half of a batch for a while. Nobody
- * sees that, since it answers nothing until it has every record as of the Freeze.
+ * sees that, since it answers nothing until it has every record as of the Freeze. The Seal says so
+ * in its own log: the sender's word would outlast a receiver that goes back to the middle of the
+ * copy.
  */
 final class Moves {
   private Moves() {}
@@ -88,7 +90,15 @@ final class Moves {
       case Open(TabletRoute route) -> open(route, tablets, edits);
       case Import(TabletRoute route, List<RecordCopy> records) ->
           take(route, records, tablets, edits);
-      case Activate(TabletRoute route, Guards.Image guards) -> activate(route, guards, tablets);
+      case Command.Seal(TabletRoute route) ->
+          change(
+              tablets,
+              tablets.find(route, TabletPhase.INCOMING),
+              tablet -> tablet.arrival = route.generation());
+      case Activate(TabletRoute route, Guards.Image guards) ->
+          !awaitsSeal(route, tablets) && activate(route, guards, tablets);
+      case Command.ActivateUnsealed(TabletRoute route, Guards.Image guards) ->
+          activate(route, guards, tablets);
     };
   }
 
@@ -131,6 +141,11 @@ final class Moves {
       }
     }
     return true;
+  }
+
+  private static boolean awaitsSeal(TabletRoute route, Tablets tablets) {
+    Tablet incoming = tablets.find(route, TabletPhase.INCOMING);
+    return incoming != null && incoming.arrival != route.generation();
   }
 
   private static boolean activate(TabletRoute route, Guards.Image guards, Tablets tablets) {

@@ -27,7 +27,7 @@ public final class Tablet {
   long bytes;
   @Nullable GroupRoute destination;
 
-  /** As in {@link Holding}. */
+  /** As in {@link Holding}. An incoming tablet has one from its seal on. */
   long arrival;
 
   /** Not replicated: lets the leader note which keys change while it copies the tablet. */

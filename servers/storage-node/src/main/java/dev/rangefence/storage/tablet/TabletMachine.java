@@ -28,6 +28,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   private final Consumer<Boolean> onLeading;
   private final List<KeptRecords> kept = new ArrayList<>();
   private Tablets tablets = new Tablets();
+  private Unrecorded unrecorded = new Unrecorded(0);
   private @Nullable Engine engine;
   private @Nullable Edits openEdits;
 
@@ -40,6 +41,11 @@ public final class TabletMachine implements StateMachine<Command, Result> {
   /** Empty while the machine is closed. A restore replaces it, so do not keep it. */
   public Tablets tablets() {
     return tablets;
+  }
+
+  /** A restore replaces it, so do not keep it. */
+  public Unrecorded unrecorded() {
+    return unrecorded;
   }
 
   /** The records as of the same entry as {@link #tablets}. The caller must close them. */
@@ -108,6 +114,9 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     for (Entry<Command> entry : entries) {
       results.add(Rules.apply(entry.command(), group, tablets, edits));
       tablets.noteApplied(entry.index());
+      if (entry.command() instanceof Command.Changes changes) {
+        changes.writes().forEach(write -> unrecorded.noteWrite(write.position(), entry.index()));
+      }
       // Other commands may delete whole ranges, which later entries could not see in the edits.
       if (!(entry.command() instanceof Command.Changes) || results.size() == entries.size()) {
         tablets.store(edits);
@@ -165,6 +174,7 @@ public final class TabletMachine implements StateMachine<Command, Result> {
     openEdits = new Edits(engine());
     try (Engine.View view = engine().view()) {
       tablets = Tablets.load(view);
+      unrecorded = new Unrecorded(tablets.appliedIndex());
       engine().noteLiveBytes(tablets.bytes());
     } catch (IOException | RuntimeException e) {
       close();

@@ -180,6 +180,31 @@ final class TabletMachineTest {
   }
 
   @Test
+  void aTabletIsActivatedOnlyOnceItIsSealedAndARestartKeepsTheSeal() throws IOException {
+    TabletRoute arriving = new TabletRoute(Interval.ALL, 2, 2);
+    Activate activate = Activate.of(arriving, one.tablets().all().getFirst());
+    apply(two, new Open(arriving));
+    assertThat(apply(two, activate).accepted()).isFalse();
+
+    apply(two, new Command.Seal(arriving));
+    two.close();
+    two.open(folder.resolve("two"));
+
+    assertThat(apply(two, activate).accepted()).isTrue();
+  }
+
+  @Test
+  void anActivationThatAnEarlierReleaseLoggedNeedsNoSeal() {
+    TabletRoute arriving = new TabletRoute(Interval.ALL, 2, 2);
+    Guards.Image guards = one.tablets().all().getFirst().guards.image();
+    apply(two, new Open(arriving));
+
+    apply(two, new Command.ActivateUnsealed(arriving, guards));
+
+    assertThat(write(two, 5, 2, LARGE)).isEqualTo(APPLIED);
+  }
+
+  @Test
   void recordsOfAnAbortedMoveDoNotSurviveIntoTheNext() {
     apply(one, new Begin(route(one), new GroupRoute(2, List.of())));
     TabletRoute aborted = new TabletRoute(Interval.ALL, route(one).generation(), 2);
@@ -230,6 +255,7 @@ final class TabletMachineTest {
           List.of(
               new Open(arriving),
               new Import(arriving, records.records(Cursor.over(Interval.ALL)).records()),
+              new Command.Seal(arriving),
               Activate.of(arriving, from.tablets().all().getFirst()));
       steps.forEach(step -> assertThat(apply(to, step).accepted()).isTrue());
       apply(from, new Discard(route));

@@ -56,7 +56,8 @@ public record Cores(
     return new Cores(serverCount, List.of(), List.of(), List.of());
   }
 
-  private static List<Integer> allowed() {
+  /** The cores that this process may use. */
+  public static List<Integer> allowed() {
     List<Integer> cores = new ArrayList<>();
     Usage.status(ProcessHandle.current().pid(), "Cpus_allowed_list")
         .ifPresent(list -> {

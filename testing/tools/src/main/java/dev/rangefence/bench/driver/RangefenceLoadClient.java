@@ -7,6 +7,7 @@ import dev.rangefence.bench.load.Query;
 import dev.rangefence.bench.load.Write;
 import dev.rangefence.bench.workload.Traffic;
 import dev.rangefence.client.InPlaceRead;
+import dev.rangefence.client.LentValue;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Key;
@@ -50,6 +51,9 @@ final class RangefenceLoadClient implements LoadClient {
   }
 
   private record Checker(Query query, List<Key> keys) implements InPlaceRead, ProvisionalReader {
+    private static final ThreadLocal<ByteBuffer> SCRATCH =
+        ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
+
     @Override
     public void ended(@Nullable Throwable failure) {
       if (failure == null) {
@@ -67,6 +71,16 @@ final class RangefenceLoadClient implements LoadClient {
     @Override
     public void found(int index, Version version, ByteBuffer value) {
       query.found(index, value, version.value());
+    }
+
+    @Override
+    public void foundInPlace(int index, Version version, LentValue value) {
+      if (SCRATCH.get().capacity() < value.length()) {
+        SCRATCH.set(ByteBuffer.allocate(2 * value.length()));
+      }
+      ByteBuffer scratch = SCRATCH.get().clear();
+      value.copyTo(scratch);
+      found(index, version, scratch.flip());
     }
 
     @Override

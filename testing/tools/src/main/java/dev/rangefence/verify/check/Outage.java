@@ -20,12 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 record Outage(long fromNanos, Operation first, Operation last) {
 
-  /**
-   * A fault shows within the longest lease term. A key that is seldom used and fails later than
-   * that says nothing about the time between.
-   */
-  private static final long BLAME_NANOS = 12_000_000_000L;
-
   long nanos() {
     return last.endNanos() - fromNanos;
   }
@@ -65,8 +59,11 @@ record Outage(long fromNanos, Operation first, Operation last) {
         // What was in flight, and not yet slow, when a fault struck is that fault's doing.
         Long fault =
             faults.floor(Math.min(next.endNanos(), next.startNanos() + OutagesEnd.SLOW_NANOS));
+        // A key that is seldom used, and first fails after the limit, says nothing of the fault.
         boolean explains =
-            fault != null && fault > lastPromptNanos && next.startNanos() - fault <= BLAME_NANOS;
+            fault != null
+                && fault > lastPromptNanos
+                && next.startNanos() - fault <= OutagesEnd.LIMIT_NANOS;
         open =
             new Outage(
                 explains ? Math.min(fault, next.startNanos()) : next.startNanos(), next, next);

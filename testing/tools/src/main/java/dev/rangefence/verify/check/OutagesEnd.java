@@ -10,7 +10,7 @@ public final class OutagesEnd implements Checker {
   /** An answer that takes longer than this counts as an outage too. */
   public static final long SLOW_NANOS = 1_000_000_000;
 
-  private static final long LIMIT_NANOS = 30_000_000_000L;
+  static final long LIMIT_NANOS = 30_000_000_000L;
 
   @Override
   public Verdict check(History history) {

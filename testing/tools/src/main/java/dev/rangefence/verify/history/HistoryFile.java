@@ -9,14 +9,18 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipException;
@@ -30,19 +34,31 @@ public final class HistoryFile {
   private HistoryFile() {}
 
   public static void write(History history, Path file) throws IOException {
-    try (var out =
-        new DataOutputStream(
-            new BufferedOutputStream(
-                new GZIPOutputStream(Files.newOutputStream(file), BUFFER_BYTES), BUFFER_BYTES))) {
+    List<Operation> all = history.operations();
+    write(history.events(), all.size(), all.stream(), Files.newOutputStream(file));
+  }
+
+  /** Closes {@code raw}. */
+  static void write(List<Event> events, int count, Stream<Operation> operations, OutputStream raw)
+      throws IOException {
+    try (raw;
+        var out =
+            new DataOutputStream(
+                new BufferedOutputStream(new GZIPOutputStream(raw, BUFFER_BYTES), BUFFER_BYTES))) {
       out.writeUTF(MAGIC);
       out.writeInt(VERSION);
-      writeAll(history.events(), Codec.of(Event.class), out);
-      writeAll(history.operations(), Codec.of(Operation.class), out);
+      writeAll(events.size(), events.iterator(), Codec.of(Event.class), out);
+      writeAll(count, operations.iterator(), Codec.of(Operation.class), out);
     }
   }
 
   public static History read(Path file) throws IOException {
-    try (var raw = Files.newInputStream(file);
+    return read(Files.newInputStream(file), file.toString());
+  }
+
+  /** Closes {@code raw}, which errors call {@code file}. */
+  static History read(InputStream raw, String file) throws IOException {
+    try (raw;
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(raw, BUFFER_BYTES)))) {
       int version = MAGIC.equals(in.readUTF()) ? in.readInt() : 0;
@@ -68,11 +84,11 @@ public final class HistoryFile {
     }
   }
 
-  private static <T> void writeAll(List<T> items, Codec<T> codec, DataOutputStream out)
-      throws IOException {
-    out.writeInt(items.size());
-    for (T item : items) {
-      byte[] bytes = codec.encode(item);
+  private static <T> void writeAll(
+      int count, Iterator<T> items, Codec<T> codec, DataOutputStream out) throws IOException {
+    out.writeInt(count);
+    while (items.hasNext()) {
+      byte[] bytes = codec.encode(items.next());
       out.writeShort(bytes.length);
       out.write(bytes);
     }

@@ -13,11 +13,15 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.time.Clock;
 import dev.rangefence.verify.history.Operation.Kind;
 import dev.rangefence.verify.history.Operation.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Notes each operation's start before it is sent and its end after it has returned, so that the
@@ -26,7 +30,7 @@ import java.util.function.Supplier;
 public final class Recorder {
   private final Clock clock;
   private final long originNanos;
-  private final List<Operation> operations = new ArrayList<>();
+  private final OperationLog operations = new OperationLog();
   private final List<Event> events = new ArrayList<>();
   private long lastId;
 
@@ -172,11 +176,10 @@ public final class Recorder {
    * Takes over what another process on this machine recorded. Processes share the monotonic clock,
    * so only the origins differ.
    */
-  public synchronized void adopt(History other, long otherOriginNanos) {
+  public void adopt(History other, long otherOriginNanos) {
     long shift = otherOriginNanos - originNanos;
     for (Operation operation : other.operations()) {
-      operations.add(
-          operation.between(operation.startNanos() + shift, operation.endNanos() + shift));
+      add(List.of(operation.between(operation.startNanos() + shift, operation.endNanos() + shift)));
     }
   }
 
@@ -185,9 +188,26 @@ public final class Recorder {
     return originNanos;
   }
 
-  /** All so far. Writes that are still open have an unknown outcome. */
-  public synchronized History history() {
-    return new History(List.copyOf(operations), List.copyOf(events));
+  /** All so far, on the heap. Writes that are still open have an unknown outcome. */
+  public History history() {
+    return new History(since(Long.MIN_VALUE).toList(), events());
+  }
+
+  /**
+   * The operations of {@link #history} that began at {@code fromNanos} or later, piece by piece.
+   */
+  public Stream<Operation> since(long fromNanos) {
+    return operations.view().since(fromNanos);
+  }
+
+  /** Writes the {@link #history} as a {@link HistoryFile}, piece by piece. */
+  public void save(Path file) throws IOException {
+    OperationLog.View all = operations.view();
+    HistoryFile.write(events(), all.size(), all.since(Long.MIN_VALUE), Files.newOutputStream(file));
+  }
+
+  private synchronized List<Event> events() {
+    return List.copyOf(events);
   }
 
   /** An operation that is about to be sent. Its outcome is unknown until it returns. */
@@ -235,14 +255,16 @@ public final class Recorder {
   }
 
   /** Returns the place of the first, for {@link #replace}. */
-  synchronized int add(List<Operation> more) {
-    operations.addAll(more);
-    return operations.size() - more.size();
+  int add(List<Operation> more) {
+    return operations.add(more);
   }
 
-  synchronized void replace(int place, List<Operation> ended) {
-    for (int i = 0; i < ended.size(); i++) {
-      operations.set(place + i, ended.get(i));
-    }
+  void replace(int place, List<Operation> ended) {
+    operations.replace(place, ended);
+  }
+
+  /** That the key is as it was found. A history does not say which absence a write rested on. */
+  public static Condition conditionOn(Versioned seen) {
+    return seen.found() ? Condition.ifVersion(seen.version()) : Condition.ifAbsent();
   }
 }

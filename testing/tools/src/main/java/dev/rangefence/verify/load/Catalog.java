@@ -7,6 +7,7 @@ import dev.rangefence.client.Listing;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.verify.history.RecordedBatch;
+import dev.rangefence.verify.history.Recorder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -112,7 +113,7 @@ final class Catalog {
   private CompletableFuture<RecordedBatch> asItIs(
       RecordedClient sender, RecordedBatch batch, Key key) {
     return load.read(sender, List.of(key))
-        .thenApply(found -> batch.check(key, Condition.ifVersion(found.getFirst().version())));
+        .thenApply(found -> batch.check(key, Recorder.conditionOn(found.getFirst())));
   }
 
   private static RecordedBatch create(RecordedBatch batch, Key table) {

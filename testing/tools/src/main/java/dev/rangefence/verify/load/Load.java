@@ -288,7 +288,7 @@ public final class Load implements AutoCloseable {
       case 1 -> send.accept(Condition.ifPresent());
       case 2, 3, 4 ->
           read(sender, List.of(key))
-              .thenAccept(found -> send.accept(Condition.ifVersion(found.getFirst().version())));
+              .thenAccept(found -> send.accept(Recorder.conditionOn(found.getFirst())));
       default -> send.accept(Condition.always());
     }
   }

@@ -35,7 +35,7 @@ final class LeasingClient implements AutoCloseable {
       IO.println(recorder.originNanos());
       IO.readln();
       load.stop();
-      HistoryFile.write(recorder.history(), cluster.folder().resolve(HISTORY));
+      recorder.save(cluster.folder().resolve(HISTORY));
       IO.println(load.total(ClientStats::local));
     }
   }

@@ -10,6 +10,7 @@ import dev.rangefence.verify.load.Load;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The largest owner is slow, killed, paused and silently cut off. Reads go on, and writes resume.
@@ -18,10 +19,19 @@ final class OwnerCrash implements Scenario {
   private static final Duration SLOWNESS = Duration.ofMillis(70);
   private static final Duration READ_LIMIT = Duration.ofMillis(250);
 
-  /** If the server's silence is the only sign of trouble (L11). */
+  private static final List<NodeFault> SILENCES = List.of(NodeFault.PAUSE, NodeFault.ISOLATE);
+
+  /** If the server is dead, or its silence is the only sign of trouble (L11). */
   private static final Duration QUICK_WRITE_LIMIT = Duration.ofSeconds(3);
 
   private static final Duration WRITE_LIMIT = Duration.ofSeconds(8);
+
+  private static final List<Duration> LIMITS_OF_A_KILL = List.of(QUICK_WRITE_LIMIT, WRITE_LIMIT);
+
+  /** The owner is back after its ranges were taken, but before a patient leader would take them. */
+  private static final Duration SHORT_ABSENCE = QUICK_WRITE_LIMIT.plusSeconds(1);
+
+  private static final Duration LONG_ABSENCE = WRITE_LIMIT.plusSeconds(1);
 
   /** After this, the leader has forgotten the last fault, and the start of the cluster. */
   private static final Duration CALM = Duration.ofSeconds(20);
@@ -36,22 +46,28 @@ final class OwnerCrash implements Scenario {
 
   @Override
   public void play(Run run) {
-    Duration duration = run.settings().duration(Duration.ofMinutes(2), Duration.ZERO);
+    Duration duration = run.settings().duration(Duration.ofMinutes(3), Duration.ZERO);
     long startNanos = run.recorder().nanos();
     // Ranges stay with the victim until the fault, so that the probes measure what they should.
     run.admin().setSharder(false).join();
     slowDown(run, ClusterQueries.largestOwner(run));
-    do {
-      for (NodeFault fault : List.of(NodeFault.KILL, NodeFault.PAUSE, NodeFault.ISOLATE)) {
-        // The short form has no time for calm, and may share its machine.
-        boolean calm = !run.settings().isShort();
-        Waiting.sleep(calm && fault != NodeFault.KILL ? CALM : Duration.ZERO);
-        crash(run, ClusterQueries.largestOwner(run), fault, calm ? QUICK_WRITE_LIMIT : WRITE_LIMIT);
-      }
-    } while (run.recorder().nanos() - startNanos < duration.toNanos());
+    run.episode("cold", () -> crash(run, NodeFault.KILL, LONG_ABSENCE, LIMITS_OF_A_KILL));
+    silenceOwners(run);
+    while (run.recorder().nanos() - startNanos < duration.toNanos()) {
+      crash(run, NodeFault.KILL, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
+      silenceOwners(run);
+    }
     if (!run.settings().isShort()) {
       cutFrom(run, List.of("storage"));
       cutFrom(run, List.of("storage", "controller"));
+    }
+  }
+
+  private static void silenceOwners(Run run) {
+    SILENCES.forEach(fault -> crash(run, fault, LONG_ABSENCE, List.of(WRITE_LIMIT)));
+    for (NodeFault fault : SILENCES) {
+      Waiting.sleep(CALM);
+      crash(run, fault, SHORT_ABSENCE, List.of(QUICK_WRITE_LIMIT));
     }
   }
 
@@ -99,8 +115,10 @@ final class OwnerCrash implements Scenario {
     Waiting.sleep(Duration.ofMillis(500));
   }
 
-  private static void crash(Run run, LocalNode owner, NodeFault fault, Duration writeLimit) {
+  private static void crash(
+      Run run, NodeFault fault, Duration absence, List<Duration> writeLimits) {
     Load load = run.load();
+    LocalNode owner = ClusterQueries.largestOwner(run);
     Predicate<Key> owned = ClusterQueries.ownedBy(run, owner.name());
     List<Key> read = run.newKeys("read").filter(owned).limit(16).toList();
     List<Key> written = run.newKeys("written").filter(owned).limit(8).toList();
@@ -113,16 +131,19 @@ final class OwnerCrash implements Scenario {
 
     long faultNanos = fault.strike(run, owner);
     long struckNanos = run.recorder().nanos();
-    Waiting.sleep(writeLimit.plusSeconds(1));
+    Waiting.sleep(absence);
     load.awaitRecovery();
     probes.forEach(load::cancel);
 
-    RecentOperations reads = RecentOperations.since(run.recorder(), struckNanos).reads().of(read);
+    // A kill takes time, and the owner may stop answering at either end of it.
     long silenceNanos =
-        reads.byClient().stream()
+        LongStream.of(faultNanos, struckNanos)
+            .mapToObj(from -> RecentOperations.since(run.recorder(), from).reads().of(read))
+            .flatMap(since -> since.byClient().stream())
             .mapToLong(client -> client.longestSilenceNanos(struckNanos + READ_WINDOW.toNanos()))
             .max()
             .orElseThrow();
+    RecentOperations reads = RecentOperations.since(run.recorder(), faultNanos).reads().of(read);
     long resumedNanos =
         RecentOperations.since(run.recorder(), struckNanos).writes().allAnsweredNanos(written);
     String what = fault.on(owner) + ": ";
@@ -131,10 +152,10 @@ final class OwnerCrash implements Scenario {
         what + "no read of its ranges fails",
         reads.failures() == 0,
         reads.failures() + " of " + reads.operations().size() + " failed");
-    run.expectWithin(
-        what + "writes resume within " + writeLimit.toSeconds() + " s",
-        writeLimit,
-        resumedNanos - faultNanos);
+    for (Duration limit : writeLimits) {
+      String claim = what + "writes resume within " + limit.toSeconds() + " s";
+      run.expectWithin(claim, limit, resumedNanos - faultNanos);
+    }
 
     fault.repair(run, owner);
     Waiting.sleep(Duration.ofSeconds(2));

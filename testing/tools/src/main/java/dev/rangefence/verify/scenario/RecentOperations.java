@@ -18,8 +18,8 @@ import java.util.stream.LongStream;
  */
 public record RecentOperations(long fromNanos, List<Operation> operations) {
   public static RecentOperations since(Recorder recorder, long fromNanos) {
-    return new RecentOperations(fromNanos, recorder.history().operations())
-        .where(operation -> operation.startNanos() >= fromNanos && !operation.isOpen());
+    return new RecentOperations(
+        fromNanos, recorder.since(fromNanos).filter(operation -> !operation.isOpen()).toList());
   }
 
   public RecentOperations where(Predicate<Operation> which) {

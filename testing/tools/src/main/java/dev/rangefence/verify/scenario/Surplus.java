@@ -128,7 +128,6 @@ final class Surplus implements Scenario {
     }
   }
 
-  /** A pause of the machine that outlasts these writes leaves some unknown, so none is judged. */
   private static void surge(Run run) {
     List<Key> keys = run.newKeys("surge").limit(40_000).toList();
     Action put = Crowd.put(() -> anyOf(keys), noise(run, 100), Duration.ofMillis(300));
@@ -136,6 +135,10 @@ final class Surplus implements Scenario {
       try (Crowd crowd = new Crowd(run, "crowd", clients, CROWD_THREADS)) {
         Outcomes writes = crowd.burst(keys.size(), put);
         String name = "surge_from_" + clients;
+        run.expect(
+            "each write of " + clients + " clients is done or refused",
+            writes.doneOr(OVERLOADED),
+            writes.toString());
         run.figure(name + "_done", writes.count(Crowd.DONE));
         run.figure(
             name + "_refused",

@@ -194,6 +194,12 @@ class CheckersTest {
     }
 
     @Test
+    void aKeyThatIsSeldomUsedGetsNoMoreTime() {
+      accepts(out, put1().fault().after(20).put(2, REFUSED).after(9).put(3, 30));
+      catches(out, put1().fault().after(20).put(2, REFUSED).after(11).put(3, 30), "31.0 s");
+    }
+
+    @Test
     void aFaultThatTheKeyOutlivedOrThatIsLongPastIsNotBlamed() {
       accepts(out, put1().fault().after(60).put(2, REFUSED).put(3, 30));
       accepts(out, new Story().fault().after(1).put(1, 10).after(60).put(2, REFUSED).put(3, 30));

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
+import dev.rangefence.client.Condition;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.time.Duration;
@@ -13,36 +14,57 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Asks for the stamps of watched keys that have no value. All such keys have the version 0, so only
- * a stamp shows that one was created and deleted again. See {@link Batch#checkStamp}.
+ * Asks the owners about keys, by batches that only check. One that fails tells what it found, and
+ * no value travels. The futures fail with a {@link BadCommand} that says why.
  */
-final class Stamps {
+final class Probes {
   private static final int AT_ONCE = 64;
 
   private final LoopContext context;
   private final Queue<Key> left;
+  private final Function<Key, Batch> check;
   private final long deadlineNanos;
   private final Map<Key, Version> found = new HashMap<>();
 
-  private Stamps(LoopContext context, Collection<Key> keys, long deadlineNanos) {
+  private Probes(
+      LoopContext context, Collection<Key> keys, Function<Key, Batch> check, long deadlineNanos) {
     this.context = context;
     this.left = new ArrayDeque<>(keys);
+    this.check = check;
     this.deadlineNanos = deadlineNanos;
   }
 
-  /** The future fails with a {@link BadCommand} that says why, if some stamp cannot be had. */
-  static CompletableFuture<Map<Key, Version>> of(
+  /**
+   * All keys with no value have the version 0, so only a stamp shows that one was created and
+   * deleted again. See {@link Batch#checkStamp}, whose check for 0 always fails.
+   */
+  static CompletableFuture<Map<Key, Version>> stamps(
       LoopContext context, Collection<Key> keys, long deadlineNanos) {
-    Stamps stamps = new Stamps(context, keys, deadlineNanos);
+    return new Probes(
+            context, keys, key -> new Batch().checkStamp(key, Version.ABSENT), deadlineNanos)
+        .start();
+  }
+
+  static CompletableFuture<Set<Key>> withValue(
+      LoopContext context, Collection<Key> keys, long deadlineNanos) {
+    return new Probes(
+            context, keys, key -> new Batch().check(key, Condition.ifAbsent()), deadlineNanos)
+        .start()
+        .thenApply(Map::keySet);
+  }
+
+  private CompletableFuture<Map<Key, Version>> start() {
     return CompletableFuture.allOf(
-            Stream.generate(stamps::askOnward)
-                .limit(Math.min(AT_ONCE, keys.size()))
+            Stream.generate(this::askOnward)
+                .limit(Math.min(AT_ONCE, left.size()))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> stamps.found);
+        .thenApply(_ -> found);
   }
 
   /** Whether a new stamp is that of a write, and not just the first version of a new guard. */
@@ -57,11 +79,11 @@ final class Stamps {
     }
     Duration timeout = Duration.ofNanos(deadlineNanos - context.clock().nanos());
     if (!timeout.isPositive()) {
-      return fail("the watched keys could not all be looked up in time");
+      return fail("the keys could not all be looked up in time");
     }
     return context
         .client()
-        .write(new Batch().checkStamp(key, Version.ABSENT), timeout)
+        .write(check.apply(key), timeout)
         .thenCompose(outcome ->
             switch (outcome) {
               case BatchOutcome.Conflict conflict -> {
@@ -70,7 +92,7 @@ final class Stamps {
               }
               case BatchOutcome.Refused refused -> fail(refused.detail());
               case BatchOutcome.Unknown unknown -> fail(unknown.detail());
-              case BatchOutcome.Committed _ -> fail("a watched key has no stamp");
+              case BatchOutcome.Committed _ -> askOnward();
             });
   }
 

@@ -1,0 +1,40 @@
+package dev.rangefence.cli.data;
+
+import org.jspecify.annotations.Nullable;
+
+/** Tells from the marks of the exports in some input whether they have all their lines. */
+final class ExportMarks {
+  private long lines;
+  private long promised;
+  private int open;
+  private boolean afterUnmarked;
+  private boolean lacksStart;
+
+  void note(Line line) {
+    lines++;
+    if (Line.BEGIN.equals(line.export())) {
+      open++;
+    } else if (Line.END.equals(line.export())) {
+      Long keys = line.keys();
+      // Release 0.2.0 marked an export's only line as its end.
+      lacksStart |= open == 0 && (afterUnmarked || keys != null);
+      open = Math.max(0, open - 1);
+      promised += keys == null ? 0 : keys;
+    }
+    afterUnmarked = line.export() == null;
+  }
+
+  /** What is wrong with the input, once all of it has been noted. */
+  @Nullable String lack() {
+    if (lines == 0) {
+      return "is empty, as a failed export or query leaves it";
+    } else if (open > 0) {
+      return "is an export that was cut short";
+    } else if (lacksStart) {
+      return "is an export that lacks its first lines";
+    }
+    return lines < promised
+        ? "is an export that lacks %d of its %d lines".formatted(promised - lines, promised)
+        : null;
+  }
+}

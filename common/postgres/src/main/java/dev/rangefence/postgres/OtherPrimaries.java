@@ -1,0 +1,65 @@
+package dev.rangefence.postgres;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.rangefence.core.link.ClusterId;
+import dev.rangefence.store.history.CommitMark;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * Looks among the named hosts for a primary that has what the one in use lacks. A former primary
+ * that has rebooted calls itself a primary too. It asks off the inspector's thread, which a host
+ * that is switched off would hold up while an operator accepts a true loss.
+ */
+final class OtherPrimaries {
+  private static final long PAUSE_SECONDS = 1;
+
+  private final Hosts hosts;
+  private final Runnable reconnect;
+  private final Executor threads = task -> Thread.ofVirtual().name("postgres-search").start(task);
+  private CompletableFuture<?> searching = completedFuture(null);
+
+  /**
+   * @param reconnect called on any thread, once new connections lead to a better host
+   */
+  OtherPrimaries(Hosts hosts, Runnable reconnect) {
+    this.hosts = hosts;
+    this.reconnect = reconnect;
+  }
+
+  /** Yields within a second whether it has found one. A later find takes effect all the same. */
+  synchronized CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id) {
+    if (hosts.count() == 1 || !searching.isDone()) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Boolean> found = new CompletableFuture<>();
+    CompletableFuture<?>[] questions =
+        IntStream.range(0, hosts.count())
+            .mapToObj(host -> CompletableFuture.runAsync(() -> ask(host, mark, id, found), threads))
+            .toArray(CompletableFuture<?>[]::new);
+    searching =
+        CompletableFuture.allOf(questions)
+            .whenComplete((_, _) -> found.complete(false))
+            .thenCompose(
+                _ -> new CompletableFuture<>().completeOnTimeout(null, PAUSE_SECONDS, SECONDS));
+    return found.completeOnTimeout(false, PAUSE_SECONDS, SECONDS);
+  }
+
+  private void ask(int host, CommitMark mark, ClusterId id, CompletableFuture<Boolean> found) {
+    try (Connection connection = hosts.connectTo(host)) {
+      SessionSettings.apply(connection);
+      if (History.lookOnce(connection, id).objection(mark) == null) {
+        hosts.startWith(host);
+        reconnect.run();
+        found.complete(true);
+      }
+    } catch (SQLException downOrAStandby) {
+      // It is no better.
+    }
+  }
+}

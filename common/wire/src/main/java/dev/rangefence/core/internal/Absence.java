@@ -1,0 +1,36 @@
+package dev.rangefence.core.internal;
+
+import dev.rangefence.core.Version;
+
+/**
+ * Tells one absence of a key from the next (C12). An absence has a <em>bound</em>: a version that
+ * every later write of the key is above. Its {@linkplain Version#encode encoded version} is that
+ * bound, negated.
+ */
+public final class Absence {
+  private Absence() {}
+
+  /** The encoded version. With 0 for want of a bound, it is one that no stamp can meet. */
+  public static long upTo(long bound) {
+    return -Math.max(bound, Version.MAX_SEQUENCE);
+  }
+
+  /** The version of an absence with this bound. */
+  public static Version upTo(Version bound) {
+    return Version.decode(upTo(bound.value()));
+  }
+
+  /** The version of an absence that was found after its owner had given out {@code bound}. */
+  public static Version of(Version found, long bound) {
+    return Version.decode(Math.min(found.encode(), upTo(bound)));
+  }
+
+  public static boolean hasBound(Version version) {
+    return version.encode() < 0;
+  }
+
+  /** Whether a key that has no value, and this stamp (S2), is still in the absence {@code seen}. */
+  public static boolean lasts(Version seen, Version stamp) {
+    return stamp.value() + seen.encode() <= 0;
+  }
+}

@@ -1,0 +1,14 @@
+# A former primary that had rebooted stopped the cluster
+
+Found by two models, which tested the database's history and the operator's tools.
+
+**How it showed.** After a clean fail-over the former primary's machine booted, and PostgreSQL started there as a primary. At the next change of the controllers' leader every request was refused for lacking commits.
+The message advised `accept-loss`, which would have given up every write since the fail-over.
+
+**Cause.** A new process took the first host that was no standby, and stayed there.
+
+**Fix.** When a look draws an objection, `OtherPrimaries` asks each named host whether it has the mark, and the look waits a second for that. The pool follows the inspector's choice, and drops connections that lead to another instance.
+
+**Options.** Having each login try all hosts is less code. But a host that is switched off would then hold up every look, and with them `accept-loss`, in just the case of a true loss.
+
+**Test.** `PromotionsTest.aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits`.

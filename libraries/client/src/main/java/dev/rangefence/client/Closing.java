@@ -1,0 +1,79 @@
+package dev.rangefence.client;
+
+import dev.rangefence.core.time.Loop;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The end of a client, which comes only when none of its writes is out (C10). Each gets up to the
+ * write timeout to be answered, and in any case the time until no owner can take it up.
+ */
+final class Closing {
+  private static final long LOOK_NANOS = 2_000_000;
+  private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
+
+  private final Loop loop;
+  private final long patienceNanos;
+  private final AtomicBoolean begun = new AtomicBoolean();
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private volatile long liveUntilNanos;
+
+  Closing(Loop loop, Duration writeTimeout) {
+    this.loop = loop;
+    this.patienceNanos = Math.min(TimeUnit.NANOSECONDS.convert(writeTimeout), 1L << 60);
+    this.liveUntilNanos = loop.clock().nanos();
+  }
+
+  /** On the loop, for each attempt at a write. */
+  void noteLiveUntil(long nanos) {
+    if (nanos - liveUntilNanos > 0) {
+      liveUntilNanos = nanos;
+    }
+  }
+
+  boolean hasBegun() {
+    return begun.get();
+  }
+
+  boolean hasEnded() {
+    return ended.isDone();
+  }
+
+  /** Has the loop run {@code end} once it is {@code settled}. Only the first call counts. */
+  void begin(BooleanSupplier settled, Runnable end) {
+    if (begun.compareAndSet(false, true)) {
+      long limitNanos = loop.clock().nanos() + longestWaitNanos();
+      loop.execute(() -> look(settled, end, limitNanos));
+    }
+  }
+
+  private void look(BooleanSupplier settled, Runnable end, long limitNanos) {
+    if (settled.getAsBoolean() || loop.clock().nanos() - limitNanos >= 0) {
+      end.run();
+      ended.complete(true);
+    } else {
+      loop.schedule(LOOK_NANOS, () -> look(settled, end, limitNanos));
+    }
+  }
+
+  private long longestWaitNanos() {
+    return Math.max(patienceNanos, liveUntilNanos - loop.clock().nanos());
+  }
+
+  /**
+   * Runs {@code next} after the end. It waits for that if it can, also with an interrupt pending,
+   * which is often why the client is closed. It times its own wait, as the loop may be held up.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void then(Runnable next) {
+    if (loop.inLoop() || !loop.runsByItself()) {
+      ended.thenRun(next);
+    } else {
+      Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);
+      next.run();
+    }
+  }
+}

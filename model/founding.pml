@@ -1,0 +1,55 @@
+/*
+ * A cluster that is created in the place of another, while one of the old cache servers is cut off
+ * and never hears of it: rules I3 and L1 of docs/protocol.md, in discrete time.
+ *
+ * The old controllers are gone before a new one leads, since it has their addresses. The old storage
+ * is gone before the new one is found, which may be much later. The old lease's term is the longest,
+ * and the new cluster is set to the shortest. Drift is the subject of ownership.pml.
+ *
+ * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
+ */
+
+#define SHORTEST 3
+#define LONGEST 6
+#define GRACE 1               /* L10 */
+
+#ifdef BUG_WHOLE_TERM_PROMISED
+#define PROMISED LONGEST
+#else
+#define PROMISED SHORTEST
+#endif
+
+#ifdef BUG_LEASES_NOT_OUTWAITED
+#define outlastedTerms true
+#else
+#define outlastedTerms (led == SHORTEST + GRACE)
+#endif
+
+#ifdef BUG_WORD_NOT_OUTWAITED
+#define outlastedWords true
+#else
+#define outlastedWords (known == GRACE)
+#endif
+
+bool oldControllers = true, oldStorage = true;
+byte left;                    /* of the old server's lease */
+
+bool leads, found, written;
+byte led, known;              /* for how long the new controller has led, and known its storage */
+
+active proctype World() {
+end:
+  do
+  :: d_step { oldControllers -> left = PROMISED + GRACE }           /* a renewal */
+  :: d_step { oldStorage && left < GRACE -> left = GRACE }          /* storage's word */
+  :: d_step { left > 0 -> assert(!written) }                        /* a hit */
+  :: oldControllers = false
+  :: oldStorage = false
+  :: d_step { !oldControllers -> leads = true; led = 0; known = 0 } /* also after an election */
+  :: d_step { leads && !oldStorage -> found = true }
+  :: d_step { found && outlastedTerms && outlastedWords -> written = true }
+  :: d_step { left = (left > 0 -> left - 1 : 0);                    /* time passes */
+       led = (leads && led < SHORTEST + GRACE -> led + 1 : led);
+       known = (found && known < GRACE -> known + 1 : known) }
+  od
+}

@@ -1,0 +1,107 @@
+package dev.rangefence.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.Limits;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a connection's first transaction, which may rest on a {@code WATCH} that another has lost.
+ *
+ * <p>It takes on the watches in all of the caller's {@link Marks} that could be its own. While they
+ * hold, its outcome is right whoever made them. If one is broken, it waits for that mark to go,
+ * which shows that it was another's. Otherwise it fails, since null would claim a change.
+ *
+ * <p>The mark of an open connection counts too, since a gateway may not have heard of its break.
+ */
+final class LostWatches {
+  static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private static final String WHY =
+      "a WATCH that this client left open on another connection is broken, and may be this"
+          + " transaction's: repeat it on this connection, and always end a WATCH";
+
+  private final LoopContext context;
+  private final Caller caller;
+  private final Watches own;
+  private final boolean writes;
+  private final Predicate<Key> concerns;
+  private final BiFunction<Watches, Duration, CompletableFuture<Resp>> transaction;
+  private final long startNanos;
+  private final long deadlineNanos;
+  private @Nullable Set<String> suspects;
+
+  /** Takes the keys that the transaction names, and a way to run it with some watches. */
+  LostWatches(
+      LoopContext context,
+      Caller caller,
+      Watches own,
+      Collection<Key> keys,
+      boolean writes,
+      Duration timeout,
+      BiFunction<Watches, Duration, CompletableFuture<Resp>> transaction) {
+    this.context = context;
+    this.caller = caller;
+    this.own = own;
+    this.writes = writes;
+    this.transaction = transaction;
+    this.startNanos = context.clock().nanos();
+    this.deadlineNanos = startNanos + timeout.toNanos();
+    Set<Long> positions = new HashSet<>(own.positions());
+    keys.forEach(key -> positions.add(key.position()));
+    // One that writes can have watched only its own tag.
+    boolean anyTag = !writes && caller.isLibraryThatMayGoOn();
+    this.concerns = key -> anyTag || positions.contains(key.position());
+  }
+
+  CompletableFuture<Resp> start() {
+    return attempt().exceptionally(failure -> Failures.beforeStart(failure, writes));
+  }
+
+  private CompletableFuture<Resp> attempt() {
+    return context.marks().read(caller, Marks.Kind.WATCH, deadlineNanos).thenCompose(this::runWith);
+  }
+
+  private CompletableFuture<Resp> runWith(Map<String, Marks.Entry> marks) {
+    Set<String> ids = suspects == null ? new HashSet<>(marks.keySet()) : suspects;
+    ids.retainAll(marks.keySet());
+    suspects = ids;
+    Watches lost = Watches.NONE;
+    for (Marks.Entry mark : marks.values()) {
+      Watches more =
+          ids.contains(mark.id()) ? Watches.decode(mark.content()).beyond(own, concerns) : lost;
+      if (!more.agreeWith(lost)) {
+        return tryAgain();
+      }
+      lost = lost.plus(more);
+    }
+    Watches all = own.plus(lost);
+    if (all.keys().size() > Limits.MAX_BATCH_KEYS
+        || all.prefixes().size() > Limits.MAX_BATCH_PREFIXES) {
+      return tryAgain();
+    }
+    Duration left = Duration.ofNanos(deadlineNanos - context.clock().nanos());
+    CompletableFuture<Resp> reply = transaction.apply(all, left);
+    return lost.isEmpty()
+        ? reply
+        : reply.thenCompose(
+            it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
+  }
+
+  private CompletableFuture<Resp> tryAgain() {
+    long nowNanos = context.clock().nanos();
+    if (nowNanos - startNanos >= PATIENCE.toNanos() || nowNanos - deadlineNanos >= 0) {
+      return completedFuture(writes ? Failures.refused(WHY) : Failures.unavailable(WHY));
+    }
+    return context.marks().pause().thenCompose(_ -> attempt());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.rangefence.gateway;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.rangefence.core.Bytes;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The {@link Marks} of one connection's transaction. */
+final class Trail {
+  private final Marks marks;
+  private final Caller caller;
+  private final Map<Marks.Kind, Marks.Mark> own = new EnumMap<>(Marks.Kind.class);
+  private boolean broken;
+
+  Trail(Marks marks, Caller caller) {
+    this.marks = marks;
+    this.caller = caller;
+  }
+
+  CompletableFuture<Void> markWatches(Watches watches, long deadlineNanos) {
+    return caller.mayGoOnAfterABreak()
+        ? put(Marks.Kind.WATCH, watches.encode(), deadlineNanos)
+        : completedFuture(null);
+  }
+
+  CompletableFuture<Void> markMulti(long deadlineNanos) {
+    return caller.isLibraryThatMayGoOn()
+        ? put(Marks.Kind.MULTI, Bytes.EMPTY, deadlineNanos)
+        : completedFuture(null);
+  }
+
+  private CompletableFuture<Void> put(Marks.Kind kind, Bytes content, long deadlineNanos) {
+    CompletableFuture<Void> marked =
+        own.computeIfAbsent(kind, _ -> marks.newMark(caller, kind)).put(content, deadlineNanos);
+    if (broken) {
+      onBreak();
+    }
+    return marked;
+  }
+
+  /** The client has ended its transaction. */
+  void onEnd() {
+    own.values().forEach(Marks.Mark::remove);
+    own.clear();
+  }
+
+  /** The client may get no further reply. */
+  void onBreak() {
+    broken = true;
+    own.values().forEach(Marks.Mark::leave);
+    own.clear();
+  }
+}

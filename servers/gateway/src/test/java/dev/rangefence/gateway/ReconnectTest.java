@@ -1,0 +1,299 @@
+package dev.rangefence.gateway;
+
+import static java.time.Duration.ZERO;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.client.Reason;
+import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
+import dev.rangefence.core.Version;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Clients that lose their connection in a transaction, and go on with it on a new one. */
+class ReconnectTest {
+  private static final String COMMITTED = "*1|+OK|";
+  private static final String[] GRANT = {"MULTI", "SET {t}acl editor", "EXEC"};
+
+  private final Rig revoker = new Rig();
+
+  /** Those whose gateways are running. */
+  private final List<Rig> rigs = new ArrayList<>();
+
+  private Duration age = Caller.RECONNECT_TIME;
+
+  enum Break {
+    CLOSED,
+    /** The gateway has not heard of it. */
+    UNSEEN,
+    CRASH,
+    DRAIN
+  }
+
+  /** Each connection is to a gateway of its own. */
+  private Rig connect(String library) {
+    Rig rig = new Rig(revoker, age);
+    rigs.add(rig);
+    return library.isEmpty() ? rig : rig.as(library);
+  }
+
+  private void lose(Rig rig, Break how) {
+    switch (how) {
+      case CLOSED -> rig.channel.pipeline().fireChannelInactive();
+      case UNSEEN -> {}
+      case CRASH -> rigs.remove(rig);
+      case DRAIN -> {
+        rig.drain();
+        pass(RedisSession.DRAIN_LIMIT);
+        rigs.remove(rig);
+      }
+    }
+  }
+
+  private void pass(Duration time) {
+    for (long step = 0; step < time.toMillis() / 20; step++) {
+      rigs.forEach(rig -> rig.pass(ofMillis(20)));
+    }
+  }
+
+  private String askAndWait(Rig rig, String... commands) {
+    String first = rig.ask(commands);
+    pass(RedisSession.TIME_LIMIT);
+    return first + rig.replies();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aGrantThatLostItsWatchUndoesNoRevocation(Break how) {
+    for (String library : List.of("Lettuce", "")) {
+      revoker.ask("SET {t}acl viewer");
+      Rig old = connect(library);
+      old.ask("WATCH {t}acl");
+      lose(old, how);
+      revoker.ask("SET {t}acl none");
+      Rig halfGuarded = connect(library);
+      Rig unguarded = connect(library);
+      halfGuarded.ask("WATCH {t}other");
+
+      assertThat(askAndWait(halfGuarded, GRANT)).contains("-REFUSED");
+      assertThat(askAndWait(unguarded, GRANT)).contains("-REFUSED");
+      assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+      assertThat(unguarded.ask(GRANT)).as("it has been told").endsWith(COMMITTED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void norDoesOneAtAGatewayThatHasJustStarted(Break how) {
+    age = ZERO;
+    aGrantThatLostItsWatchUndoesNoRevocation(how);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WATCH {t}new,SET {t}new v;DEL {t}new", "RF.WATCH {t}n,SET {t}new v"})
+  void soDoesOneThatWatchedAnAbsenceOrAPrefix(String watch, String change) {
+    Rig old = connect("ioredis");
+    old.ask(watch);
+    lose(old, Break.CRASH);
+    assertThat(connect("ioredis").ask(GRANT)).as("while the watch holds").endsWith(COMMITTED);
+    revoker.ask(change.split(";", -1));
+
+    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-REFUSED");
+    assertThat(askAndWait(connect("ioredis"), "MULTI", "GET k", "EXEC")).contains("-UNAVAILABLE");
+  }
+
+  @Test
+  void aLostWatchThatBreaksJustBeforeTheCommitStopsIt() {
+    connect("ioredis").ask("WATCH {t}acl");
+    Rig resumed = connect("ioredis");
+    revoker.client.holding = true;
+    resumed.ask(GRANT);
+    revoker.client.holding = false;
+    revoker.ask("SET {t}acl none");
+
+    assertThat(resumed.finish(0, ZERO) + askAndWait(resumed)).startsWith("-REFUSED");
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+  }
+
+  @Test
+  void anotherConnectionsBrokenWatchOnlyDelaysUntilItEnds() {
+    Rig watcher = connect("Lettuce");
+    watcher.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    Rig rewatching = connect("Lettuce");
+    rewatching.ask("WATCH {t}acl");
+    assertThat(rewatching.ask(GRANT)).endsWith(COMMITTED);
+    assertThat(connect("ioredis").ask(GRANT)).endsWith(COMMITTED);
+    assertThat(connect("Lettuce").ask("MULTI", "SET elsewhere v", "EXEC")).endsWith(COMMITTED);
+    Rig innocent = connect("Lettuce");
+    assertThat(innocent.ask(GRANT)).isEqualTo("+OK|+QUEUED|");
+
+    assertThat(watcher.ask(GRANT)).endsWith("*-1|");
+    pass(ofMillis(20));
+    assertThat(innocent.replies()).isEqualTo(COMMITTED);
+    assertThat(revoker.marks.table).isEmpty();
+  }
+
+  @Test
+  void soDoesOneOfAnAbsentKeyWhoseRangeHasMoved() {
+    Rig watcher = connect("Lettuce");
+    watcher.ask("WATCH {t}acl");
+    revoker.client.stamps.put(Key.of("{t}acl"), Version.of(new Token(9), 0));
+    Rig innocent = connect("Lettuce");
+    innocent.ask(GRANT);
+    watcher.ask("UNWATCH");
+
+    assertThat(askAndWait(innocent)).isEqualTo(COMMITTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "UNSEEN", mode = EnumSource.Mode.EXCLUDE)
+  void theRestOfAMultiIsRefusedHoweverSlowlyItComes(Break how) {
+    Rig old = connect("Lettuce");
+    old.ask("MULTI", "SET {t}a v");
+    lose(old, how);
+    Rig resumed = connect("Lettuce");
+
+    assertThat(askAndWait(resumed, "SET {t}b v")).startsWith("-REFUSED");
+    pass(ofSeconds(50));
+    assertThat(resumed.ask("SET {t}c v")).startsWith("-REFUSED");
+    assertThat(resumed.ask("EXEC")).startsWith("-");
+    assertThat(revoker.client.table).isEmpty();
+    assertThat(resumed.ask("SET after v")).isEqualTo("+OK|");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"HELLO 3", "INFO"})
+  void soIsThatOfALibraryThatGivesNoName(String greeting) {
+    Rig old = connect("");
+    old.ask(greeting, "MULTI");
+    lose(old, Break.CLOSED);
+
+    assertThat(askAndWait(connect(""), greeting, "SET k v")).contains("-REFUSED");
+    assertThat(connect("").ask("SET k v")).as("a script").isEqualTo("+OK|");
+  }
+
+  @Test
+  @ExpectedToFail("the rest of a MULTI is applied while a gateway takes its connection to be open")
+  void soIsItIfTheGatewayHasNotHeardOfTheBreak() {
+    theRestOfAMultiIsRefusedHoweverSlowlyItComes(Break.UNSEEN);
+  }
+
+  @Test
+  void aLostWatchStillCountsAtAnotherGatewayMinutesLater() {
+    Rig old = connect("Lettuce");
+    old.ask("WATCH {t}acl");
+    lose(old, Break.CLOSED);
+    revoker.ask("SET {t}acl none");
+    pass(Caller.RECONNECT_TIME.multipliedBy(3));
+    askAndWait(connect("Lettuce"), GRANT);
+
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+  }
+
+  @Test
+  void aMultiThatIsStillOpenOnlyDelaysANewConnectionsFirstWrite() {
+    connect("Lettuce").ask("MULTI");
+    Rig innocent = connect("Lettuce");
+    innocent.ask("SET a v");
+    pass(ofMillis(420));
+
+    assertThat(innocent.replies() + innocent.ask("SET b v")).isEqualTo("+OK|+OK|");
+  }
+
+  @Test
+  void anExecThatIsSentAgainIsNotSaidToHaveFailed() {
+    Rig old = connect("Lettuce");
+    old.ask("MULTI", "SET k v");
+    old.ask("EXEC");
+
+    assertThat(connect("Lettuce").ask("EXEC")).startsWith("-UNKNOWN");
+    assertThat(old.ask("EXEC")).startsWith("-ERR");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CLOSED", "CRASH"})
+  void marksThatWereLeftBehindGoButThoseOfOpenConnectionsStay(Break how) {
+    Rig old = connect("Lettuce");
+    old.ask("WATCH {t}acl", "MULTI");
+    lose(old, how);
+    connect("Lettuce").ask("WATCH open");
+    revoker.ask("SET {t}acl none");
+    Rig innocent = connect("Lettuce");
+    assertThat(askAndWait(innocent, "SET k v")).startsWith("-REFUSED");
+    assertThat(askAndWait(connect("Lettuce"), GRANT)).contains("-REFUSED");
+    pass(ofSeconds(70));
+
+    assertThat(innocent.ask("SET k v")).isEqualTo("+OK|");
+    assertThat(connect("Lettuce").ask(GRANT)).endsWith(COMMITTED);
+    assertThat(revoker.marks.table).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXEC", "DISCARD", "RESET"})
+  void aTransactionThatEndsLeavesNoMarkEvenIfTheFirstRemovalFails(String end) {
+    Rig rig = connect("Lettuce");
+    rig.ask("WATCH k", "MULTI");
+    assertThat(revoker.marks.table).hasSize(2);
+    rig.marks.failingAll = new WriteOutcome.Refused(Reason.TIMEOUT, "no owner");
+    rig.ask(end);
+    rig.marks.failingAll = null;
+    pass(ofSeconds(1));
+
+    assertThat(revoker.marks.table).isEmpty();
+  }
+
+  @Test
+  void norDoesOneWhoseClientQuits() {
+    connect("Lettuce").ask("WATCH k", "MULTI", "QUIT");
+
+    assertThat(revoker.marks.stamps).hasSize(2);
+    assertThat(revoker.marks.table).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WATCH {t}acl;MULTI", "RF.WATCH {t};MULTI"})
+  void whatCannotBeMarkedFailsItsTransaction(String beginning) {
+    Rig rig = connect("Lettuce");
+    rig.marks.failingAll = new WriteOutcome.Unknown(Reason.TIMEOUT, "no reply");
+    for (String command : beginning.split(";", -1)) {
+      String reply = rig.ask(command);
+      assertThat(reply).startsWith(rig.marks.failingAll == null ? "+OK" : "-UNAVAILABLE");
+      rig.marks.failingAll = null;
+    }
+
+    assertThat(rig.ask("SET {t}acl editor", "EXEC")).contains("-EXECABORT");
+    assertThat(rig.client.table).doesNotContainKey(Key.of("{t}acl"));
+  }
+
+  @Test
+  void butAMultiGoesOnAndIsMarkedAtItsNextBeat() {
+    Rig rig = connect("Lettuce");
+    rig.marks.failingAll = new WriteOutcome.Refused(Reason.TIMEOUT, "no owner");
+    assertThat(rig.ask("MULTI")).isEqualTo("+OK|");
+    rig.marks.failingAll = null;
+    pass(ofMillis(200));
+
+    assertThat(rig.marks.table).hasSize(1);
+    assertThat(rig.ask("SET k v", "EXEC")).endsWith(COMMITTED);
+  }
+
+  @Test
+  void clientsThatGiveUpAndTransactionsThatComeWholeNeedNoMark() {
+    connect("jedis").ask("WATCH k", "MULTI");
+    connect("redis-py").ask("WATCH k", "MULTI");
+    connect("ioredis").ask(GRANT);
+
+    assertThat(revoker.marks.stamps).isEmpty();
+  }
+}
