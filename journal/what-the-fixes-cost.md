@@ -19,3 +19,19 @@ A move takes about 5 ms longer, and its p99 is now over the aim of 20 ms. It has
 Every other row overlaps, though the medians of both tails are worse. We tuned nothing.
 
 The fixes were timed together and not one by one. The gateway, linked mode and PostgreSQL were not timed, and their paths changed too.
+
+## With the fixes of 0.3.1
+
+The same command and method, against c1961fd7.
+
+| | 7c8a25b4 | c1961fd7 |
+|---|---|---|
+| Queries/s per core, at that rate | 5,790; 5,760; 5,880 | 5,550; 5,970; 6,030 |
+| Query p50, ms | 0.259; 0.263; 0.248 | 0.287; 0.239; 0.238 |
+| Query p99, ms | 3.18; 2.46; 1.74 | 4.06; 2.30; 2.70 |
+| Write p50, ms | 2.19; 2.29; 2.08 | 2.58; 2.24; 2.03 |
+| Write p99, ms | 8.58; 6.78; 5.63 | 9.41; 6.85; 6.78 |
+| Move p50, ms | 8.6; 9.2; 9.0 | 15.2; 14.1; 12.9 |
+| Move p99, ms | 23.4; 20.6; 17.2 | 34.6; 22.0; 19.8 |
+
+The picture is the same: moves are slower, and the other rows overlap. On PostgreSQL the median write went from 7 to 15 ms, in one run each on a busy machine.

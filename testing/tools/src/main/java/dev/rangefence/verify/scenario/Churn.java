@@ -49,8 +49,12 @@ final class Churn implements Scenario {
         churner.completed() >= due,
         "%,d in %d s".formatted(churner.completed(), duration.toSeconds()));
     run.expect("guard fragments stay within ranges plus tablets", leastSlack >= 0, tightest);
-    run.expectNoFailedRead();
+    run.figure("failed_moves", churner.failed());
+    run.figure(
+        "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
+    run.figure("bytes_handed_over", ClusterQueries.total(run, Count.HANDOVER_BYTES));
     if (run.hasStorageNodes()) {
+      StraddlingInstall.play(run);
       long straddling = straddlingInstalls(run) - straddlingBefore;
       int splits = run.backing().shape().tablets() - tabletsBefore;
       run.expect(
@@ -58,13 +62,10 @@ final class Churn implements Scenario {
           straddling > 0,
           straddling + " installs, over " + splits + " splits");
     }
-    run.figure("failed_moves", churner.failed());
-    run.figure(
-        "failed_writes", RecentOperations.since(run.recorder(), startNanos).writes().failures());
-    run.figure("bytes_handed_over", ClusterQueries.total(run, Count.HANDOVER_BYTES));
+    run.expectNoFailedRead();
   }
 
   private static long straddlingInstalls(Run run) {
-    return run.hasStorageNodes() ? run.storage().overview().join().counters().partialInstalls() : 0;
+    return run.hasStorageNodes() ? StraddlingInstall.straddlingInstalls(run) : 0;
   }
 }

@@ -28,6 +28,10 @@ final class DirectStore implements AutoCloseable {
     store = opener.open(loop);
   }
 
+  <T> T call(Function<Store, CompletableFuture<T>> call) {
+    return CompletableFuture.completedFuture(store).thenComposeAsync(call, loop).join();
+  }
+
   /** Makes {@code call} again and again, one at a time, until this is closed. */
   void repeat(Function<Store, CompletableFuture<?>> call) {
     if (!closed) {
