@@ -3,6 +3,7 @@ package dev.rangefence.cli.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.acceptance.Cli;
+import dev.rangefence.acceptance.Eventually;
 import dev.rangefence.cli.backup.Manifest.Layer;
 import dev.rangefence.cli.data.Scan;
 import dev.rangefence.client.Page;
@@ -127,23 +128,35 @@ final class BackupIT {
 
   /** With a crash, a leader is killed as soon as the backup has its instant. */
   private void backUp(LocalCluster cluster, boolean crash) throws Exception {
-    var storage = cluster.access().storage().overview().join();
-    LocalNode leader = cluster.node(storage.leaderOf(storage.tablets().getFirst()).orElseThrow());
+    LocalNode killed = null;
     Process backup = Cli.on(cluster).builder("backup", path).redirectErrorStream(true).start();
     StringBuilder said = new StringBuilder();
     try (BufferedReader out = backup.inputReader()) {
       for (String line = out.readLine(); line != null; line = out.readLine()) {
         said.append(line).append('\n');
-        if (crash && line.startsWith("writes waited") && leader.isRunning()) {
-          leader.kill();
+        if (crash && line.startsWith("writes waited") && killed == null) {
+          killed = leaderOfFirstTablet(cluster);
+          killed.kill();
         }
       }
     }
     assertThat(backup.waitFor()).as("%s", said).isZero();
     if (crash) {
-      leader.start();
-      leader.awaitReady();
+      assertThat(killed).as("%s", said).isNotNull();
+      killed.start();
+      killed.awaitReady();
     }
+  }
+
+  /** While a lead is handed over, there is a moment in which neither node has reported it. */
+  private static LocalNode leaderOfFirstTablet(LocalCluster cluster) {
+    return cluster.node(
+        Eventually.present(
+            "the first tablet's leader",
+            () -> {
+              var storage = cluster.access().storage().overview().join();
+              return storage.leaderOf(storage.tablets().getFirst());
+            }));
   }
 
   private void refusesWhatIsNotWhole(Cli cli) throws IOException {
