@@ -14,7 +14,7 @@ Tests: `WholeJobIT.aNewClusterTakesNeither...` and `PartCopierTest.norIsOneWhose
 ## Options
 
 - Comparing the cluster's id at the end of a job needs a node that answers then, and with the controllers down an import must still succeed. A fixed id needs no question, and the mechanism was there for nodes with a disk.
-- A mark of an unfinished restore inside the cluster would also keep applications out. It needs a new record in both stores. We did not build it: a half-restored cluster still answers.
+- A mark of an unfinished restore inside the cluster would also keep applications out. It needs a new record in both stores. It was [built later](bug-a-half-restored-cluster-answers.md), in the controllers.
 - The note in the folder belongs to the backup that was last at the time. So a rehearsal cluster loses its right to add backups as soon as the real one adds another.
 - [a-backup-that-hides-another](a-backup-that-hides-another.md) has the options that refuse by size.
 

@@ -3,7 +3,7 @@
 Found by a model that listed the manual's caveats. After a failed import the manual said to run it again, which wrote the file's grants over whatever had been revoked since.
 
 **Fix.** An import that has not been told what to do with existing keys reads them first, and writes nothing if one has a value. An empty cluster spares that check.
-`restore` now writes only absent keys, so it does not overwrite what an application has written meanwhile either.
+`restore` now writes only absent keys, and fails if it meets a value that an application has written meanwhile.
 
 | Option | Verdict |
 |---|---|

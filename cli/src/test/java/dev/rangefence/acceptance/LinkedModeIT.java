@@ -60,7 +60,7 @@ final class LinkedModeIT {
                 .withCount(Role.CACHE, 1)
                 .withCount(Role.GATEWAY, 0));
     cluster.admin().setSharder(false).join();
-    ports = PortClaim.any(10);
+    ports = PortClaim.any(11);
   }
 
   @AfterAll
@@ -213,6 +213,27 @@ final class LinkedModeIT {
     } finally {
       services.forEach(Process::destroy);
       services.forEach(service -> service.onExit().join());
+    }
+  }
+
+  @Test
+  void itsOwnHitsStopWhileARestoreIsUnfinished() {
+    Key key = Key.of("half restored");
+    try (LinkedCache app = LinkedCache.builder("late", "127.0.0.1:" + ports.port(10)).join(seed())) {
+      give(key, "late");
+      app.put(key, Bytes.utf8("v"));
+      long hits = app.serverStats().count(Count.HITS);
+      assertThat(
+              Waiting.until(
+                  PATIENCE, () -> app.get(key).found() && app.serverStats().count(Count.HITS) > hits))
+          .isTrue();
+      cluster.admin().setRestoring(true).join();
+      try {
+        assertThatThrownBy(() -> app.get(key)).hasMessageContaining("part of a backup");
+      } finally {
+        cluster.admin().setRestoring(false).join();
+      }
+      assertThat(app.get(key).found()).isTrue();
     }
   }
 

@@ -20,12 +20,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Checks every file, and the cluster, before it writes anything. It writes through the cache. */
+/**
+ * Checks every file, and the cluster, before it writes anything. It writes through the cache, which
+ * refuses reads until a run has finished.
+ */
 @Command(name = "restore", description = "Fill a new, empty, running cluster from a backup.")
 public final class RestoreCommand extends TargetedCommand {
   private static final int THREADS = 8;
@@ -169,10 +174,12 @@ public final class RestoreCommand extends TargetedCommand {
     }
     check(folder, manifest);
     if (resume) {
-      requireOnlyTheBackup(new Scan(client), folder, manifest);
+      requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.REFUSED);
       outlastEarlierWrites(startNanos);
     }
     Progress progress = new Progress("restored", manifest.keys());
+    AtomicBoolean metValues = new AtomicBoolean();
+    target.admin().setRestoring(true).join();
     try {
       Parts.forEach(
           THREADS,
@@ -184,27 +191,39 @@ public final class RestoreCommand extends TargetedCommand {
                 writer.put(
                     entry.key(),
                     value,
-                    Condition.ifAbsent(), // Whatever an application has written is newer.
+                    Condition.ifAbsent(),
                     outcome -> {
                       if (outcome instanceof WriteOutcome.Committed) {
                         progress.add(value.length());
+                      } else if (outcome instanceof WriteOutcome.Conflict) {
+                        metValues.set(true);
                       }
                     });
               }
             }
           });
-    } catch (BulkWriter.Stopped | IOException e) {
+      progress.report();
+      finish(client, folder, manifest, metValues.get());
+    } catch (BulkWriter.Stopped | IOException | CompletionException e) {
       throw new CommandFailure(
           Exit.UNKNOWN,
           e.getMessage() + ". The cluster has part of the backup: run this again with --resume",
           e);
     }
-    progress.report();
     try {
       folder.noteRestored(target.access().clusterId().orElseThrow(), last);
     } catch (IOException readOnly) {
       System.err.println("this cluster's backups need a new folder: cannot write to " + folder);
     }
+  }
+
+  /** A value that was in the way is an earlier attempt's, or else an application's. */
+  private void finish(RangefenceClient client, BackupFolder folder, Manifest manifest, boolean metValues)
+      throws IOException {
+    if (metValues) {
+      requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
+    }
+    target.admin().setRestoring(false).join();
   }
 
   /** A run that was killed may have left writes in the network, which land until they time out. */
@@ -217,7 +236,7 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest)
+  private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest, int otherwise)
       throws IOException {
     Page.Item found = scan.next();
     for (int index = 0; found != null && index < Manifest.PARTS.size(); index++) {
@@ -231,7 +250,7 @@ public final class RestoreCommand extends TargetedCommand {
               || !saved.key().equals(found.key())
               || !reader.valueOf(saved).equals(found.value())) {
             throw new CommandFailure(
-                Exit.REFUSED, "the cluster's value of " + found.key() + " is not this backup's");
+                otherwise, "the cluster's value of " + found.key() + " is not this backup's");
           }
           found = scan.next();
         }

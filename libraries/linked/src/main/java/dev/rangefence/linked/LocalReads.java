@@ -152,7 +152,8 @@ final class LocalReads {
 
   private boolean isOwn(Key key) {
     return cache.ownership().tenureAt(key.position()) != null
-        && cache.ownership().lease().nanosLeft() > 0;
+        && cache.ownership().lease().nanosLeft() > 0
+        && !cache.ownership().isRestoring();
   }
 
   long nanos() {
@@ -200,7 +201,7 @@ final class LocalReads {
         }
       }
     }
-    if (hits.leaseNanosLeft() <= 0) {
+    if (hits.leaseNanosLeft() <= 0 || cache.ownership().isRestoring()) {
       local.clear();
       found = 0;
     }

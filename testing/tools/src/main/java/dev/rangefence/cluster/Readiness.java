@@ -72,6 +72,9 @@ final class Readiness {
     } catch (CompletionException e) {
       missing = ClusterAccess.messageOf(e);
       requireNoRecovery(cluster);
+      if (missing.contains("'rangefence restore'")) {
+        throw new ClusterException("the nodes are up, but " + missing, e);
+      }
       return false;
     }
   }

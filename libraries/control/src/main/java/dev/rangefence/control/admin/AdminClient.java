@@ -147,6 +147,11 @@ public final class AdminClient implements AutoCloseable {
     return order(new SetSharder(on));
   }
 
+  /** While this is on, cache servers refuse reads and listings. Writes and scans go on. */
+  public CompletableFuture<Void> setRestoring(boolean on) {
+    return order(new AdminMessage.SetRestoring(on));
+  }
+
   /** Returns a token that nobody holds: above all issued so far, and below all later ones (G6). */
   public CompletableFuture<Token> takeFloor() {
     return ask(new TakeFloor(), Floor.class).thenApply(Floor::token);

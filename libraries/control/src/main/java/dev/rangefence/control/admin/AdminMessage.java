@@ -66,6 +66,10 @@ public sealed interface AdminMessage {
   @Tag(10)
   record SetController(Address address, boolean member) implements AdminMessage {}
 
+  /** Is done once every cache server with a lease goes by it. */
+  @Tag(29)
+  record SetRestoring(boolean on) implements AdminMessage {}
+
   /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
   @Tag(30)
   record AcceptLoss(long instance) implements AdminMessage {}

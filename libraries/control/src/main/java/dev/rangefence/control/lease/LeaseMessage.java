@@ -125,6 +125,13 @@ public sealed interface LeaseMessage {
   @Tag(22)
   record AwaitsAdmission() implements LeaseMessage {}
 
+  /**
+   * From the leader: whether a restore is filling the cluster, so that reads are refused. From a
+   * server: what it goes by. Each side says it after the welcome only if it is true.
+   */
+  @Tag(23)
+  record Restoring(boolean on) implements LeaseMessage {}
+
   /** Which instance of the database to use, if any. It follows the welcome, and each change. */
   @Tag(50)
   record Ruled(long round, Ruling ruling) implements LeaseMessage {}

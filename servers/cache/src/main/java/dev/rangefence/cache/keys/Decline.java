@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 public record Decline(Refusal refusal, String cause) {
   static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
   public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
+  public static final Decline RESTORING =
+      new Decline(
+          Refusal.STORAGE_ERROR,
+          "it holds only part of a backup. Let 'rangefence restore' finish, or run it with"
+              + " --resume");
 
   /** What a reader is told when storage has failed its read. */
   public static Decline after(@Nullable Throwable failure) {

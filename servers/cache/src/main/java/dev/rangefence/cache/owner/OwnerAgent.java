@@ -64,6 +64,7 @@ public final class OwnerAgent implements Ownership {
   private int nextSlice;
   private long lastChange;
   private boolean leaving;
+  private volatile boolean restoring;
   private @Nullable Departure departure;
   private @Nullable Warmth warmth;
 
@@ -255,6 +256,11 @@ public final class OwnerAgent implements Ownership {
   }
 
   @Override
+  public boolean isRestoring() {
+    return restoring;
+  }
+
+  @Override
   public boolean isCutOff() {
     return renewals.isCutOff();
   }
@@ -362,6 +368,9 @@ public final class OwnerAgent implements Ownership {
           if (!welcome.grants().isEmpty()) {
             endWarmUp();
           }
+          if (restoring) {
+            keeper.send(new LeaseMessage.Restoring(true));
+          }
           storageWatch.proveReachable(keeper::renewNow);
           holdings.reset(welcome.grants(), keeper.lease());
         }
@@ -369,6 +378,10 @@ public final class OwnerAgent implements Ownership {
           Invariant.check(assigned.number() == ++lastChange, "changes apply in order (L5)");
           endWarmUp();
           holdings.change(assigned.revoked(), assigned.grants(), keeper.lease());
+        }
+        case LeaseMessage.Restoring(boolean on) -> {
+          restoring = on;
+          keeper.send(message);
         }
         case Release release -> holdings.release(release.claim());
         case Prefetch prefetch -> prefetch(prefetch);

@@ -79,6 +79,11 @@ public interface Ownership extends AutoCloseable {
    */
   void guardRefused(long position, Token token);
 
+  /** Whether a restore has begun and not finished, so that no read may be answered. */
+  default boolean isRestoring() {
+    return false;
+  }
+
   /** Asks for a fresh token, which fences what was sent under {@code token}. Writes go on. */
   void retireToken(long position, Token token);
 

@@ -122,6 +122,8 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       return;
     }
     switch (request) {
+      case Request.Read _, Request.ListKeys _ when shared.ownership().isRestoring() ->
+          refuse(call, Decline.RESTORING);
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
@@ -298,7 +300,7 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
-    return permission.mayRead() ? holder.extend(ownerNanosLeft) : 0;
+    return permission.mayRead() && !shared.ownership().isRestoring() ? holder.extend(ownerNanosLeft) : 0;
   }
 
   /**

@@ -10,6 +10,7 @@ import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.ClusterStatus.State;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.Mover.Move;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
@@ -59,6 +60,13 @@ final class AdminRequests {
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
       case AdminMessage.SetSharder sharder ->
           leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+      case AdminMessage.SetRestoring(boolean on) ->
+          on == leader.state.restoring()
+              ? reply(spreadRestoring())
+              : leader
+                  .leaderTerm
+                  .commit(new Command.SetRestoring(on))
+                  .thenApply(_ -> spreadRestoring());
       case AdminMessage.TakeFloor _ ->
           leader
               .leaderTerm
@@ -85,6 +93,16 @@ final class AdminRequests {
         && leader.mover.isAtRest(range)
         && !isInDoubt(range)
         && range.owner() != target.id();
+  }
+
+  private AdminMessage spreadRestoring() {
+    boolean on = leader.state.restoring();
+    List<ServerRecord> unaware =
+        leader.leases.all().stream().filter(server -> server.restoring != on).toList();
+    unaware.forEach(server -> server.send(new LeaseMessage.Restoring(on)));
+    return unaware.isEmpty()
+        ? new Done()
+        : new NotYet(unaware.getFirst().name() + " has not heard of it", true);
   }
 
   private boolean isInDoubt(Range range) {

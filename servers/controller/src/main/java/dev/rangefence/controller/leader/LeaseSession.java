@@ -78,6 +78,12 @@ final class LeaseSession implements Receiver<LeaseMessage> {
           leader.history.onOutlived(from, report);
         }
       }
+      case LeaseMessage.Restoring(boolean on) -> {
+        from.restoring = on;
+        if (on != leader.state.restoring()) {
+          link.send(new LeaseMessage.Restoring(!on));
+        }
+      }
       case LeaseMessage.AwaitsAdmission _ -> {
         if (leader.history != null) {
           leader.history.onAwaitsAdmission();
@@ -139,6 +145,7 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     known.link = link;
     known.renewing = false;
     known.mapEpoch = 0;
+    known.restoring = false;
     List<Grant> grants =
         leader.state.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
     link.send(
@@ -150,6 +157,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             grants,
             leader.leaderTerm.controllers(),
             leader.isVouchedEverywhere()));
+    if (leader.state.restoring()) {
+      link.send(new LeaseMessage.Restoring(true));
+    }
     if (leader.history != null) {
       leader.history.onWelcome(known);
     }

@@ -119,6 +119,10 @@ public sealed interface Command {
   @Tag(31)
   record RaiseMark(CommitMark mark) implements Command {}
 
+  /** Says whether a restore has begun and not finished. */
+  @Tag(32)
+  record SetRestoring(boolean on) implements Command {}
+
   /** If lease {@code to} has ended or is drained by then, the range goes to nobody. */
   record Handover(Claim claim, long to) {}
 }

@@ -30,6 +30,10 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   record Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained)
       implements Stored {}
 
+  /** Written only while a restore is unfinished, which is all that it adds. */
+  @Tag(4)
+  record Version4(Version3 rest) implements Stored {}
+
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Command> COMMANDS = Codec.of(Command.class);
 
@@ -78,10 +82,9 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
   @Override
   public SnapshotWriter snapshot() {
     Version2 rest = new Version2(state.image(), state.database(), state.witnessState());
-    Stored stored =
-        state.doubts().isEmpty() && state.drainedProcesses().isEmpty()
-            ? rest
-            : new Version3(rest, state.doubts().image(), state.drainedProcesses());
+    Version3 whole = new Version3(rest, state.doubts().image(), state.drainedProcesses());
+    Stored plain = state.doubts().isEmpty() && state.drainedProcesses().isEmpty() ? rest : whole;
+    Stored stored = state.restoring() ? new Version4(whole) : plain;
     return folder -> Files.write(folder.resolve(SNAPSHOT_FILE), STORED.encode(stored));
   }
 
@@ -94,6 +97,11 @@ public final class ControllerMachine implements StateMachine<Command, Long> {
           case Version2 stored -> restored(stored, Doubts.Image.NONE, List.of());
           case Version3(Version2 rest, Doubts.Image doubts, List<DrainedProcess> drained) ->
               restored(rest, doubts, drained);
+          case Version4(Version3 whole) -> {
+            ControllerState unfinished = restored(whole.rest(), whole.doubts(), whole.drained());
+            unfinished.apply(new Command.SetRestoring(true));
+            yield unfinished;
+          }
         };
   }
 

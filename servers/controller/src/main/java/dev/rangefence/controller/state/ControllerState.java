@@ -73,6 +73,7 @@ public final class ControllerState {
   private long expiredLeases;
   private int targetRanges;
   private boolean sharderOn;
+  private boolean restoring;
   private Instance database;
   private volatile WitnessState witnessState;
   private Effects effects = new Effects();
@@ -221,6 +222,10 @@ public final class ControllerState {
     return targetRanges;
   }
 
+  public boolean restoring() {
+    return restoring;
+  }
+
   public boolean sharderOn() {
     return sharderOn;
   }
@@ -267,6 +272,7 @@ public final class ControllerState {
       case Command.Drain drain ->
           holders.computeIfPresent(drain.lease(), (_, h) -> h.withDrained(drain.drained()));
       case Command.SetSharder sharder -> sharderOn = sharder.on();
+      case Command.SetRestoring(boolean on) -> restoring = on;
       case Command.TakeFloor _ -> {
         effects.result = issueToken().value();
         doubts.noteFloor(lastToken);

@@ -1,0 +1,74 @@
+package dev.rangefence.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.acceptance.Cli;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.Bytes;
+import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.link.Role;
+import dev.rangefence.node.PortClaim;
+import dev.rangefence.postgres.LocalPostgres;
+import dev.rangefence.store.Stored;
+import dev.rangefence.testkit.Installed;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A constraint in PostgreSQL stops the restore, so that no race decides where. */
+class HalfRestoredIT {
+  private static final Key DENIAL = Key.of("{deny}ada");
+
+  @TempDir private Path folder;
+
+  @Test
+  void noKeyReadsAsAbsentUntilARestoreHasFinished() throws IOException {
+    Installed.require(LocalPostgres.available(), "PostgreSQL");
+    Path backups = backUpTheDenial();
+    try (PortClaim claim = PortClaim.any(1);
+        LocalPostgres database =
+            LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of());
+        LocalCluster cluster =
+            LocalCluster.temporary(
+                ClusterSpec.defaults()
+                    .withStore(database.url())
+                    .withCount(Role.CONTROLLER, 1)
+                    .withCount(Role.CACHE, 1)
+                    .withCount(Role.GATEWAY, 0))) {
+      Cli cli = Cli.on(cluster);
+      database.sql("alter table rangefence.objects add constraint stop check (value <> 'yes')");
+      cli.run("restore", backups, "--timeout", "5s").fails(4, "--resume");
+
+      cli.run("get", "{deny}ada").fails(3, "part of a backup");
+      cli.run("list", "{deny}").fails(3, "part of a backup");
+
+      database.sql("alter table rangefence.objects drop constraint stop");
+      cli.ok("restore", backups, "--timeout", "5s", "--resume");
+      assertThat(cli.ok("get", "{deny}ada").out()).isEqualTo("yes");
+    }
+  }
+
+  private Path backUpTheDenial() throws IOException {
+    BackupFolder backups = new BackupFolder(folder.resolve("backups"));
+    int part =
+        IntStream.range(0, Manifest.PARTS.size())
+            .filter(index -> Manifest.PARTS.get(index).contains(DENIAL.position()))
+            .findFirst()
+            .orElseThrow();
+    try (var _ = backups.lock()) {
+      Draft draft = new Draft(backups, "lost");
+      draft.begin();
+      try (LayerWriter layer = new LayerWriter(backups, backups.newLayerName(1, part))) {
+        layer.add(DENIAL, new Stored(new Version(1), Bytes.utf8("yes")));
+        draft.replace(part, new Manifest.Part(1, DENIAL.length() + 3, List.of(layer.finish())));
+      }
+      draft.finish("2026-01-01T00:00:00Z");
+    }
+    return folder.resolve("backups");
+  }
+}

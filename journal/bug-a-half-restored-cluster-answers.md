@@ -1,0 +1,23 @@
+# A cluster that was half restored answered "absent"
+
+Found by a model that listed the manual's caveats. While `restore` ran, or after it had stopped, an application could read a grant without the denial that goes with it.
+
+**Cause.** `restore` was just another client, and the cluster knew nothing of it.
+
+**Fix.** The controllers keep one more fact: that a restore has begun and not finished. `restore` sets it, waits until every cache server with a lease has said that it goes by it, and clears it after the last key.
+Such a server refuses reads and listings, in linked mode too, and extends no lease on a client's copies. No message is sent while no restore is unfinished.
+
+Writes must go on, since the restore makes them, and so must scans, by which `--resume` compares. So an application can still write. If a write of the restore meets a value, it compares the whole cluster with the backup before it clears the fact.
+
+| Option | Verdict |
+|---|---|
+| A reserved key that servers poll | No format changes. But a server that cannot read it must either answer, which is the bug, or refuse, which lets one storage group stop all reads |
+| Restore straight into storage, with no cache server | The servers would still answer from storage, and each store needs its own way in |
+| A field in each renewal | It changes every session's messages for a rare event |
+
+**What is left.** Before `restore` begins, the new cluster is empty and says so. Nothing tells it from a cluster that is meant to be empty, so applications must still be kept away.
+A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`. An export or a scan shows the part that is there.
+
+**Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
+
+**Cost.** `restore` needs the right `admin`, and the controllers. Each read tests one more flag. The controllers' log has one more command, and their snapshot has format 4 while a restore is unfinished.

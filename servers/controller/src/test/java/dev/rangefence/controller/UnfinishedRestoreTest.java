@@ -1,0 +1,36 @@
+package dev.rangefence.controller;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every cache server learns whether a restore is unfinished, whatever it has missed. */
+class UnfinishedRestoreTest extends Story {
+  @Test
+  void itOutlivesEveryProcess() {
+    cluster.await(cluster.admin.setRestoring(true));
+    assertThat(List.of(a, b, c)).allMatch(owner -> owner.agent.isRestoring());
+
+    restore(cluster.group().end().index());
+    a.process.crash();
+    cluster.startOwner(a.name());
+    cluster.runFor(seconds(15));
+
+    assertThat(cluster.owners.values()).allMatch(owner -> owner.agent.isRestoring());
+  }
+
+  @Test
+  void aServerThatMissedItsEndLearnsOfItOnItsReturn() {
+    cluster.await(cluster.admin.setRestoring(true));
+    cutFromControllers(a);
+    cluster.runUntil(this::takenOver, seconds(10));
+    cluster.await(cluster.admin.setRestoring(false));
+    assertThat(List.of(a, b, c)).filteredOn(owner -> owner.agent.isRestoring()).containsExactly(a);
+
+    cluster.world.wires().heal();
+    cluster.runFor(seconds(5));
+
+    assertThat(a.agent.isRestoring()).isFalse();
+  }
+}
