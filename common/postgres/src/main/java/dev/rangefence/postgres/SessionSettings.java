@@ -20,8 +20,14 @@ final class SessionSettings {
         set_config('plan_cache_mode', 'force_generic_plan', %1$b);
       """;
 
+  /** By default the sessions of a machine that has died count as connections for two hours. */
   private static final String FOR_SESSION =
-      FOR_QUERIES.formatted(false) + "set default_transaction_isolation = 'read committed'";
+      FOR_QUERIES.formatted(false)
+          + """
+          set default_transaction_isolation = 'read committed'; set tcp_user_timeout = '30s';
+          set tcp_keepalives_idle = 15; set tcp_keepalives_interval = 5; set tcp_keepalives_count = 3
+          """;
+
   private static final String FOR_ONE_QUERY = FOR_QUERIES.formatted(true);
 
   private SessionSettings() {}

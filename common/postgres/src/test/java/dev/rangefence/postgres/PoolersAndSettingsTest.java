@@ -152,6 +152,22 @@ class PoolersAndSettingsTest {
   }
 
   @Test
+  void theServerEndsASessionWhoseMachineIsSilentForHalfAMinute() throws SQLException {
+    try (Connection session = Connections.to(server.url(), null).getConnection();
+        Statement statement = session.createStatement();
+        ResultSet seconds =
+            statement.executeQuery(
+                """
+                select current_setting('tcp_keepalives_idle')::int
+                  + current_setting('tcp_keepalives_interval')::int
+                  * current_setting('tcp_keepalives_count')::int
+                """)) {
+      assertThat(seconds.next()).isTrue();
+      assertThat(seconds.getInt(1)).isEqualTo(30);
+    }
+  }
+
+  @Test
   void aLifeBeginsOnAReadOnlyPrimary() {
     new Node(server.url()).close();
     restart("default_transaction_read_only=on");
