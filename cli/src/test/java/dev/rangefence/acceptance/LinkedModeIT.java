@@ -217,15 +217,17 @@ final class LinkedModeIT {
   }
 
   @Test
-  void itsOwnHitsStopWhileARestoreIsUnfinished() {
+  void itsOwnHitsStopWhileARestoreIsUnfinished() throws Exception {
     Key key = Key.of("half restored");
-    try (LinkedCache app = LinkedCache.builder("late", "127.0.0.1:" + ports.port(10)).join(seed())) {
+    try (LinkedCache app =
+        LinkedCache.builder("late", "127.0.0.1:" + ports.port(10)).join(seed())) {
       give(key, "late");
       app.put(key, Bytes.utf8("v"));
       long hits = app.serverStats().count(Count.HITS);
       assertThat(
               Waiting.until(
-                  PATIENCE, () -> app.get(key).found() && app.serverStats().count(Count.HITS) > hits))
+                  PATIENCE,
+                  () -> app.get(key).found() && app.serverStats().count(Count.HITS) > hits))
           .isTrue();
       cluster.admin().setRestoring(true).join();
       try {

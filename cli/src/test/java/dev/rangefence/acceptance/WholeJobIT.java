@@ -140,6 +140,16 @@ class WholeJobIT {
   }
 
   @Test
+  void aHalfRestoredClusterIsNotBackedUp() {
+    REAL.admin().setRestoring(true).join();
+    try {
+      real.run("backup", folder.resolve("half")).fails(3, "part of a backup");
+    } finally {
+      real.ok("restore", "--abandon");
+    }
+  }
+
+  @Test
   void aControllerThatWasNoVoterIsNotRemoved() {
     real.run("controllers", "remove", address(REAL, Role.CACHE)).fails(1, "not among");
   }
@@ -150,7 +160,7 @@ class WholeJobIT {
       Cli cli = Cli.on(cluster);
       Path backups = folder.resolve("backups");
       cli.ok("import", Files.write(folder.resolve("none"), cli.ok("export").bytes()));
-      Process job = cli.builder("import", "--timeout", "3s").start();
+      Process job = cli.builder("import", "--overwrite", "--timeout", "3s").start();
       try (Writer lines = job.outputWriter(UTF_8)) {
         // More than the buffers hold, so that the first line is read.
         lines.append(line("early", "v")).append("\n".repeat(1 << 18)).flush();

@@ -8,6 +8,7 @@ import dev.rangefence.cluster.LocalNode;
 import dev.rangefence.cluster.NodeState;
 import dev.rangefence.control.admin.ClusterStatus;
 import dev.rangefence.control.admin.ExpiredServer;
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.launcher.CommandFailure;
@@ -42,6 +43,7 @@ public final class StatusCommand extends TargetedCommand {
   private @Nullable ClusterStatus control;
   private @Nullable StorageOverview storage;
   private List<ExpiredServer> expired = List.of();
+  private boolean restoring;
   private final Map<String, List<String>> complaints = new ConcurrentSkipListMap<>();
   private String problem = "no controller is running";
 
@@ -116,6 +118,9 @@ public final class StatusCommand extends TargetedCommand {
   /** Storage's problems, the controllers' zones, and what each node's own health says. */
   private List<String> problemsOf(List<Node> nodes, StorageOverview overview) {
     List<String> problems = new ArrayList<>(overview.problems(Instant.now()));
+    if (restoring) {
+      problems.add(Restores.UNFINISHED);
+    }
     StorageOverview.vitalZone(
             nodes.stream()
                 .filter(node -> node.role().equals(Role.CONTROLLER.label()))
@@ -144,6 +149,13 @@ public final class StatusCommand extends TargetedCommand {
               .withTimeout(Duration.ofSeconds(1))
               .expiredServers()
               .exceptionally(_ -> List.of())
+              .join();
+      restoring =
+          target
+              .admin()
+              .withTimeout(Duration.ofSeconds(1))
+              .isRestoring()
+              .exceptionally(_ -> false)
               .join();
       storage =
           target.storage().overview().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();

@@ -4,6 +4,7 @@ import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.internal.Backoff;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Converters;
@@ -30,6 +31,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "backup", description = "Save every key as of one instant, or what has changed.")
 public final class BackupCommand extends TargetedCommand {
   private static final int MAX_THREADS = 64;
+  private static final Duration ASKING = Duration.ofSeconds(8);
 
   @Parameters(paramLabel = "DIR", description = "The folder of this cluster's backups.")
   private Path path;
@@ -65,6 +67,9 @@ public final class BackupCommand extends TargetedCommand {
       throw new CommandFailure(
           Exit.REFUSED,
           "this cluster has no storage groups. On PostgreSQL, use pg_dump: see backups.md");
+    }
+    if (target.admin().withTimeout(ASKING).isRestoring().join()) {
+      throw new CommandFailure(Exit.REFUSED, Restores.UNFINISHED);
     }
     try (FileChannel _ = folder.lock()) {
       Draft draft = new Draft(folder, target.access().clusterId().orElseThrow());

@@ -10,7 +10,9 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
+import dev.rangefence.cluster.ClusterAccess;
 import dev.rangefence.cluster.Waiting;
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.launcher.CommandFailure;
 import dev.rangefence.launcher.Exit;
@@ -29,14 +31,17 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Checks every file, and the cluster, before it writes anything. It writes through the cache, which
- * refuses reads until a run has finished.
+ * serves nobody else until a run has finished.
  */
 @Command(name = "restore", description = "Fill a new, empty, running cluster from a backup.")
 public final class RestoreCommand extends TargetedCommand {
   private static final int THREADS = 8;
 
-  @Parameters(paramLabel = "DIR", description = "The folder that 'backup' wrote to.")
-  private Path path;
+  @Parameters(
+      paramLabel = "DIR",
+      arity = "0..1",
+      description = "The folder that 'backup' wrote to.")
+  private @Nullable Path path;
 
   @Option(names = "--number", paramLabel = "N", description = "Which backup (default: the last).")
   private @Nullable Integer chosen;
@@ -61,9 +66,33 @@ public final class RestoreCommand extends TargetedCommand {
       description = "Accept a backup that lacks the keys of lost storage groups.")
   private boolean withoutMissing;
 
+  @Option(
+      names = "--abandon",
+      description =
+          "Give up a restore that stopped. The keys that it has not written read as absent.")
+  private boolean abandon;
+
   @Override
   protected void run() throws IOException {
-    BackupFolder folder = new BackupFolder(path);
+    if (abandon && path == null && !checkOnly && !resume && chosen == null) {
+      abandon();
+    } else if (!abandon && path != null) {
+      use(new BackupFolder(path));
+    } else {
+      throw new IllegalArgumentException("give either the backups' folder DIR, or --abandon alone");
+    }
+  }
+
+  private void abandon() {
+    boolean unfinished = target.admin().isRestoring().join();
+    target.admin().setRestoring(false).join();
+    System.out.println(
+        unfinished
+            ? "the cluster now serves the part of the backup that it has"
+            : "no restore was unfinished");
+  }
+
+  private void use(BackupFolder folder) throws IOException {
     try {
       int number = choose(folder);
       Manifest manifest = folder.manifest(number).orElseThrow();
@@ -164,22 +193,21 @@ public final class RestoreCommand extends TargetedCommand {
   private void restore(BackupFolder folder, int number, Manifest manifest) throws IOException {
     long startNanos = System.nanoTime();
     int last = folder.lastWhole(_ -> true).orElseThrow();
-    RangefenceClient client = target.client(timeout);
+    RangefenceClient client = target.client(timeout, it -> it.name(Restores.CLIENT_NAME));
     requireNoDoubtOfChoice(folder, number, manifest);
-    if (!resume && new Scan(client).next() != null) {
-      throw new CommandFailure(
-          Exit.REFUSED,
-          "the cluster has keys, and a restore needs a new, empty one. To go on with a restore that"
-              + " stopped, add --resume");
+    if (!resume) {
+      requireEmpty(client);
     }
     check(folder, manifest);
     if (resume) {
       requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.REFUSED);
       outlastEarlierWrites(startNanos);
+    } else {
+      requireEmpty(client); // The check may have taken minutes.
     }
     Progress progress = new Progress("restored", manifest.keys());
     AtomicBoolean metValues = new AtomicBoolean();
-    target.admin().setRestoring(true).join();
+    begin();
     try {
       Parts.forEach(
           THREADS,
@@ -217,8 +245,31 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  /** A value that was in the way is an earlier attempt's, or else an application's. */
-  private void finish(RangefenceClient client, BackupFolder folder, Manifest manifest, boolean metValues)
+  private static void requireEmpty(RangefenceClient client) {
+    if (new Scan(client).next() != null) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "the cluster has keys, and a restore needs a new, empty one. To go on with a restore that"
+              + " stopped, add --resume");
+    }
+  }
+
+  private void begin() {
+    try {
+      target.admin().setRestoring(true).join();
+    } catch (CompletionException e) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          ClusterAccess.messageOf(e)
+              + ". No key was written. If the cluster now refuses clients, run this again, or"
+              + " 'rangefence restore --abandon'",
+          e);
+    }
+  }
+
+  /** A value that was in the way is an earlier attempt's, or one that came just before this run. */
+  private void finish(
+      RangefenceClient client, BackupFolder folder, Manifest manifest, boolean metValues)
       throws IOException {
     if (metValues) {
       requireOnlyTheBackup(new Scan(client), folder, manifest, Exit.UNKNOWN);
@@ -236,8 +287,8 @@ public final class RestoreCommand extends TargetedCommand {
     }
   }
 
-  private static void requireOnlyTheBackup(Scan scan, BackupFolder folder, Manifest manifest, int otherwise)
-      throws IOException {
+  private static void requireOnlyTheBackup(
+      Scan scan, BackupFolder folder, Manifest manifest, int otherwise) throws IOException {
     Page.Item found = scan.next();
     for (int index = 0; found != null && index < Manifest.PARTS.size(); index++) {
       try (PartReader reader = new PartReader(folder, manifest.parts().get(index).layers())) {
@@ -250,7 +301,11 @@ public final class RestoreCommand extends TargetedCommand {
               || !saved.key().equals(found.key())
               || !reader.valueOf(saved).equals(found.value())) {
             throw new CommandFailure(
-                otherwise, "the cluster's value of " + found.key() + " is not this backup's");
+                otherwise,
+                "the cluster's value of "
+                    + found.key()
+                    + " is not this backup's. Restore into a new cluster. If this one refuses"
+                    + " clients, 'rangefence restore --abandon' lets them use what it has");
           }
           found = scan.next();
         }

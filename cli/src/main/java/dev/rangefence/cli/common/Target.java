@@ -15,6 +15,7 @@ import dev.rangefence.node.security.TlsFolder;
 import dev.rangefence.store.directory.StorageAdmin;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -115,11 +116,16 @@ public final class Target {
    * a signal.
    */
   public RangefenceClient client(Duration timeout) {
+    return client(timeout, UnaryOperator.identity());
+  }
+
+  /** As {@link #client(Duration)}, with further settings. */
+  public RangefenceClient client(Duration timeout, UnaryOperator<ClientBuilder> settings) {
     requireRunning();
     if (timeout.isZero()) {
       throw new IllegalArgumentException("--timeout must be above zero");
     }
-    ClientBuilder builder = access().clientBuilder();
+    ClientBuilder builder = settings.apply(access().clientBuilder());
     access().clusterId().ifPresent(builder::onlyClusterId);
     RangefenceClient client =
         builder.copies(Copies.NONE).readTimeout(timeout).writeTimeout(timeout).build();

@@ -30,6 +30,7 @@ import picocli.CommandLine.Parameters;
 /**
  * Checks a whole file before it writes any of it. A pipe can be read only once. Unless told what to
  * do with keys that exist, it writes nothing if one does: the file may be older than their values.
+ * Only --overwrite ever replaces a value, since a key may get one after that check.
  */
 @Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
 public final class ImportCommand extends TargetedCommand {
@@ -62,11 +63,21 @@ public final class ImportCommand extends TargetedCommand {
 
   private @Nullable RangefenceClient client;
   private long leftAlone;
+  private int firstLeftAlone;
   private @Nullable String failure;
 
   /** Opens the input from its start. */
   private interface Input {
     InputStream open() throws IOException;
+  }
+
+  public ImportCommand() {
+    this(null);
+  }
+
+  /** With no client, it connects to its target once it needs to. */
+  ImportCommand(@Nullable RangefenceClient client) {
+    this.client = client;
   }
 
   @Override
@@ -77,16 +88,17 @@ public final class ImportCommand extends TargetedCommand {
     Input given = () -> isPiped() ? System.in : Files.newInputStream(file);
     if (!isPiped() && Files.isRegularFile(file)) {
       checkAndWrite(given);
-    } else if (ifAbsent || needsNewKeys()) {
-      checkAndWriteCopyOf(given);
+    } else if (overwrite) {
+      write(given, 0, _ -> true);
     } else {
-      write(given, 0, _ -> true, "--overwrite");
+      checkAndWriteCopyOf(given);
     }
-  }
-
-  /** An empty cluster spares the check, so that a pipe of any size can fill it. */
-  private boolean needsNewKeys() {
-    return !overwrite && !NewKeys.isEmpty(client());
+    if (leftAlone > 0 && !ifAbsent) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          "the key of line %d got a value while this ran, and keeps it. All lines are in, except the %d whose keys did"
+              .formatted(firstLeftAlone, leftAlone));
+    }
   }
 
   private RangefenceClient client() {
@@ -115,19 +127,19 @@ public final class ImportCommand extends TargetedCommand {
       read(input, last::note, NOTHING_WRITTEN);
       counts = last::isLast;
     }
-    if (!ifAbsent && needsNewKeys()) {
+    if (!ifAbsent && !overwrite && !NewKeys.isEmpty(client())) {
       NewKeys keys = new NewKeys(client());
       read(input, keys::require, NOTHING_WRITTEN);
       keys.finish();
     }
-    if (write(input, total, counts, overwrite ? "--overwrite" : "--if-absent") != total) {
+    if (write(input, total, counts) != total) {
       throw new CommandFailure(Exit.UNKNOWN, file + " changed while it was being imported");
     }
   }
 
-  private long write(Input input, long total, Predicate<Entry> counts, String flagToGoOn)
-      throws IOException {
-    Condition condition = ifAbsent ? Condition.ifAbsent() : Condition.always();
+  private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
+    Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
+    String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
       return read(
@@ -162,7 +174,10 @@ public final class ImportCommand extends TargetedCommand {
   private void note(Entry entry, WriteOutcome outcome, Progress progress) {
     switch (outcome) {
       case WriteOutcome.Committed _ -> progress.add(entry.value().length());
-      case WriteOutcome.Conflict _ -> leftAlone++;
+      case WriteOutcome.Conflict _ -> {
+        firstLeftAlone = leftAlone == 0 ? entry.line() : firstLeftAlone;
+        leftAlone++;
+      }
       case WriteOutcome.Refused no -> noteFailure(entry, "refused: " + no.detail());
       case WriteOutcome.Unknown doubt -> noteFailure(entry, "outcome unknown: " + doubt.detail());
     }

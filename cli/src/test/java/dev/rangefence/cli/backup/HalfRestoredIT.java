@@ -44,8 +44,16 @@ class HalfRestoredIT {
       database.sql("alter table rangefence.objects add constraint stop check (value <> 'yes')");
       cli.run("restore", backups, "--timeout", "5s").fails(4, "--resume");
 
-      cli.run("get", "{deny}ada").fails(3, "part of a backup");
+      cli.run("get", "{deny}ada").fails(3, "part of a backup", "--resume", "--abandon");
       cli.run("list", "{deny}").fails(3, "part of a backup");
+      cli.run("export").fails(3, "part of a backup");
+      cli.run("delete", "{deny}ada").fails(3, "part of a backup");
+      assertThat(cli.ok("status").out()).contains("problem: the cluster holds only part");
+
+      cli.ok("restore", "--abandon");
+      cli.run("get", "{deny}ada").exits(1);
+      cli.run("restore", backups, "--timeout", "5s").fails(4, "--resume");
+      cli.run("get", "{deny}ada").fails(3, "part of a backup");
 
       database.sql("alter table rangefence.objects drop constraint stop");
       cli.ok("restore", backups, "--timeout", "5s", "--resume");

@@ -4,6 +4,7 @@ import dev.rangefence.client.Condition;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.control.admin.ClusterStatus;
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import java.time.Duration;
@@ -72,7 +73,7 @@ final class Readiness {
     } catch (CompletionException e) {
       missing = ClusterAccess.messageOf(e);
       requireNoRecovery(cluster);
-      if (missing.contains("'rangefence restore'")) {
+      if (missing.contains(Restores.UNFINISHED)) {
         throw new ClusterException("the nodes are up, but " + missing, e);
       }
       return false;

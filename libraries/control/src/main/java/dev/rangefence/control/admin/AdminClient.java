@@ -147,7 +147,17 @@ public final class AdminClient implements AutoCloseable {
     return order(new SetSharder(on));
   }
 
-  /** While this is on, cache servers refuse reads and listings. Writes and scans go on. */
+  /**
+   * Whether a restore has begun and not finished. Controllers of earlier releases keep no such
+   * fact, and answer only the request for their status.
+   */
+  public CompletableFuture<Boolean> isRestoring() {
+    return ask(new AdminMessage.AskRestoring(), AdminMessage.Restoring.class)
+        .thenApply(AdminMessage.Restoring::on)
+        .exceptionallyCompose(unknown -> status().thenApply(known -> false));
+  }
+
+  /** While this is on, cache servers refuse every key to all clients but the restore's. */
   public CompletableFuture<Void> setRestoring(boolean on) {
     return order(new AdminMessage.SetRestoring(on));
   }

@@ -26,7 +26,8 @@ public sealed interface AdminMessage {
     return this instanceof GetStatus
         || this instanceof Locate
         || this instanceof ListRanges
-        || this instanceof ListExpired;
+        || this instanceof ListExpired
+        || this instanceof AskRestoring;
   }
 
   @Tag(1)
@@ -69,6 +70,12 @@ public sealed interface AdminMessage {
   /** Is done once every cache server with a lease goes by it. */
   @Tag(29)
   record SetRestoring(boolean on) implements AdminMessage {}
+
+  @Tag(28)
+  record AskRestoring() implements AdminMessage {}
+
+  @Tag(48)
+  record Restoring(boolean on) implements AdminMessage {}
 
   /** Gives up what this instance of the database lacks. For any other, it gets {@link Loss}. */
   @Tag(30)

@@ -126,8 +126,9 @@ public sealed interface LeaseMessage {
   record AwaitsAdmission() implements LeaseMessage {}
 
   /**
-   * From the leader: whether a restore is filling the cluster, so that reads are refused. From a
-   * server: what it goes by. Each side says it after the welcome only if it is true.
+   * From the leader: whether a restore is filling the cluster, so that others are refused. From a
+   * server: what it goes by. The leader says it just before the welcome, and a server after it,
+   * only if it is true.
    */
   @Tag(23)
   record Restoring(boolean on) implements LeaseMessage {}

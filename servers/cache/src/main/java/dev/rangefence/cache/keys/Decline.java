@@ -1,5 +1,6 @@
 package dev.rangefence.cache.keys;
 
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.internal.Causes;
 import dev.rangefence.protocol.Refusal;
 import dev.rangefence.store.StoreUnavailable;
@@ -13,11 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record Decline(Refusal refusal, String cause) {
   static final Decline UNAVAILABLE = new Decline(Refusal.UNAVAILABLE, "");
   public static final Decline OVERLOADED = new Decline(Refusal.OVERLOADED, "");
-  public static final Decline RESTORING =
-      new Decline(
-          Refusal.STORAGE_ERROR,
-          "it holds only part of a backup. Let 'rangefence restore' finish, or run it with"
-              + " --resume");
+  public static final Decline RESTORING = new Decline(Refusal.STORAGE_ERROR, Restores.UNFINISHED);
 
   /** What a reader is told when storage has failed its read. */
   public static Decline after(@Nullable Throwable failure) {

@@ -79,7 +79,7 @@ public interface Ownership extends AutoCloseable {
    */
   void guardRefused(long position, Token token);
 
-  /** Whether a restore has begun and not finished, so that no read may be answered. */
+  /** Whether a restore has begun and not finished, so that nobody else may be served. */
   default boolean isRestoring() {
     return false;
   }

@@ -7,6 +7,7 @@ import dev.rangefence.cache.keys.Shared;
 import dev.rangefence.cache.keys.WriteGate;
 import dev.rangefence.cache.leases.ReadLeaseHolder;
 import dev.rangefence.cache.stats.StatsGatherer;
+import dev.rangefence.control.admin.Restores;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Interval;
@@ -88,11 +89,22 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
   public void onMessage(long call, CacheMessage message) {
     if (!(message instanceof Request request)) {
       link.close();
-    } else if (permission.allows(request)) {
-      serve(call, request);
-    } else {
+    } else if (!permission.allows(request)) {
       forbid(call, request);
+    } else if (shared.ownership().isRestoring() && awaitsRestore(request)) {
+      refuse(call, Decline.RESTORING);
+    } else {
+      serve(call, request);
     }
+  }
+
+  /** Writes wait too: a delete of a key that the restore has yet to write would be undone. */
+  private boolean awaitsRestore(Request request) {
+    return switch (request) {
+      case Request.Read _, Request.ListKeys _, Request.Scan _, Request.Write _ ->
+          !link.peer().name().equals(Restores.CLIENT_NAME);
+      default -> false;
+    };
   }
 
   void forbid(long call, Request request) {
@@ -122,8 +134,6 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
       return;
     }
     switch (request) {
-      case Request.Read _, Request.ListKeys _ when shared.ownership().isRestoring() ->
-          refuse(call, Decline.RESTORING);
       case Request.Read read -> new ReadCall(this, call, read).start();
       case Request.ListKeys list -> new ListCall(this, call, list).start();
       case Request.Write write ->
@@ -300,7 +310,9 @@ public final class ClientSession implements Receiver.Shedding<CacheMessage> {
 
   /** Rights can be taken away while a link is open, and its leases must then run out. */
   long extendLeases(long ownerNanosLeft) {
-    return permission.mayRead() && !shared.ownership().isRestoring() ? holder.extend(ownerNanosLeft) : 0;
+    return permission.mayRead() && !shared.ownership().isRestoring()
+        ? holder.extend(ownerNanosLeft)
+        : 0;
   }
 
   /**

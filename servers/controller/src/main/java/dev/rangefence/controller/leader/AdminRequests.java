@@ -8,9 +8,9 @@ import dev.rangefence.control.admin.AdminMessage.NotYet;
 import dev.rangefence.control.admin.AdminMessage.Ranges;
 import dev.rangefence.control.admin.AdminMessage.Refused;
 import dev.rangefence.control.admin.ClusterStatus.State;
+import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.ControllerSettings;
 import dev.rangefence.controller.leader.Mover.Move;
-import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.controller.state.Command;
 import dev.rangefence.controller.state.Range;
 import dev.rangefence.controller.state.RangeTable;
@@ -60,6 +60,8 @@ final class AdminRequests {
       case AdminMessage.Drain drain -> drain(drain.server(), drain.drained());
       case AdminMessage.SetSharder sharder ->
           leader.leaderTerm.commit(new Command.SetSharder(sharder.on())).thenApply(_ -> new Done());
+      case AdminMessage.AskRestoring _ ->
+          reply(new AdminMessage.Restoring(leader.state.restoring()));
       case AdminMessage.SetRestoring(boolean on) ->
           on == leader.state.restoring()
               ? reply(spreadRestoring())

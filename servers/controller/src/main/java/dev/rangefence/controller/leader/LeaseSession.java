@@ -146,6 +146,9 @@ final class LeaseSession implements Receiver<LeaseMessage> {
     known.renewing = false;
     known.mapEpoch = 0;
     known.restoring = false;
+    if (leader.state.restoring()) {
+      link.send(new LeaseMessage.Restoring(true));
+    }
     List<Grant> grants =
         leader.state.ranges().ownedBy(known.id()).stream().map(Range::grant).toList();
     link.send(
@@ -157,9 +160,6 @@ final class LeaseSession implements Receiver<LeaseMessage> {
             grants,
             leader.leaderTerm.controllers(),
             leader.isVouchedEverywhere()));
-    if (leader.state.restoring()) {
-      link.send(new LeaseMessage.Restoring(true));
-    }
     if (leader.history != null) {
       leader.history.onWelcome(known);
     }

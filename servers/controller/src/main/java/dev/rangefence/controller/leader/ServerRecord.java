@@ -49,7 +49,7 @@ final class ServerRecord {
   /** The smoothed load of its ranges. */
   float load;
 
-  /** Whether it has last said that it refuses reads for a restore. */
+  /** Whether it has last said that it refuses clients for a restore. */
   boolean restoring;
 
   /** How many ranges the sharder has moved away from it. */

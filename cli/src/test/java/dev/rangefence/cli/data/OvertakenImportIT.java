@@ -1,0 +1,92 @@
+package dev.rangefence.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.rangefence.acceptance.Cli;
+import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.cluster.ClusterSpec;
+import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.link.Role;
+import java.io.IOException;
+import java.io.Writer;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A revocation that is made while an import runs stays. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class OvertakenImportIT {
+  private static final String GRANT = "{\"key\": \"%s\", \"value\": \"editor\"}\n";
+
+  @AutoClose
+  private static final LocalCluster CLUSTER =
+      LocalCluster.temporary(
+          ClusterSpec.defaults()
+              .withCount(Role.CONTROLLER, 1)
+              .withCount(Role.STORAGE, 1)
+              .withCount(Role.CACHE, 1)
+              .withCount(Role.GATEWAY, 0));
+
+  private final Cli cli = Cli.on(CLUSTER);
+
+  @Test
+  @Order(1)
+  void whileAPipeFillsAnEmptyCluster() throws IOException {
+    Process job = cli.builder("import").start();
+    try (Writer lines = job.outputWriter(UTF_8)) {
+      // More than the buffers hold, so that the command has begun to read.
+      lines.append(GRANT.formatted("eve")).append("\n".repeat(1 << 18)).flush();
+      cli.ok("put", "dan", "revoked");
+      lines.append(GRANT.formatted("dan"));
+    }
+
+    assertThat(job.onExit().join().exitValue()).isEqualTo(3);
+    assertThat(cli.ok("get", "dan").out()).isEqualTo("revoked");
+  }
+
+  @Test
+  void betweenTheCheckOfAFileAndItsFirstWrite(@TempDir Path folder) throws IOException {
+    String lines = GRANT.formatted("ada") + GRANT.formatted("bob") + GRANT.formatted("cy");
+    Path file = Files.writeString(folder.resolve("grants"), lines);
+    try (RangefenceClient client =
+        CLUSTER.clientBuilder().writeTimeout(Duration.ofMinutes(1)).build()) {
+      ImportCommand command =
+          new ImportCommand(beforeFirstWrite(client, () -> cli.ok("put", "bob", "revoked")));
+      new CommandLine(command)
+          .registerConverter(Duration.class, _ -> Duration.ZERO)
+          .parseArgs(file.toString());
+
+      assertThatThrownBy(command::call).hasMessageContaining("line 2 got a value");
+    }
+    assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
+    assertThat(cli.ok("get", "cy").out()).isEqualTo("editor");
+  }
+
+  private static RangefenceClient beforeFirstWrite(RangefenceClient client, Runnable step) {
+    AtomicBoolean taken = new AtomicBoolean();
+    InvocationHandler calls =
+        (_, method, arguments) -> {
+          if (method.getName().equals("write") && !taken.getAndSet(true)) {
+            step.run();
+          }
+          return method.invoke(client, arguments);
+        };
+    return (RangefenceClient)
+        Proxy.newProxyInstance(
+            Thread.currentThread().getContextClassLoader(),
+            new Class<?>[] {RangefenceClient.class},
+            calls);
+  }
+}
