@@ -5,9 +5,14 @@ Found by a model that listed the manual's caveats. While `restore` ran, or after
 **Cause.** `restore` was just another client, and the cluster knew nothing of it.
 
 **Fix.** The controllers keep one more fact: that a restore has begun and not finished. `restore` sets it, waits until every cache server with a lease has said that it goes by it, and clears it after the last key.
-Such a server refuses reads and listings, in linked mode too, and extends no lease on a client's copies. No message is sent while no restore is unfinished.
+Such a server refuses reads, listings, scans and writes to every client but the one that `restore` names, in linked mode too, and extends no lease on a client's copies. No message is sent while no restore is unfinished.
 
-Writes must go on, since the restore makes them, and so must scans, by which `--resume` compares. So an application can still write. If a write of the restore meets a value, it compares the whole cluster with the backup before it clears the fact.
+`backup` refuses too, and `status` reports it. If a write of the restore meets a value, it compares the whole cluster with the backup before it clears the fact.
+`restore --abandon` clears the fact without the rest, and every refusal names it.
+
+**What failed.** The first version let writes and scans go on, since the restore needs both. An application's delete of a key that was not yet restored was then acknowledged and undone, and an export passed for whole.
+Telling the restore by its right `admin` fails where there are no users, so it goes by its client's name. A relayed write arrives under the relay's name, so the restore must reach each cache server itself.
+The first run also showed that the client dropped the cause of a refusal that covers a whole read.
 
 | Option | Verdict |
 |---|---|
@@ -16,8 +21,8 @@ Writes must go on, since the restore makes them, and so must scans, by which `--
 | A field in each renewal | It changes every session's messages for a rare event |
 
 **What is left.** Before `restore` begins, the new cluster is empty and says so. Nothing tells it from a cluster that is meant to be empty, so applications must still be kept away.
-A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`. An export or a scan shows the part that is there.
+A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`.
 
-**Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
+**Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest`, `WholeJobIT.aHalfRestoredClusterIsNotBackedUp` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
 
-**Cost.** `restore` needs the right `admin`, and the controllers. Each read tests one more flag. The controllers' log has one more command, and their snapshot has format 4 while a restore is unfinished.
+**Cost.** `restore` needs the right `admin`, and the controllers. Each request tests one more flag. The controllers' log has one more command, and their snapshot has format 4 while a restore is unfinished.

@@ -12,3 +12,15 @@ The message advised `accept-loss`, which would have given up every write since t
 **Options.** Having each login try all hosts is less code. But a host that is switched off would then hold up every look, and with them `accept-loss`, in just the case of a true loss.
 
 **Test.** `PromotionsTest.aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits`.
+
+## If it reboots before its standby is admitted
+
+A model that read the fix suspected it, and real processes showed it: with the controller paused, the primary was killed, its synchronous standby promoted, and the primary started again. No write passed in the 70 s that we watched.
+
+**Cause.** The former primary lacked nothing, so it drew no objection and no search. Its admission is a commit, which waited for a standby that was now a primary itself.
+
+**Fix.** An admission that fails starts the same search, for a primary on a later timeline. The choice of host decides nothing about safety: the controllers judge that one like any other.
+
+**Options.** Turning to any other primary would let one slow commit on the true primary lead back to the former one. Always preferring the later timeline would hand the cluster to a standby that was promoted only for a trial.
+
+**Test.** `PromotionsTest.soIsOneThatLacksNothingButWaitsForTheStandbyThatSucceededIt`.

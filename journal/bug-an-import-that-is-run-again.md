@@ -20,3 +20,19 @@ Now a checked run writes only each key's last line, and a run that stops names t
 **Test.** `WholeJobIT.anImportThatIsRunAgainUndoesNoRevocation`.
 
 **Cost.** Scripts that import over existing keys need `--overwrite`. Otherwise an import into a cluster with keys reads each key once, and copies a pipe to a file first.
+
+## A revocation that is made while it runs
+
+Found by a model that read the fix above.
+
+**Cause.** The check came first, and the writes after it had no condition. A pipe into an empty cluster was not checked at all.
+
+**Fix.** Without `--overwrite` each write has the condition that its key is absent. A plain import that meets a value goes on, and then exits with 4, since the line that it dropped may be a revocation too.
+A key's last line must then be known before the first write, so the shortcut for pipes is gone.
+
+**Options.** Keeping the version of each key that a pipe has written needs memory for all of them. The condition that the key is unchanged since the check would also catch a delete,
+but it lapses with each move and each new token, so a long import would never end. A delete of a key that the import has yet to write counts as one made before the import.
+
+**Test.** `OvertakenImportIT`.
+
+**Cost.** A plain import of a pipe always needs room for a copy. Each write first looks its key up in storage, which was not timed.

@@ -10,3 +10,11 @@ that lasted until the range's token was retired for its age, after five to ten m
 **Options.** Treating the guard as refused needs no new call, but stops the whole range's writes until the token is in, and for good while the controllers are down.
 
 **Test.** `WritesTest.aDoubtfulWriteThatStorageThenRejectsAsksForItsOwnFence`, with `aWriteThatIsFencedAfterADoubtfulAttemptEndsAsUnknown` for the rest.
+
+## With all controllers down
+
+The key stays blocked until a controller is back, or the constraint lets the write pass. `WritesTest.withNoControllerItsKeyStillTakesOtherWrites` is expected to fail.
+
+The first attempt may still be in the network, and the constraint may be gone when it arrives. To give the write up without a fence would let it land behind the cache, which turns an outage into a stale answer.
+An install under the same token fences nothing. A higher version of the key would, but to write the old value again changes a version that clients compare, and the same constraint may reject that too.
+Letting the key's next write be that fence is the way left. It needs a key that is marked while no write holds it, in the logic that both stores share, and was not tried.

@@ -39,7 +39,9 @@ So a count also records which transaction wrote the witness row. It is a defect 
 A new function would make `pg_restore --clean` of a 0.3.0 dump fail at `drop schema`. Counting live keys only would spare the sweeps, but an upsert cannot return the former value.
 Telling a reload by the trigger's row, as the model proposed, would refuse for good a table whose trigger was only switched off and on.
 
-**What no fix can close.** A dump from 0.3.0 or earlier holds no number to compare with.
+**Older dumps.** One from 0.3.0 or earlier holds no number to compare with, and we first wrote that nothing could be done. But the tables show how they were loaded: every row is younger than the table and older than its trigger.
+If those rows come from several transactions, some may have failed, so nodes refuse the tables and ask for a load in one. That also refuses such a load that happened to be whole,
+and a table whose trigger was switched off and on with no write since, until the earlier release has written one key. `RestoresTest.oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction` shows it.
 
 **Tests.** `RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`, `aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps` and `andOneOfItsRowsAlone`.
 

@@ -46,6 +46,9 @@ Telling another cache server would narrow what is left, but those keep nothing o
 and that crash must recover unaided. So one of three has to give: writes while the controllers are down, recovery without an operator, or noticing this.
 `HistoryTest.soIsOneOfAWriteThatNoControllerCouldRecord` shows it.
 
+The same holds if only that server is cut off from the controllers. It cannot tell this from their outage, so it goes on. They read the database's counts at each look, so what can be lost is the writes since the last one.
+To them the rollback is a restart beside a dead server, which is one machine's power cut and must recover unaided.
+
 **Tests.** `HistoryTest.soIsARollbackThatLooksLikeARestart` and the three after it, `RestoresTest.noAnswerLeavesBeforeTheControllersHaveItsMark` and `aWriteThatTheyNeverRecordCountsOnlyIfTheDatabaseIsStillTheSame`.
 
 **Cost.** One commit of the controllers in each write, install and listing from storage. Single writes through a gateway went from a median of 7 to 15 ms, on a machine at a load of over 100.

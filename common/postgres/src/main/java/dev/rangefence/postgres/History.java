@@ -81,6 +81,16 @@ final class History {
     }
   }
 
+  /** Each promotion begins a later one. The name of a file of the log starts with it. */
+  static long timeline(Connection connection) throws SQLException {
+    try (PreparedStatement query =
+            connection.prepareStatement("select left(pg_walfile_name(pg_current_wal_lsn()), 8)");
+        ResultSet row = query.executeQuery()) {
+      row.next();
+      return Long.parseLong(row.getString(1), 16);
+    }
+  }
+
   static Instance beginLife(Connection connection, long instance, long life, Token floor)
       throws SQLException {
     try (PreparedStatement call =

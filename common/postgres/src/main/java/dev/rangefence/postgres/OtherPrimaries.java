@@ -12,9 +12,9 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
- * Looks among the named hosts for a primary that has what the one in use lacks. A former primary
- * that has rebooted calls itself a primary too. It asks off the inspector's thread, which a host
- * that is switched off would hold up while an operator accepts a true loss.
+ * Looks among the named hosts for a primary that has what the one in use lacks, or has succeeded
+ * it. A former primary that has rebooted calls itself a primary too. It asks off the inspector's
+ * thread, which a host that is switched off would hold up while an operator accepts a true loss.
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
@@ -32,15 +32,20 @@ final class OtherPrimaries {
     this.reconnect = reconnect;
   }
 
-  /** Yields within a second whether it has found one. A later find takes effect all the same. */
-  synchronized CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id) {
+  /**
+   * Yields within a second whether it has found one. A later find takes effect all the same.
+   *
+   * @param after only a primary on a later timeline will do. The first timeline is 1.
+   */
+  synchronized CompletableFuture<Boolean> turnToOneWith(CommitMark mark, ClusterId id, long after) {
     if (hosts.count() == 1 || !searching.isDone()) {
       return completedFuture(false);
     }
     CompletableFuture<Boolean> found = new CompletableFuture<>();
     CompletableFuture<?>[] questions =
         IntStream.range(0, hosts.count())
-            .mapToObj(host -> CompletableFuture.runAsync(() -> ask(host, mark, id, found), threads))
+            .mapToObj(host ->
+                CompletableFuture.runAsync(() -> ask(host, mark, id, after, found), threads))
             .toArray(CompletableFuture<?>[]::new);
     searching =
         CompletableFuture.allOf(questions)
@@ -50,10 +55,12 @@ final class OtherPrimaries {
     return found.completeOnTimeout(false, PAUSE_SECONDS, SECONDS);
   }
 
-  private void ask(int host, CommitMark mark, ClusterId id, CompletableFuture<Boolean> found) {
+  private void ask(
+      int host, CommitMark mark, ClusterId id, long after, CompletableFuture<Boolean> found) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      if (History.lookOnce(connection, id).objection(mark) == null) {
+      if (History.lookOnce(connection, id).objection(mark) == null
+          && History.timeline(connection) > after) {
         hosts.startWith(host);
         reconnect.run();
         found.complete(true);

@@ -176,7 +176,7 @@ public final class PostgresStorage implements ExternalStorage {
             seen.objection(wanted) == null
                 ? completedFuture(seen)
                 : others
-                    .turnToOneWith(wanted, current.id())
+                    .turnToOneWith(wanted, current.id(), 0)
                     .thenCompose(found -> found ? inspect(current.id()) : completedFuture(seen)))
         .thenApply(sighting -> {
           lanes.gate.note(sighting);
@@ -186,6 +186,15 @@ public final class PostgresStorage implements ExternalStorage {
           }
           return sighting;
         });
+  }
+
+  /**
+   * For when a primary on this timeline takes no commit. It may be a former one, whose synchronous
+   * standby has been promoted and will never come back to it.
+   */
+  void seekSuccessorOf(long timeline) {
+    Tie current = tie;
+    others.turnToOneWith(current.lanes().gate.mark(), current.id(), timeline);
   }
 
   private CompletableFuture<Sighting> inspect(ClusterId id) {

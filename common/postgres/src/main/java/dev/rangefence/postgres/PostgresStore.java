@@ -153,8 +153,14 @@ final class PostgresStore implements RestorableStore {
     return storage
         .inspector
         .submit(connection -> {
-          storage.standbys.proveWait(connection, instance);
-          return commit.run(connection);
+          long timeline = History.timeline(connection);
+          try {
+            storage.standbys.proveWait(connection, instance);
+            return commit.run(connection);
+          } catch (SQLException e) {
+            storage.seekSuccessorOf(timeline);
+            throw e;
+          }
         })
         .handleAsync(
             (done, failure) -> failure == null ? done : new Sighting.Unreachable(why(failure)),

@@ -26,6 +26,8 @@ final class Schema {
   /** The revision of the routines, kept as the schema's comment. The first had none. */
   private static final int ROUTINES = 9;
 
+  private static final int FIRST_COUNTING_ROUTINES = 9;
+
   private static final List<String> ROUTINE_SCRIPTS =
       List.of("bypass.sql", "guards.sql", "history.sql", "listing.sql", "standbys.sql");
 
@@ -94,6 +96,7 @@ final class Schema {
           // A restore that has begun since the look must not be counted halfway.
           execute(connection, "lock rangefence.objects, rangefence.slots in row exclusive mode");
           checkTables(connection, cluster);
+          refuseOldDumpInDoubt(connection);
           checkWith(connection, "count-rows.sql");
         });
   }
@@ -133,6 +136,7 @@ final class Schema {
       update(connection, "insert into rangefence.meta values (2, ?, 0, ?)", cluster, id);
     }
     int format = checkTables(connection, cluster);
+    refuseOldDumpInDoubt(connection);
     if (format == 1) {
       execute(connection, script("from-format-1.sql"));
       update(
@@ -150,6 +154,13 @@ final class Schema {
         execute(connection, script(name));
       }
       execute(connection, "comment on schema rangefence is 'routines " + ROUTINES + "'");
+    }
+  }
+
+  /** Tables with today's routines and no numbers are those whose operator has deleted them. */
+  private static void refuseOldDumpInDoubt(Connection connection) throws SQLException {
+    if (routinesIn(connection) < FIRST_COUNTING_ROUTINES) {
+      checkWith(connection, "old-dump.sql");
     }
   }
 

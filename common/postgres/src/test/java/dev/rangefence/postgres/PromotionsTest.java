@@ -88,6 +88,23 @@ class PromotionsTest {
     assertThat(node.read("door")).isEqualTo("granted");
   }
 
+  @Test
+  void soIsOneThatLacksNothingButWaitsForTheStandbyThatSucceededIt() {
+    name("*");
+    assertThat(admit()).isInstanceOf(Instance.class);
+    long former = node.instance().id();
+    standby.sql("select pg_promote()");
+    long promoted;
+    try (Node other = new Node(standby.url())) {
+      promoted = other.instance().id();
+    }
+
+    assertThat(node.<Sighting>await(s -> s.admit(former, 0, TOKEN.next().next())))
+        .isInstanceOf(Sighting.Unreachable.class);
+
+    Servers.await(() -> node.instance().id() == promoted);
+  }
+
   /** An operator may promote it and accept the loss, with the former primary still running. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

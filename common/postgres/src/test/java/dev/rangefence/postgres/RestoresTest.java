@@ -165,6 +165,29 @@ class RestoresTest {
   }
 
   @Test
+  void oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
+    assertThat(node.write("window", 2, "granted")).isEqualTo(APPLIED);
+    node.close();
+    server.sql(
+        """
+        set rangefence.guarded = yes; delete from rangefence.slots where slot >= 32;
+        comment on schema rangefence is 'routines 8'
+        """);
+    server.runClient("pg_dump", "--inserts", "--clean", "-f", "whole", "postgres");
+    node = new Node(server.url());
+    String door = HexFormat.of().formatHex("door".getBytes(UTF_8));
+    String whole = Files.readString(folder.resolve("first/whole"));
+    Files.writeString(folder.resolve("first/damaged"), whole.replace(door, "damaged"));
+
+    server.runClient("psql", "-q", "-f", "damaged", "postgres");
+    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
+    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("row by row");
+
+    server.runClient("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "whole", "postgres");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+  }
+
+  @Test
   void aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps() {
     try (Node other = new Node(server.url())) {
       IntStream.range(2, 600)

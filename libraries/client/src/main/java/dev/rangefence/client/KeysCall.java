@@ -178,7 +178,8 @@ final class KeysCall extends Call {
       answered += part.answers().size();
     } else {
       Refusal why = reply instanceof Reply.Refused refused ? refused.why() : Refusal.UNAVAILABLE;
-      forEachWant(want -> onDeclined(want, why, ""));
+      String cause = reply instanceof Reply.Refused refused ? refused.cause() : "";
+      forEachWant(want -> onDeclined(want, why, cause));
       answered = wants.size();
     }
     boolean last = answered >= wants.size();
