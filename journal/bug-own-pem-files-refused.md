@@ -9,3 +9,11 @@ Such a key under an authority of another kind is still refused, with the reason.
 The server's jars grow by Bouncy Castle's, and the client's do not.
 
 Test: `OwnCertificatesTest`, which runs `openssl`.
+
+## Under an authority of another kind
+
+We had thought that only the JDK's TLS for every cluster would serve it. Each direction has a cheaper way. A node that dials with such a key says so in its preamble, and the other end takes the JDK's TLS for that link.
+A process that dials such a node gets the alert `handshake_failure` (or for P-521 `internal_error`, as only real processes showed), counts the link as lost, and uses the JDK's TLS from then on. An impostor can cause that too, which costs only speed.
+The preamble's boolean became an enum whose first two values are the same bytes, and the third is sent only with keys that earlier releases refused.
+
+Test: `SecurityTest.anEd25519KeyServesBesideOthersInBothDirections`.

@@ -44,7 +44,8 @@ record CacheWire(Address address) implements Wire {
     hello.writeBoolean(false).writeBoolean(true); // No cluster id yet: it takes the node's.
     Codec.of(String.class).write(CacheMessage.PROTOCOL.name(), hello);
     hello.writeInt(CacheMessage.PROTOCOL.version()).writeBoolean(false);
-    ByteBuf out = new Preamble("fuzzer", Role.CLIENT, false).writeTo(Unpooled.buffer());
+    ByteBuf out =
+        new Preamble("fuzzer", Role.CLIENT, Preamble.Encryption.NONE).writeTo(Unpooled.buffer());
     out.writeInt(hello.readableBytes()).writeLong(CONTROL_CALL).writeBytes(hello);
     return ByteBufUtil.getBytes(out);
   }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Keys and certificates that the {@code openssl} command has written. */
 class OwnCertificatesTest {
@@ -91,7 +90,6 @@ class OwnCertificatesTest {
   }
 
   @Test
-  @ExpectedToFail("a node's Ed25519 key is refused under an authority with an RSA or P-256 key")
   void anEd25519KeyServesUnderAnyAuthority() throws Exception {
     make(P256, ED25519);
 
@@ -100,9 +98,6 @@ class OwnCertificatesTest {
 
   @Test
   void whatCannotWorkIsNamed() throws Exception {
-    make(P256, ED25519);
-    assertThatThrownBy(this::shakeHands).hasMessageContainingAll("node.pem", "Ed25519");
-
     make(P256, P256);
     Files.writeString(folder.key(), openssl("pkey -in node.key -aes256 -passout pass:secret"));
     assertThatThrownBy(this::shakeHands).hasMessageContainingAll("node.key", "passphrase");

@@ -31,7 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class FaultProxyTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
   private static final byte[] PREAMBLE =
-      ByteBufUtil.getBytes(new Preamble("cache-1", Role.CACHE, false).writeTo(Unpooled.buffer()));
+      ByteBufUtil.getBytes(
+          new Preamble("cache-1", Role.CACHE, Preamble.Encryption.NONE).writeTo(Unpooled.buffer()));
 
   private record Ends(Socket cache, Socket storage) implements AutoCloseable {
     @Override

@@ -86,8 +86,8 @@ final class AcceptedHandshake extends FramedHandler {
       if (preamble == null) {
         return;
       }
-      SslContext tls = Tls.of(access.security()).accepting();
-      if (preamble.tls() != (tls != null)) {
+      SslContext tls = Tls.of(access.security()).accepting(preamble.encryption());
+      if ((preamble.encryption() == Preamble.Encryption.NONE) != (tls == null)) {
         String needs = tls == null ? " does not use TLS" : " requires TLS and credentials";
         dismiss(Closure.rejected(access.node().name() + needs));
       } else if (tls == null) {

@@ -72,7 +72,7 @@ public final class DialedLink<M> extends NettyLink<M> {
 
   private void greet() {
     Identity me = identity.get();
-    Preamble preamble = new Preamble(me.name(), me.role(), security.enabled());
+    Preamble preamble = new Preamble(me.name(), me.role(), Tls.of(security).encryption());
     channel.writeAndFlush(preamble.writeTo(channel.alloc().buffer()), channel.voidPromise());
     SslContext tls = Tls.of(security).dialing();
     if (tls == null) {
@@ -86,6 +86,9 @@ public final class DialedLink<M> extends NettyLink<M> {
         .addListener(done -> {
           if (done.isSuccess()) {
             onSecured();
+          } else if (TlsFailure.foundNoCommonKind(done.cause())
+              && Tls.of(security).noteRareKey(tls)) {
+            end(Closure.lost("its key needs the JDK's TLS, which the next attempt uses"));
           }
         });
   }

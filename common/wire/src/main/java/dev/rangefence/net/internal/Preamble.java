@@ -12,7 +12,15 @@ import org.jspecify.annotations.Nullable;
  * a length, and these fields. They let a mismatch end in a clear error, and tell the fault proxy
  * who is calling. Nothing in them is trusted where TLS is on.
  */
-public record Preamble(String name, Role role, boolean tls) {
+public record Preamble(String name, Role role, Encryption encryption) {
+  /** What follows the preamble. */
+  public enum Encryption {
+    NONE,
+    TLS,
+    /** The caller's key is of a kind that only the JDK's TLS takes. */
+    TLS_WITH_RARE_KEY
+  }
+
   private static final int MAGIC = 0x52464e43;
   private static final int WIRE_VERSION = 2;
   private static final int HEADER_BYTES = 6;

@@ -14,27 +14,29 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslProvider;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.security.interfaces.ECKey;
 import java.security.interfaces.EdECKey;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The inside of a {@link Security}: TLS contexts, and the accounts or the login. */
 public final class Tls extends Security {
-  private static final String TLS_VERSION = "TLSv1.3";
   public static final Tls OFF = new Tls(null, null, null, Accounts.NONE);
 
-  private volatile @Nullable SslContext dialing;
-  private volatile @Nullable SslContext accepting;
+  private volatile @Nullable TlsContexts dialing;
+  private volatile @Nullable TlsContexts accepting;
+
+  /** Whether its own key needs the JDK's TLS, and the authority does not tell others so. */
+  private volatile boolean hasRareKey;
+
+  private volatile boolean metRareKey;
   private final @Nullable Login login;
   private final Accounts accounts;
 
   private Tls(
-      @Nullable SslContext dialing,
-      @Nullable SslContext accepting,
+      @Nullable TlsContexts dialing,
+      @Nullable TlsContexts accepting,
       @Nullable Login login,
       Accounts accounts) {
     this.dialing = dialing;
@@ -50,12 +52,6 @@ public final class Tls extends Security {
   /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
   public static Tls forNode(Path authority, Path certificate, Path key, Accounts accounts) {
     SslContextBuilder dialer = dialer(authority);
-    if (needsJdk(certificate) && !needsJdk(authority)) {
-      throw new IllegalArgumentException(
-          certificate
-              + " has an Ed25519 or P-521 key, which peers take only if the authority has such a"
-              + " key too: use RSA, P-256 or P-384 under this authority");
-    }
     SslContextBuilder server;
     try {
       // Netty reads keys other than PKCS #8 through Bouncy Castle, which every server has.
@@ -68,7 +64,11 @@ public final class Tls extends Security {
           e);
     }
     trust(server, authority).clientAuth(ClientAuth.OPTIONAL);
-    return new Tls(build(dialer), build(server), null, accounts);
+    boolean onlyJdk = needsJdk(authority) || needsJdk(certificate);
+    Tls node =
+        new Tls(new TlsContexts(dialer, onlyJdk), new TlsContexts(server, onlyJdk), null, accounts);
+    node.hasRareKey = onlyJdk && !needsJdk(authority);
+    return node;
   }
 
   /**
@@ -78,7 +78,8 @@ public final class Tls extends Security {
    */
   public void renew(Path authority, Path certificate, Path key) {
     Tls renewed = forNode(authority, certificate, key, accounts);
-    shakeHands(requireNonNull(renewed.dialing), requireNonNull(renewed.accepting));
+    shakeHands(requireNonNull(renewed.dialing()), requireNonNull(renewed.accepting()));
+    hasRareKey = renewed.hasRareKey;
     dialing = renewed.dialing;
     accepting = renewed.accepting;
   }
@@ -109,7 +110,8 @@ public final class Tls extends Security {
 
   /** A client, which checks nodes against {@code authority} and then logs in. */
   public static Tls forClient(Path authority, Login login) {
-    return new Tls(build(dialer(authority)), null, login, Accounts.NONE);
+    return new Tls(
+        new TlsContexts(dialer(authority), needsJdk(authority)), null, login, Accounts.NONE);
   }
 
   @Override
@@ -119,7 +121,28 @@ public final class Tls extends Security {
 
   /** What a node accepts TLS with, or null if it does not. */
   public @Nullable SslContext accepting() {
-    return accepting;
+    return accepting(Preamble.Encryption.TLS);
+  }
+
+  @Nullable SslContext accepting(Preamble.Encryption asked) {
+    return pick(accepting, asked == Preamble.Encryption.TLS_WITH_RARE_KEY);
+  }
+
+  private static @Nullable SslContext pick(@Nullable TlsContexts contexts, boolean forAnyKey) {
+    return contexts == null ? null : forAnyKey ? contexts.forAnyKey() : contexts.usual();
+  }
+
+  Preamble.Encryption encryption() {
+    if (hasRareKey) {
+      return Preamble.Encryption.TLS_WITH_RARE_KEY;
+    }
+    return enabled() ? Preamble.Encryption.TLS : Preamble.Encryption.NONE;
+  }
+
+  /** Has later links take any key, and says whether they would fare better than one with this. */
+  boolean noteRareKey(SslContext failed) {
+    metRareKey = true;
+    return !failed.equals(dialing());
   }
 
   public Accounts accounts() {
@@ -127,7 +150,7 @@ public final class Tls extends Security {
   }
 
   @Nullable SslContext dialing() {
-    return dialing;
+    return pick(dialing, metRareKey);
   }
 
   @Nullable Login login() {
@@ -148,25 +171,14 @@ public final class Tls extends Security {
     return trust(SslContextBuilder.forClient(), authority).endpointIdentificationAlgorithm(null);
   }
 
-  /** The authority decides on the provider, since it is all that both ends know beforehand. */
   private static SslContextBuilder trust(SslContextBuilder builder, Path authority) {
-    return builder
-        .sslProvider(needsJdk(authority) ? SslProvider.JDK : null)
-        .trustManager(Pem.open(authority));
+    return builder.trustManager(Pem.open(authority));
   }
 
-  /** BoringSSL takes no Ed25519 or P-521 key from a peer, and Netty cannot tell it to. */
+  /** See {@link TlsContexts}. */
   private static boolean needsJdk(Path certificate) {
     PublicKey key = Pem.certificate(certificate).getPublicKey();
     return key instanceof EdECKey
         || (key instanceof ECKey curve && curve.getParams().getOrder().bitLength() > 384);
-  }
-
-  private static SslContext build(SslContextBuilder builder) {
-    try {
-      return builder.protocols(TLS_VERSION).build();
-    } catch (SSLException e) {
-      throw new IllegalArgumentException("cannot set up TLS: " + e.getMessage(), e);
-    }
   }
 }

@@ -45,6 +45,15 @@ final class TlsFailure {
         : message;
   }
 
+  /**
+   * Whether the server may have no key of a kind that the dialer offered to check. The JDK reports
+   * that as an internal error if its key is on another curve.
+   */
+  static boolean foundNoCommonKind(Throwable failure) {
+    String message = String.valueOf(failure.getMessage()).toLowerCase(Locale.ROOT);
+    return message.contains("handshake_failure") || message.contains("alert_internal_error");
+  }
+
   /** In TLS 1.3 a dialer's handshake is over before it can hear that its certificate is refused. */
   static boolean isRefusal(Throwable failure) {
     return failure instanceof SSLException

@@ -58,6 +58,26 @@ class SecurityTest {
   }
 
   @Test
+  void anEd25519KeyServesBesideOthersInBothDirections() throws Exception {
+    assertThat(call(CACHE, ed25519Node(Role.CACHE)).text()).contains("ADMIN");
+
+    server = echoes.start(NODE, ed25519Node(Role.STORAGE));
+    Security usual = node(authority, Role.CACHE);
+    assertThatThrownBy(() -> call(CACHE, usual)).hasMessageContaining("the next attempt");
+    assertThat(call(CACHE, usual).text()).contains("ADMIN");
+  }
+
+  private Security ed25519Node(Role role) throws Exception {
+    X509Bundle own =
+        new CertificateBuilder()
+            .subject("CN=node,OU=" + role.label())
+            .algorithm(CertificateBuilder.Algorithm.ed25519)
+            .buildIssuedBy(authority);
+    return Tls.forNode(
+        trusted, save(own.getCertificatePEM()), save(own.getPrivateKeyPEM()), Accounts.NONE);
+  }
+
+  @Test
   void aClientGetsTheRightsOfItsAccount() {
     assertThat(call(CLIENT, Security.client(trusted, READER)).text()).isEqualTo("[READ]");
   }
