@@ -13,7 +13,7 @@ Test: `OwnCertificatesTest`, which runs `openssl`.
 ## Under an authority of another kind
 
 We had thought that only the JDK's TLS for every cluster would serve it. Each direction has a cheaper way. A node that dials with such a key says so in its preamble, and the other end takes the JDK's TLS for that link.
-A process that dials such a node gets the alert `handshake_failure` (or for P-521 `internal_error`, as only real processes showed), counts the link as lost, and uses the JDK's TLS from then on. An impostor can cause that too, which costs only speed.
+A process that dials such a node gets the alert `handshake_failure` (or for P-521 `internal_error`, as only real processes showed), counts the link as lost, and uses the JDK's TLS from then on. A call that waited for that link gets a new one at once: at first every command failed, since commands ask only once. An impostor can cause that too, which costs only speed.
 The preamble's boolean became an enum whose first two values are the same bytes, and the third is sent only with keys that earlier releases refused.
 
 Test: `SecurityTest.anEd25519KeyServesBesideOthersInBothDirections`.

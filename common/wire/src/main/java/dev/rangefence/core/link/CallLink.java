@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The open calls on one link. A call is first waiting, until the link is open and has room, and
@@ -27,11 +28,13 @@ final class CallLink<M> implements Receiver.Shedding<M> {
   private record Sent<M>(CompletableFuture<M> reply, Timer timeout) {}
 
   private final Address address;
-  private final Link<M> link;
+  private final Supplier<Link<M>> dial;
   private final Consumer<CallLink<M>> onEnd;
   private final Map<Long, Waiting<M>> waiting = new LinkedHashMap<>();
   private final Map<Long, Sent<M>> sent = new LinkedHashMap<>();
   private final Timeouts timeouts;
+  private Link<M> link;
+  private boolean closed;
   private long lastCall;
   private boolean open;
   private boolean silent;
@@ -42,7 +45,8 @@ final class CallLink<M> implements Receiver.Shedding<M> {
     this.address = to;
     this.onEnd = onEnd;
     this.timeouts = new Timeouts(loop);
-    this.link = network.connect(to, protocol, loop, this);
+    this.dial = () -> network.connect(to, protocol, loop, this);
+    this.link = dial.get();
   }
 
   void start(M request, Duration timeout, CompletableFuture<M> reply) {
@@ -61,6 +65,7 @@ final class CallLink<M> implements Receiver.Shedding<M> {
   }
 
   void close() {
+    closed = true;
     open = false;
     onEnd.accept(this);
     link.close();
@@ -134,6 +139,10 @@ final class CallLink<M> implements Receiver.Shedding<M> {
 
   @Override
   public void onClosed(Closure why) {
+    if (why.equals(Closure.DIAL_AGAIN) && !closed) {
+      link = dial.get();
+      return;
+    }
     open = false;
     onEnd.accept(this);
     for (Sent<M> call : List.copyOf(sent.values())) {

@@ -2,6 +2,10 @@ package dev.rangefence.core.link;
 
 /** Why a link ended. */
 public record Closure(String reason, Kind kind) {
+  /** The link never opened, and the next one to that address will not end so. */
+  public static final Closure DIAL_AGAIN =
+      lost("its key needs the JDK's TLS, which the next attempt uses");
+
   /** What a caller should make of it. */
   public enum Kind {
     /** Another attempt may work. */

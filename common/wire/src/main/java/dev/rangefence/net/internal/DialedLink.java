@@ -88,7 +88,7 @@ public final class DialedLink<M> extends NettyLink<M> {
             onSecured();
           } else if (TlsFailure.foundNoCommonKind(done.cause())
               && Tls.of(security).noteRareKey(tls)) {
-            end(Closure.lost("its key needs the JDK's TLS, which the next attempt uses"));
+            end(Closure.DIAL_AGAIN);
           }
         });
   }

@@ -62,9 +62,8 @@ class SecurityTest {
     assertThat(call(CACHE, ed25519Node(Role.CACHE)).text()).contains("ADMIN");
 
     server = echoes.start(NODE, ed25519Node(Role.STORAGE));
-    Security usual = node(authority, Role.CACHE);
-    assertThatThrownBy(() -> call(CACHE, usual)).hasMessageContaining("the next attempt");
-    assertThat(call(CACHE, usual).text()).contains("ADMIN");
+    assertThat(call(CACHE, node(authority, Role.CACHE)).text()).contains("ADMIN");
+    assertThat(call(CLIENT, Security.client(trusted, READER)).text()).isEqualTo("[READ]");
   }
 
   private Security ed25519Node(Role role) throws Exception {
