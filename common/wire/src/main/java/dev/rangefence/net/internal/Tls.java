@@ -51,6 +51,8 @@ public final class Tls extends Security {
 
   /** A node, which shows its certificate both ways and lets in the clients of {@code accounts}. */
   public static Tls forNode(Path authority, Path certificate, Path key, Accounts accounts) {
+    boolean rareAuthority = needsJdk(authority);
+    boolean onlyJdk = needsJdk(certificate) || rareAuthority;
     SslContextBuilder dialer = dialer(authority);
     SslContextBuilder server;
     try {
@@ -64,10 +66,9 @@ public final class Tls extends Security {
           e);
     }
     trust(server, authority).clientAuth(ClientAuth.OPTIONAL);
-    boolean onlyJdk = needsJdk(authority) || needsJdk(certificate);
     Tls node =
         new Tls(new TlsContexts(dialer, onlyJdk), new TlsContexts(server, onlyJdk), null, accounts);
-    node.hasRareKey = onlyJdk && !needsJdk(authority);
+    node.hasRareKey = onlyJdk && !rareAuthority;
     return node;
   }
 
@@ -110,8 +111,8 @@ public final class Tls extends Security {
 
   /** A client, which checks nodes against {@code authority} and then logs in. */
   public static Tls forClient(Path authority, Login login) {
-    return new Tls(
-        new TlsContexts(dialer(authority), needsJdk(authority)), null, login, Accounts.NONE);
+    boolean onlyJdk = needsJdk(authority);
+    return new Tls(new TlsContexts(dialer(authority), onlyJdk), null, login, Accounts.NONE);
   }
 
   @Override

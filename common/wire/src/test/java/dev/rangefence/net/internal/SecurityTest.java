@@ -16,6 +16,7 @@ import dev.rangefence.net.Login;
 import dev.rangefence.net.Security;
 import dev.rangefence.net.internal.Echoes.Echo;
 import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.CertificateBuilder.Algorithm;
 import io.netty.pkitesting.X509Bundle;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,21 +60,12 @@ class SecurityTest {
 
   @Test
   void anEd25519KeyServesBesideOthersInBothDirections() throws Exception {
-    assertThat(call(CACHE, ed25519Node(Role.CACHE)).text()).contains("ADMIN");
+    assertThat(call(CACHE, node(authority, Role.CACHE, Algorithm.ed25519)).text())
+        .contains("ADMIN");
 
-    server = echoes.start(NODE, ed25519Node(Role.STORAGE));
+    server = echoes.start(NODE, node(authority, Role.STORAGE, Algorithm.ed25519));
     assertThat(call(CACHE, node(authority, Role.CACHE)).text()).contains("ADMIN");
     assertThat(call(CLIENT, Security.client(trusted, READER)).text()).isEqualTo("[READ]");
-  }
-
-  private Security ed25519Node(Role role) throws Exception {
-    X509Bundle own =
-        new CertificateBuilder()
-            .subject("CN=node,OU=" + role.label())
-            .algorithm(CertificateBuilder.Algorithm.ed25519)
-            .buildIssuedBy(authority);
-    return Tls.forNode(
-        trusted, save(own.getCertificatePEM()), save(own.getPrivateKeyPEM()), Accounts.NONE);
   }
 
   @Test
@@ -173,8 +165,15 @@ class SecurityTest {
   }
 
   private Security node(X509Bundle issuer, Role role) throws Exception {
+    return node(issuer, role, Algorithm.ecp256);
+  }
+
+  private Security node(X509Bundle issuer, Role role, Algorithm key) throws Exception {
     X509Bundle own =
-        new CertificateBuilder().subject("CN=node,OU=" + role.label()).buildIssuedBy(issuer);
+        new CertificateBuilder()
+            .subject("CN=node,OU=" + role.label())
+            .algorithm(key)
+            .buildIssuedBy(issuer);
     return Tls.forNode(
         trusted,
         save(own.getCertificatePEM()),
