@@ -7,6 +7,7 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
@@ -88,6 +89,25 @@ final class BackupChaosTest {
     writers.forEach(writer -> writer.running = false);
     world.runFor(BackupMessage.VIEW_PATIENCE);
     assertThat(checkAndClose(world.await(open(storage.overview())), acknowledged())).isTrue();
+  }
+
+  @Test
+  void aViewLeavesOutTheMarksOfGateways(@TempDir Path folder) {
+    start(1, folder);
+    Key mark = GatewayKeys.prefix("a caller").asKey();
+    WriteResult written =
+        world.await(storage.call(store -> store.write(mark, Version.of(token, 1), Bytes.EMPTY)));
+    assertThat(written).isInstanceOf(WriteResult.Applied.class);
+    ClusterView view = world.await(open(storage.overview()));
+    List<Key> found = new ArrayList<>();
+    for (Cursor cursor = Cursor.over(Interval.ALL); cursor != null; ) {
+      Cursor here = cursor;
+      Page page = world.await(operator.call(() -> view.keys(here)));
+      page.entries().forEach(entry -> found.add(entry.key()));
+      cursor = page.next();
+    }
+
+    assertThat(found).hasSize(writers.size() * RING).doesNotContain(mark);
   }
 
   private void start(long seed, Path folder) {

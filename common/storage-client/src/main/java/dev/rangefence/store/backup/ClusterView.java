@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.rangefence.core.Address;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.internal.GatewayKeys;
 import dev.rangefence.core.internal.IntervalMap;
 import dev.rangefence.core.link.Caller;
 import dev.rangefence.core.link.Network;
@@ -102,7 +103,10 @@ public final class ClusterView {
     return tablet == null ? 0 : tablet.group();
   }
 
-  /** The next keys that have a value, all from one group. Their values are left empty. */
+  /**
+   * The next keys that have a value, all from one group. Their values are left empty, and gateways'
+   * marks are left out.
+   */
   public CompletableFuture<Page> keys(Cursor cursor) {
     Tablet tablet = tablets.get(cursor.interval().first());
     if (tablet == null) {
@@ -116,7 +120,7 @@ public final class ClusterView {
         .thenApply(page -> {
           Cursor next = page.next();
           return new Page(
-              page.entries(),
+              page.entries().stream().filter(entry -> !GatewayKeys.include(entry.key())).toList(),
               next == null
                   ? cursor.beyond(here.last())
                   : cursor.past(requireNonNull(next.after())));
