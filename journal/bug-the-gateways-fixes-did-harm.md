@@ -1,6 +1,6 @@
 # The gateway's fixes did harm of their own
 
-Found by a model that read the marks and the resends on the day they landed. Each is shown by a held test, not on real processes.
+Found by a model that read the marks and the resends on the day they landed. Each is shown by a held test, and has a script that passes on real processes.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -8,8 +8,40 @@ Found by a model that read the marks and the resends on the day they landed. Eac
 | A resend deleted a later write | A delete of nothing was left out of the first attempt's effect | Every named key is guarded | `LostRepliesTest.aResendDeletesNoKey...` |
 | Spring's repeated pipelines got `UNKNOWN` with no fault | Each has its own connection, and any close counted | A young connection that ends within 250 ms of its last write is taken to be done. A break just then is missed | `LostRepliesTest.aPipelineOnAConnection...` |
 | A Lettuce connection failed for good | It never ends a transaction whose `MULTI` got an error | `MULTI` goes on unmarked until a beat commits | `ReconnectTest.butAMultiGoesOn...` |
-| A `DEL` of many keys starved | It retried until no key came or went | After one lost race it deletes blindly, which may break a watch of an absence | `TransactionsTest.keysThatComeAndGo...` |
+| A `DEL` of many keys starved | It retried until no key came or went | It deletes blindly again ([why](bug-a-del-stops-no-first-grant.md)) | `TransactionsTest.keysThatComeAndGo...` |
 
-A first transaction also took on more watches than a batch can check, and now waits for them to end. That has no test.
+## More watches than a batch can check
 
-Another model saw that a `DEL` of a key with no value does not stop a first grant that is on its way, as Java's delete does. Redis requires that it write nothing, so the manual says to overwrite.
+Thirty-two new Lettuce connections each watched a prefix, or 50 keys, under one tag. Each took on the others' watches, passed a batch's limits, and waited for the others to end: 28 of 64 transactions were refused on real processes.
+
+| Option | Verdict |
+|---|---|
+| Check the surplus just before the commit | A revocation fits in between (`BUG_CHECK_BEFORE_COMMIT` in `model/marks.pml`) |
+| Check a listing of the whole tag instead | Misses keys whose tag is not at their start, and absences that came and went |
+| Remove a connection's mark when its `EXEC` arrives | A library that sends the transaction again elsewhere would then be unguarded |
+| **Look for marks before making one's own** | Chosen. A later mark cannot be that of an earlier connection, so the oldest watcher waits for nobody, and the rest follow |
+
+The listing moves from the first `EXEC` to the first `WATCH`. A connection is still refused once if older ones keep that many watches open for a second.
+Test: `ReconnectTest.newConnectionsWithManyWatches...`, and one after it that is expected to fail.
+
+## While the marks' storage group is down
+
+With one of two groups down, 2 of 8 callers could not write a key of the healthy one on a new connection. We left that as it is.
+
+| Option | Verdict |
+|---|---|
+| Write if the marks cannot be read | Applies half of a `MULTI` (`BUG_UNREADABLE_MEANS_NONE`), just when connections are likeliest to break. That is worse than a refusal |
+| Keep the mark beside the data | A `MULTI` is answered before it names a key |
+| Keep copies under several tags | No tag is sure to be in another group, and each copy beats five times a second |
+
+Test: `ReconnectTest.whileMarksCannotBeRead...`, and one after it that is expected to fail.
+
+## Marks in backups
+
+`backup` and `export --without-missing` read a view of storage, and so passed the client's filter. A restored mark would have refused its caller's writes for minutes. The view now leaves marks out.
+Test: `BackupChaosTest.aViewLeavesOutTheMarksOfGateways`.
+
+## A test that passed for the wrong reason
+
+A watch seemed to count three minutes after its connection had closed, though its mark lasts for one. The test's gateway kept its timers on the connection's `EmbeddedChannel`, which cancels them when it closes, so the mark was never removed.
+The timers now have a loop of their own, and the test is expected to fail again.

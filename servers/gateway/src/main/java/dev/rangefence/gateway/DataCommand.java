@@ -46,6 +46,11 @@ sealed interface DataCommand {
     boolean isBlind() {
       return condition instanceof Condition.Always && changes.getFirst().value() != null;
     }
+
+    /** Whether its reply says how many keys had a value, which only a batch's outcome tells. */
+    boolean countsRemovals() {
+      return condition instanceof Condition.Always && changes.getFirst().value() == null;
+    }
   }
 
   /** A command that touches no key, and whose reply is known already. */

@@ -162,13 +162,15 @@ final class DataCommands {
     return new Resp.Problem("CONFLICT " + current + " is the key's version");
   }
 
-  /** A lone key is deleted only if it is there, which is how its owner tells us whether it was. */
+  /** A key with no value is deleted too, since that stops a first grant that is on its way. */
   static DataCommand delete(Command command) {
     List<Change> changes =
         command.keys().stream().distinct().map(key -> new Change(key, null)).toList();
-    Condition condition = changes.size() == 1 ? Condition.ifPresent() : Condition.always();
     return new Write(
-        changes, condition, (_, removed) -> new Resp.Count(removed), _ -> new Resp.Count(0));
+        changes,
+        Condition.always(),
+        (_, removed) -> new Resp.Count(removed),
+        _ -> new Resp.Count(0));
   }
 
   private static List<Change> one(Command command, @Nullable Bytes value) {

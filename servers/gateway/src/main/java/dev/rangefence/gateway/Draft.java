@@ -16,7 +16,6 @@ import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Change;
-import dev.rangefence.core.internal.Limits;
 import dev.rangefence.gateway.DataCommand.Write;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +34,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Draft {
   /**
-   * The keys whose state decides a reply. Plain sets need none, and so never conflict.
+   * The keys whose state decides a reply. Plain sets need none, and so never conflict. Nor does the
+   * delete of a key that no other command names, since the commit tells whether it had a value.
    *
    * @param all of most of them it matters only whether they have a value
    * @param versions those whose very version matters
    * @param values those whose value is shown
-   * @param deleted further keys, which are not read, since no command but one delete names them
    */
-  record Needs(Set<Key> all, Set<Key> versions, Set<Key> values, Set<Key> deleted) {}
+  record Needs(Set<Key> all, Set<Key> versions, Set<Key> values) {}
 
   private final Needs needs;
   private final Map<Key, Versioned> read;
-  private final Predicate<Key> absent;
   private final Map<Key, Change> written = new LinkedHashMap<>();
 
   /** Conditions on the very absence that a client has read, which only the owner can decide. */
@@ -60,18 +57,15 @@ final class Draft {
 
   /**
    * @param read has each key that is needed
-   * @param absent tells which of those that are only deleted are taken to have no value
    * @throws BadCommand if a command's conflict is an error, which fails the whole transaction
    */
   Draft(
       List<DataCommand> commands,
       Needs needs,
       Map<Key, Versioned> read,
-      Predicate<Key> absent,
       Function<ListCursor, Listing> pages) {
     this.needs = needs;
     this.read = read;
-    this.absent = absent;
     for (DataCommand command : commands) {
       replies.add(
           switch (command) {
@@ -84,9 +78,7 @@ final class Draft {
   }
 
   static Needs needsOf(List<DataCommand> commands) {
-    Needs needs =
-        new Needs(
-            new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+    Needs needs = new Needs(new LinkedHashSet<>(), new HashSet<>(), new LinkedHashSet<>());
     Map<Key, Long> mentions =
         commands.stream()
             .flatMap(command -> command.keys().stream())
@@ -99,10 +91,9 @@ final class Draft {
         needs.all.addAll(write.keys());
         needs.versions.addAll(exactly.version().isAbsent() ? List.of() : write.keys());
       } else if (command instanceof Write write && !write.isBlind()) {
-        for (Change change : write.changes()) {
-          boolean toRead = change.value() != null || mentions.getOrDefault(change.key(), 0L) > 1;
-          (toRead ? needs.all : needs.deleted).add(change.key());
-        }
+        write.changes().stream()
+            .filter(change -> change.value() != null || mentions.getOrDefault(change.key(), 0L) > 1)
+            .forEach(change -> needs.all.add(change.key()));
       }
     }
     needs.versions.addAll(needs.values);
@@ -134,24 +125,14 @@ final class Draft {
   }
 
   /** The changes, with a check of each key that they depend on and that is not {@code watched}. */
-  Batch batch(Set<Key> watched, boolean checksDeletes) {
+  Batch batch(Set<Key> watched) {
     Batch batch = new Batch();
-    List<Key> seen =
-        needs.all.stream()
-            .filter(not(watched::contains))
-            .filter(not(absences::containsKey))
-            .toList();
-    seen.forEach(key -> batch.check(key, conditionOn(key)));
+    needs.all.stream()
+        .filter(not(watched::contains))
+        .filter(not(absences::containsKey))
+        .forEach(key -> batch.check(key, conditionOn(key)));
     absences.forEach(batch::check);
     changes().forEach(change -> add(batch, change));
-    int room = Limits.MAX_BATCH_KEYS - watched.size() - seen.size() - absences.size();
-    for (Key key : needs.deleted.stream().filter(not(watched::contains)).toList()) {
-      if (checksDeletes && room-- > 0) {
-        batch.check(key, absent.test(key) ? Condition.ifAbsent() : Condition.ifPresent());
-      } else {
-        batch.delete(key); // This is right in either case, but may break a watch of its absence.
-      }
-    }
     return batch;
   }
 
@@ -200,20 +181,13 @@ final class Draft {
       }
       removed += change.value() == null && holds(Condition.ifPresent(), current) ? 1 : 0;
     }
-    write.changes().stream()
-        .filter(change -> change.value() != null || hasValue(change.key()))
-        .forEach(change -> written.put(change.key(), change));
+    write.changes().forEach(change -> written.put(change.key(), change));
     int count = removed;
     return done ->
         write
             .onCommit()
             .reply(
                 done.version, count + (int) unread.stream().filter(done.removed::contains).count());
-  }
-
-  /** A delete of a key with no value is left out, or it would break others' watches. */
-  private boolean hasValue(Key key) {
-    return needs.deleted.contains(key) ? !absent.test(key) : !Version.ABSENT.equals(versionOf(key));
   }
 
   private Function<Version, Versioned> stateOf(Key key) {

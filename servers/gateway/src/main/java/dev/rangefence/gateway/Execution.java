@@ -2,8 +2,6 @@ package dev.rangefence.gateway;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.function.Predicate.not;
-import static java.util.stream.Collectors.toSet;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
@@ -14,7 +12,6 @@ import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
-import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
@@ -28,7 +25,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One {@code EXEC}. It reads what the commands need, and plays them over that. If they write, one
@@ -68,10 +64,6 @@ final class Execution {
   private final Set<Key> inSnapshot;
   private final Set<Key> counted;
   private boolean hasTurn;
-  private boolean deletesRaced;
-
-  /** Of the keys that are only deleted, those with no value. At first all are taken to have one. */
-  private @Nullable Set<Key> absent;
 
   /** Throws {@link BadCommand} if the commands cannot run together. */
   Execution(Conversation from, List<DataCommand> commands, Watches watches, Duration timeout) {
@@ -233,12 +225,7 @@ final class Execution {
     }
     try {
       Draft draft =
-          new Draft(
-              commands,
-              needs,
-              seen.keys,
-              this::isAbsent,
-              cursor -> requireNonNull(seen.pages.get(cursor)));
+          new Draft(commands, needs, seen.keys, cursor -> requireNonNull(seen.pages.get(cursor)));
       return written.isEmpty()
           ? completedFuture(draft.reply(new BatchOutcome.Committed(Version.ABSENT, List.of())))
           : commit(draft, seen);
@@ -294,8 +281,6 @@ final class Execution {
                   completedFuture(Failures.refused(WATCH_MOVED));
               case BatchOutcome.Conflict conflict when isWatched(conflict.key()) ->
                   completedFuture(new Resp.NullArray());
-              case BatchOutcome.Conflict conflict when needs.deleted().contains(conflict.key()) ->
-                  attemptKnowingAbsences();
               case BatchOutcome.Conflict conflict -> attemptInTurn(conflict.key());
               case BatchOutcome.Refused refused ->
                   completedFuture(Failures.refused(refused.detail()));
@@ -304,40 +289,9 @@ final class Execution {
             });
   }
 
-  /** The owner says which keys have a value, without sending any. */
-  private CompletableFuture<Resp> attemptKnowingAbsences() {
-    if (absent != null) {
-      deletesRaced = true; // Keys that come and go must not starve a delete.
-      return attempt();
-    }
-    return Probes.withValue(context, needs.deleted(), deadlineNanos)
-        .handle((present, failure) -> {
-          if (failure != null) {
-            return completedFuture(failed(failure));
-          }
-          absent = needs.deleted().stream().filter(not(present::contains)).collect(toSet());
-          return attempt();
-        })
-        .thenCompose(reply -> reply);
-  }
-
-  private boolean isAbsent(Key deleted) {
-    Version watched = watches.keys().get(deleted);
-    if (watched != null) {
-      return watched.isAbsent();
-    }
-    // A conflict at the very key of a watched prefix is taken for that watch's.
-    for (Map.Entry<Prefix, Listing> watch : watches.prefixes().entrySet()) {
-      if (watch.getKey().asKey().equals(deleted)) {
-        return !watch.getValue().keys().contains(deleted);
-      }
-    }
-    return absent != null && absent.contains(deleted);
-  }
-
   /** A watched key that was read too was as it was watched, so the watch's check does for both. */
   private Batch guarded(Draft draft) {
-    Batch batch = draft.batch(watches.keys().keySet(), !deletesRaced);
+    Batch batch = draft.batch(watches.keys().keySet());
     watches
         .keys()
         .forEach((key, version) -> {

@@ -60,11 +60,9 @@ final class LoneCommands {
 
   private static CompletableFuture<Resp> write(
       Conversation from, Write write, Watches unchanged, Duration timeout) {
-    boolean deletesSeveral =
-        write.changes().size() > 1 && write.changes().getFirst().value() == null;
     boolean appliesOnce =
         write.condition() instanceof Condition.IfVersion(Version version) && version.encode() != 0;
-    if (deletesSeveral || !(unchanged.isEmpty() || appliesOnce)) {
+    if (!unchanged.isEmpty() && !appliesOnce) {
       return new Execution(from, List.of(write), unchanged, timeout)
           .start()
           .thenApply(reply -> reply instanceof Resp.Array(List<Resp> one) ? one.getFirst() : reply);
@@ -82,7 +80,7 @@ final class LoneCommands {
             () -> {
               Duration left =
                   Duration.ofNanos(Math.max(1, deadlineNanos - context.clock().nanos()));
-              return write.changes().size() == 1
+              return write.changes().size() == 1 && !write.countsRemovals()
                   ? writeOne(from, write, left)
                   : writeAll(from, write, left);
             });
@@ -101,8 +99,7 @@ final class LoneCommands {
         .write(change.key(), change.value(), write.condition(), timeout)
         .thenApply(outcome ->
             switch (outcome) {
-              case WriteOutcome.Committed(Version version) ->
-                  committed(from, write, version, change.value() == null ? 1 : 0);
+              case WriteOutcome.Committed(Version version) -> committed(from, write, version, 0);
               case WriteOutcome.Conflict(Version current) -> write.onConflict().apply(current);
               case WriteOutcome.Refused refused -> Failures.refused(refused.detail());
               case WriteOutcome.Unknown unknown -> Failures.unknown(unknown.detail());

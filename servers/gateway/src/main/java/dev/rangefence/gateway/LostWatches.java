@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * which shows that it was another's. Otherwise it fails, since null would claim a change.
  *
  * <p>The mark of an open connection counts too, since a gateway may not have heard of its break.
+ * One that is made after this connection has opened does not: its client had no reply before then.
+ * So connections that look for marks before they make their own never wait for each other.
  */
 final class LostWatches {
   static final Duration PATIENCE = Duration.ofSeconds(1);
@@ -40,10 +42,15 @@ final class LostWatches {
   private final long deadlineNanos;
   private @Nullable Set<String> suspects;
 
-  /** Takes the keys that the transaction names, and a way to run it with some watches. */
+  /**
+   * Takes the keys that the transaction names, and a way to run it with some watches.
+   *
+   * @param suspects the ids of the marks that this connection has found before, if it has looked
+   */
   LostWatches(
       LoopContext context,
       Caller caller,
+      @Nullable Set<String> suspects,
       Watches own,
       Collection<Key> keys,
       boolean writes,
@@ -51,6 +58,7 @@ final class LostWatches {
       BiFunction<Watches, Duration, CompletableFuture<Resp>> transaction) {
     this.context = context;
     this.caller = caller;
+    this.suspects = suspects;
     this.own = own;
     this.writes = writes;
     this.transaction = transaction;
@@ -68,11 +76,14 @@ final class LostWatches {
   }
 
   private CompletableFuture<Resp> attempt() {
+    if (suspects != null && suspects.isEmpty()) {
+      return runWith(Map.of());
+    }
     return context.marks().read(caller, Marks.Kind.WATCH, deadlineNanos).thenCompose(this::runWith);
   }
 
   private CompletableFuture<Resp> runWith(Map<String, Marks.Entry> marks) {
-    Set<String> ids = suspects == null ? new HashSet<>(marks.keySet()) : suspects;
+    Set<String> ids = new HashSet<>(suspects == null ? marks.keySet() : suspects);
     ids.retainAll(marks.keySet());
     suspects = ids;
     Watches lost = Watches.NONE;

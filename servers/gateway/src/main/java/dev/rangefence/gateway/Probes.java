@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.rangefence.client.Batch;
 import dev.rangefence.client.BatchOutcome;
-import dev.rangefence.client.Condition;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
 import java.time.Duration;
@@ -14,9 +13,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -28,15 +25,12 @@ final class Probes {
 
   private final LoopContext context;
   private final Queue<Key> left;
-  private final Function<Key, Batch> check;
   private final long deadlineNanos;
   private final Map<Key, Version> found = new HashMap<>();
 
-  private Probes(
-      LoopContext context, Collection<Key> keys, Function<Key, Batch> check, long deadlineNanos) {
+  private Probes(LoopContext context, Collection<Key> keys, long deadlineNanos) {
     this.context = context;
     this.left = new ArrayDeque<>(keys);
-    this.check = check;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -46,17 +40,7 @@ final class Probes {
    */
   static CompletableFuture<Map<Key, Version>> stamps(
       LoopContext context, Collection<Key> keys, long deadlineNanos) {
-    return new Probes(
-            context, keys, key -> new Batch().checkStamp(key, Version.ABSENT), deadlineNanos)
-        .start();
-  }
-
-  static CompletableFuture<Set<Key>> withValue(
-      LoopContext context, Collection<Key> keys, long deadlineNanos) {
-    return new Probes(
-            context, keys, key -> new Batch().check(key, Condition.ifAbsent()), deadlineNanos)
-        .start()
-        .thenApply(Map::keySet);
+    return new Probes(context, keys, deadlineNanos).start();
   }
 
   private CompletableFuture<Map<Key, Version>> start() {
@@ -83,7 +67,7 @@ final class Probes {
     }
     return context
         .client()
-        .write(check.apply(key), timeout)
+        .write(new Batch().checkStamp(key, Version.ABSENT), timeout)
         .thenCompose(outcome ->
             switch (outcome) {
               case BatchOutcome.Conflict conflict -> {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one connection has watched, and what it has queued since {@code MULTI}.
@@ -66,6 +67,9 @@ final class Transaction {
 
   /** Whether the client may have begun its first transaction on an earlier connection. */
   private boolean mayBeResumed = true;
+
+  /** The ids of the marks that were there at its first watch. */
+  private @Nullable Set<String> olderMarks;
 
   private boolean cameWhole;
 
@@ -251,7 +255,7 @@ final class Transaction {
                 added.stream().filter(key -> Version.ABSENT.equals(watchedKeys.get(key))).toList(),
                 deadlineNanos))
         .thenAccept(stamps::putAll)
-        .thenCompose(_ -> trail.markWatches(watches(), deadlineNanos))
+        .thenCompose(_ -> markWatches(deadlineNanos))
         .handle((_, failure) -> {
           if (failure == null) {
             noticeWatchedAgain(keys);
@@ -308,7 +312,7 @@ final class Transaction {
         .client()
         .listAsync(ListCursor.of(prefix), timeout)
         .thenApply(page -> watch(prefix, page))
-        .thenCompose(reply -> trail.markWatches(watches(), deadlineNanos).thenApply(_ -> reply))
+        .thenCompose(reply -> markWatches(deadlineNanos).thenApply(_ -> reply))
         .thenApply(reply -> {
           noticeWatchedAgain(List.of(prefix.asKey()));
           return reply;
@@ -319,6 +323,23 @@ final class Transaction {
           }
           return failWatch(List.of(prefix.asKey()), failure);
         });
+  }
+
+  private CompletableFuture<Void> markWatches(long deadlineNanos) {
+    if (olderMarks == null && mayRestOnALostWatch()) {
+      return context
+          .marks()
+          .read(caller, Marks.Kind.WATCH, deadlineNanos)
+          .thenCompose(marks -> {
+            olderMarks = Set.copyOf(marks.keySet());
+            return markWatches(deadlineNanos);
+          });
+    }
+    return trail.markWatches(watches(), deadlineNanos);
+  }
+
+  private boolean mayRestOnALostWatch() {
+    return mayBeResumed && caller.mayGoOnAfterABreak();
   }
 
   private Watches watches() {
@@ -384,9 +405,10 @@ final class Transaction {
                 : CompletableFuture.completedFuture(new Resp.NullArray());
     if (sawAChange) {
       return CompletableFuture.completedFuture(new Resp.NullArray());
-    } else if (mayBeResumed && caller.mayGoOnAfterABreak()) {
+    } else if (mayRestOnALostWatch()) {
       List<Key> keys = commands.stream().flatMap(command -> command.keys().stream()).toList();
-      return new LostWatches(context, caller, own, keys, writes(), timeout, run).start();
+      return new LostWatches(context, caller, olderMarks, own, keys, writes(), timeout, run)
+          .start();
     }
     return run.apply(own, timeout);
   }

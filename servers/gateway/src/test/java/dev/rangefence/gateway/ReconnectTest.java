@@ -5,14 +5,18 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -190,15 +194,94 @@ class ReconnectTest {
   }
 
   @Test
-  void aLostWatchStillCountsAtAnotherGatewayMinutesLater() {
+  @ExpectedToFail("the rest of a MULTI is applied if it was cut before its mark could be committed")
+  void soIsItIfTheMultiCouldNotBeMarked() {
+    Rig old = connect("Lettuce");
+    old.marks.failingAll = new WriteOutcome.Refused(Reason.TIMEOUT, "no owner");
+    old.ask("MULTI", "SET {t}a v");
+    lose(old, Break.CRASH);
+    askAndWait(connect("Lettuce"), "SET {t}b v");
+
+    assertThat(revoker.client.table).isEmpty();
+  }
+
+  @Test
+  void aLostWatchCountsForAMinute() {
+    grantAfter(ofSeconds(58), () -> connect("Lettuce"));
+  }
+
+  @Test
+  @ExpectedToFail("a client that comes back after its WATCH's mark has gone commits without it")
+  void aLostWatchCountsHoweverLateItsClientComesBack() {
+    grantAfter(Caller.RECONNECT_TIME.multipliedBy(3), () -> connect("Lettuce"));
+  }
+
+  @Test
+  @ExpectedToFail("a client that comes back from another address commits without its WATCH")
+  void aLostWatchCountsWhereverItsClientComesBackFrom() {
+    InetAddress elsewhere = InetAddress.ofLiteral("192.0.2.1");
+    grantAfter(
+        ZERO,
+        () -> {
+          rigs.add(new Rig(revoker, age, elsewhere).as("Lettuce"));
+          return rigs.getLast();
+        });
+  }
+
+  private void grantAfter(Duration away, Supplier<Rig> reconnect) {
     Rig old = connect("Lettuce");
     old.ask("WATCH {t}acl");
     lose(old, Break.CLOSED);
     revoker.ask("SET {t}acl none");
-    pass(Caller.RECONNECT_TIME.multipliedBy(3));
-    askAndWait(connect("Lettuce"), GRANT);
+    pass(away);
+    askAndWait(reconnect.get(), GRANT);
 
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+  }
+
+  /** Together, their watches are more than a batch can check. */
+  private List<Rig> manyWatchers() {
+    List<Rig> all = Stream.generate(() -> connect("Lettuce")).limit(20).toList();
+    all.forEach(rig -> rig.ask("RF.WATCH {t}table" + all.indexOf(rig) + "/"));
+    return all;
+  }
+
+  @Test
+  void newConnectionsWithManyWatchesDoNotAllWaitForEachOther() {
+    List<Rig> all = manyWatchers();
+    StringBuilder replies = new StringBuilder();
+    all.reversed().forEach(rig -> replies.append(rig.ask(GRANT)));
+    pass(RedisSession.TIME_LIMIT);
+    all.forEach(rig -> replies.append(rig.replies()));
+
+    assertThat(replies.toString().replace("+OK|+QUEUED|", "")).isEqualTo(COMMITTED.repeat(20));
+  }
+
+  @Test
+  @ExpectedToFail("a first EXEC is refused while others keep more watches than a batch can check")
+  void norDoesOneWaitForThoseThatKeepTheirsOpen() {
+    assertThat(askAndWait(manyWatchers().getLast(), GRANT)).endsWith(COMMITTED);
+  }
+
+  @Test
+  void whileMarksCannotBeReadTheRestOfAMultiIsStillRefused() {
+    Rig old = connect("Lettuce");
+    old.ask("MULTI", "SET {t}a v");
+    lose(old, Break.CLOSED);
+
+    assertThat(writeWhileMarksAreOut()).startsWith("-REFUSED");
+    assertThat(revoker.client.table).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("while marks cannot be read, a library's new connection can write no key")
+  void butAnyOtherWriteGoesAhead() {
+    assertThat(writeWhileMarksAreOut()).isEqualTo("+OK|");
+  }
+
+  private String writeWhileMarksAreOut() {
+    revoker.marks.failingListings = new ReadException(Reason.TIMEOUT, "no quorum");
+    return askAndWait(connect("Lettuce"), "SET {t}b v");
   }
 
   @Test

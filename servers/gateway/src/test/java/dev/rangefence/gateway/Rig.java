@@ -1,5 +1,6 @@
 package dev.rangefence.gateway;
 
+import static java.net.InetAddress.getLoopbackAddress;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.rangefence.core.time.Clock;
@@ -8,6 +9,9 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -19,7 +23,11 @@ final class Rig implements Clock {
   /** Has the cluster's keys that are marks, so that {@link #client} has only the users'. */
   final ScriptedClient marks;
 
-  final EmbeddedChannel channel = new EmbeddedChannel();
+  final EmbeddedChannel channel;
+
+  /** Has the gateway's timers, since those of {@link #channel} end with it. */
+  private final EmbeddedChannel gateway = new EmbeddedChannel();
+
   final MemoryPool memory;
   final LoopContext shard;
   private long nowNanos;
@@ -33,12 +41,22 @@ final class Rig implements Clock {
   }
 
   Rig(Accounts accounts, MemoryPool memory) {
-    this(accounts, memory, new ScriptedClient(), new ScriptedClient(), Caller.RECONNECT_TIME);
+    this(
+        accounts,
+        memory,
+        new ScriptedClient(),
+        new ScriptedClient(),
+        Caller.RECONNECT_TIME,
+        getLoopbackAddress());
   }
 
   /** A connection to another gateway of the same cluster, which started {@code age} ago. */
   Rig(Rig peer, Duration age) {
-    this(null, new MemoryPool(1 << 20), peer.client, peer.marks, age);
+    this(peer, age, getLoopbackAddress());
+  }
+
+  Rig(Rig peer, Duration age, InetAddress from) {
+    this(null, new MemoryPool(1 << 20), peer.client, peer.marks, age, from);
   }
 
   private Rig(
@@ -46,7 +64,15 @@ final class Rig implements Clock {
       MemoryPool memory,
       ScriptedClient client,
       ScriptedClient marks,
-      Duration age) {
+      Duration age,
+      InetAddress from) {
+    this.channel =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(from, 1);
+          }
+        };
     this.memory = memory;
     this.client = client;
     this.marks = marks;
@@ -56,6 +82,7 @@ final class Rig implements Clock {
 
   /** Another connection to the same gateway. */
   Rig(Rig first) {
+    channel = new EmbeddedChannel();
     memory = first.memory;
     client = first.client;
     marks = first.marks;
@@ -72,6 +99,7 @@ final class Rig implements Clock {
 
   private LoopContext attach(Accounts accounts, Turns turns, Resends resends) {
     channel.freezeTime(); // Or its timers would also go by the machine's clock.
+    gateway.freezeTime();
     GatewayMeters meters =
         new GatewayMeters(new SimpleMeterRegistry(), List.of(client), List.of(), memory);
     LoopContext context =
@@ -84,7 +112,7 @@ final class Rig implements Clock {
             new LargeReads(this),
             meters,
             turns,
-            new Marks(marks, this, channel.eventLoop()),
+            new Marks(marks, this, gateway.eventLoop()),
             0,
             resends);
     RedisSession.attach(channel, context, 7);
@@ -136,6 +164,8 @@ final class Rig implements Clock {
   /** Lets time pass in which no operation ends. */
   void pass(Duration time) {
     nowNanos += time.toNanos();
+    gateway.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
+    gateway.runPendingTasks();
     channel.advanceTimeBy(time.toNanos(), TimeUnit.NANOSECONDS);
     channel.runPendingTasks();
   }

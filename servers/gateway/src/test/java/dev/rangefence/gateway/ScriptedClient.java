@@ -11,6 +11,7 @@ import dev.rangefence.client.Location;
 import dev.rangefence.client.Page;
 import dev.rangefence.client.ProvisionalReader;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.ValueReader;
@@ -19,6 +20,7 @@ import dev.rangefence.client.WriteOutcome;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Condition.IfStamp;
 import dev.rangefence.protocol.Fingerprint;
@@ -42,6 +44,7 @@ final class ScriptedClient implements RangefenceClient {
   final Map<Key, WriteOutcome> failing = new HashMap<>();
   final List<Held> held = new ArrayList<>();
   WriteOutcome failingAll;
+  ReadException failingListings;
   boolean holding;
   int largeValuesFetched;
   int valuesInSnapshots;
@@ -83,7 +86,13 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   private Versioned find(Key key) {
-    return table.getOrDefault(key, Versioned.ABSENT);
+    return table.getOrDefault(
+        key, new Versioned(Bytes.EMPTY, Absence.upTo(new Version(lastVersion))));
+  }
+
+  private boolean hasEnded(Key key, Version absence) {
+    return Absence.hasBound(absence)
+        && !Absence.lasts(absence, stamps.getOrDefault(key, new Version(1)));
   }
 
   private WriteOutcome apply(Key key, Bytes value, Condition condition) {
@@ -91,7 +100,8 @@ final class ScriptedClient implements RangefenceClient {
         switch (condition) {
           case Condition.Always _ -> true;
           case Condition.IfPresent _ -> find(key).found();
-          case Condition.IfVersion(Version version) -> find(key).version().equals(version);
+          case Condition.IfVersion(Version version) ->
+              find(key).version().equals(version) && !hasEnded(key, version);
         };
     if (!holds) {
       return new WriteOutcome.Conflict(find(key).version());
@@ -120,13 +130,18 @@ final class ScriptedClient implements RangefenceClient {
   private BatchOutcome apply(Transaction batch) {
     if (failing.get(batch.anyKey()) instanceof WriteOutcome.Refused(Reason why, String detail)) {
       return new BatchOutcome.Refused(why, detail);
+    } else if (failing.get(batch.anyKey())
+        instanceof WriteOutcome.Unknown(Reason why, String detail)) {
+      return new BatchOutcome.Unknown(why, detail);
     }
     for (Transaction.KeyCheck check : batch.keyChecks()) {
       Version current =
           check.condition() instanceof IfStamp
               ? stamps.getOrDefault(check.key(), new Version(1))
               : find(check.key()).version();
-      if (!check.condition().allows(current)) {
+      Version absence = check.boundedAbsence();
+      if (!check.condition().allows(current)
+          || (absence != null && hasEnded(check.key(), absence))) {
         return new BatchOutcome.Conflict(check.key(), current);
       }
     }
@@ -154,6 +169,9 @@ final class ScriptedClient implements RangefenceClient {
 
   @Override
   public CompletableFuture<Listing> listAsync(ListCursor cursor, Duration timeout) {
+    if (failingListings != null) {
+      return CompletableFuture.failedFuture(failingListings);
+    }
     return run(
         timeout,
         () ->
