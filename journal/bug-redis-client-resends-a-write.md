@@ -46,3 +46,13 @@ Tests: `LostRepliesTest`, where these are expected to fail. On real processes, L
 
 The Java client's absences now have versions that never hold again. `RF.GET` cannot simply give them: it promises `0`, and recorders that we have seen test for it. Remembering what each caller last read would refuse honest writes in a pool.
 So `RF.GET key EXACT` gives it, the manual's recipe uses that, and `RF.CAS key 0` stays what `SETNX` is. Test: `GatewayTransactionsIT.aLateFirstGrantUndoesNoRevocationByDelete`.
+
+## A pipeline whose first write changed nothing
+
+Found by a model that tested the clients. ioredis resent `SETNX x v; SET acl editor`, and the grant undid a revocation at the same gateway.
+Only writes that committed were remembered, so the resend began with an unknown write, and the rest passed for new. A write that came twice in a pipeline was recognised only once.
+
+Every write is now remembered when it begins, as having changed nothing until it has. What is found counts for all commands that had arrived with it.
+A pipeline of over 16 writes that loses all its replies is still not recognised.
+
+Test: `LostRepliesTest.aWriteThatIsSentAgainUndoesNoLaterOne`.

@@ -21,7 +21,7 @@ bool begun;
 byte watched, beats;
 bool out;                      /* a write of the mark is on its way */
 bool answered;                 /* the client has had the reply, and will not send the command again */
-bool broken, seen;
+bool failed, broken, seen;
 
 /* ---- The new connection ---- */
 bool looked, suspect, holds, over;
@@ -45,6 +45,14 @@ end:
   :: d_step { marked && !broken && !answered -> answered = true }
 #endif
   :: d_step { begun && !out && !seen && beats < BEATS -> beats++; out = true }
+#ifndef MULTI
+  /* Its EXEC fails, and the reply may be lost. The mark stays for the same commands. */
+  :: d_step { answered && !seen && !failed && version != watched -> failed = true;
+#ifdef BUG_FAILED_EXEC_REMOVES_MARK
+       marked = false;
+#endif
+     }
+#endif
   :: d_step { !broken -> broken = true }
   :: d_step { broken && !seen -> seen = true;
 #ifdef BUG_CLOSE_REMOVES_MARK

@@ -161,7 +161,7 @@ final class Conversation {
   }
 
   Resp end(Resp lastReply) {
-    transaction.clear();
+    transaction.quit();
     over = true;
     return lastReply;
   }

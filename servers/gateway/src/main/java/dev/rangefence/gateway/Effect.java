@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
  *     taken to have no value
  */
 record Effect(Version version, BitSet set) {
+  /** Of a write that changed nothing, and so may run again. */
+  static final Effect NONE = new Effect(Version.ABSENT, new BitSet());
+
   static Effect of(List<Key> named, Collection<Change> changes, Version version) {
     Set<Key> withValue =
         changes.stream()
@@ -33,6 +36,9 @@ record Effect(Version version, BitSet set) {
 
   /** Watches that hold as long as the same keys are as it left them. */
   Watches on(List<Key> named) {
+    if (equals(NONE)) {
+      return Watches.NONE;
+    }
     Map<Key, Version> left = new HashMap<>();
     for (int place = 0; place < named.size(); place++) {
       left.put(named.get(place), set.get(place) ? version : Version.ABSENT);

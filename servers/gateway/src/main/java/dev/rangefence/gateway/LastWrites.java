@@ -3,7 +3,9 @@ package dev.rangefence.gateway;
 import dev.rangefence.core.Key;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -29,9 +31,16 @@ final class LastWrites {
   private final Resends resends;
   private final Caller caller;
   private final Deque<Done> recent = new ArrayDeque<>();
+
+  /** The resends found in a pipeline, which may hold each several times. */
+  private final Map<Long, Resends.Earlier> found = new HashMap<>();
+
+  /** How many commands had arrived behind the first of those, and have yet to start. */
+  private int restOfPipeline;
+
   private boolean endsWithAWrite;
   private boolean mayBeResending = true;
-  private boolean followed;
+  private int following;
   private boolean broken;
   private long hash;
   private @Nullable Effect firstAttempt;
@@ -41,9 +50,14 @@ final class LastWrites {
     this.caller = caller;
   }
 
-  /** Hears of each command's start, and whether another has arrived behind it. */
-  void expect(boolean moreFollows) {
-    followed = moreFollows;
+  /** Hears of each command's start, and how many have arrived behind it. */
+  void expect(int behind) {
+    following = behind;
+    if (restOfPipeline == 0) {
+      found.clear();
+    } else {
+      restOfPipeline--;
+    }
     endsWithAWrite = false;
     firstAttempt = null;
   }
@@ -61,12 +75,32 @@ final class LastWrites {
       return;
     }
     mayBeResending &= couldBeResent;
-    Resends.Earlier earlier =
-        resends.take(caller, caller.mayResend() ? () -> hash : hashOfWrite, this::counts);
+    Resends.Earlier earlier = found.isEmpty() ? null : found.get(hash);
+    if (earlier == null) {
+      earlier = resends.take(caller, caller.mayResend() ? () -> hash : hashOfWrite, this::counts);
+    }
     mayBeResending &= earlier != null;
+    if (caller.mayResend()) {
+      remember(earlier);
+    }
     firstAttempt = earlier == null ? null : earlier.effect();
     if (earlier != null && firstAttempt == null) {
       throw new BadCommand(Failures.unknown(Resends.WHY).text());
+    }
+  }
+
+  /**
+   * A write that changes nothing counts too, or a resend that begins with it would pass for new.
+   */
+  private void remember(Resends.@Nullable Earlier earlier) {
+    if (recent.size() == KEPT) {
+      recent.removeFirst();
+    }
+    recent.add(new Done(hash, Effect.NONE));
+    endsWithAWrite = true;
+    if (earlier != null) {
+      restOfPipeline = found.isEmpty() ? following : restOfPipeline;
+      found.put(hash, earlier);
     }
   }
 
@@ -75,7 +109,7 @@ final class LastWrites {
     return switch (end) {
       case UNANSWERED -> true;
       case LAST -> mayBeResending;
-      case NEAR -> mayBeResending && followed;
+      case NEAR -> mayBeResending && following > 0;
     };
   }
 
@@ -100,11 +134,10 @@ final class LastWrites {
     if (caller.mayResend() && broken) {
       resends.note(caller, hash, Resends.End.UNANSWERED, effect);
     } else if (caller.mayResend()) {
-      if (recent.size() == KEPT) {
-        recent.removeFirst();
-      }
+      recent.removeLast();
       recent.add(new Done(hash, effect));
-      endsWithAWrite = true;
+      found.computeIfPresent(
+          hash, (_, it) -> new Resends.Earlier(it.endedNanos(), it.end(), effect));
     }
   }
 

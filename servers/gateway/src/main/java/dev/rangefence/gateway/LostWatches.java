@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +32,10 @@ final class LostWatches {
       "a WATCH that this client left open on another connection is broken, and may be this"
           + " transaction's: repeat it on this connection, and always end a WATCH";
 
+  private final Conversation from;
   private final LoopContext context;
   private final Caller caller;
+  private final long hash;
   private final Watches own;
   private final boolean writes;
   private final Predicate<Key> concerns;
@@ -43,29 +45,31 @@ final class LostWatches {
   private @Nullable Set<String> suspects;
 
   /**
-   * Takes the keys that the transaction names, and a way to run it with some watches.
+   * Takes the commands of the transaction, and a way to run them with some watches.
    *
    * @param suspects the ids of the marks that this connection has found before, if it has looked
    */
   LostWatches(
-      LoopContext context,
-      Caller caller,
+      Conversation from,
       @Nullable Set<String> suspects,
       Watches own,
-      Collection<Key> keys,
-      boolean writes,
+      List<DataCommand> commands,
       Duration timeout,
       BiFunction<Watches, Duration, CompletableFuture<Resp>> transaction) {
-    this.context = context;
-    this.caller = caller;
+    this.from = from;
+    this.context = from.shard();
+    this.caller = from.caller();
+    this.hash = from.transaction().hash();
     this.suspects = suspects;
     this.own = own;
-    this.writes = writes;
+    this.writes = from.transaction().writes();
     this.transaction = transaction;
     this.startNanos = context.clock().nanos();
     this.deadlineNanos = startNanos + timeout.toNanos();
     Set<Long> positions = new HashSet<>(own.positions());
-    keys.forEach(key -> positions.add(key.position()));
+    commands.stream()
+        .flatMap(command -> command.keys().stream())
+        .forEach(key -> positions.add(key.position()));
     // One that writes can have watched only its own tag.
     boolean anyTag = !writes && caller.isLibraryThatMayGoOn();
     this.concerns = key -> anyTag || positions.contains(key.position());
@@ -88,8 +92,8 @@ final class LostWatches {
     suspects = ids;
     Watches lost = Watches.NONE;
     for (Marks.Entry mark : marks.values()) {
-      Watches more =
-          ids.contains(mark.id()) ? Watches.decode(mark.content()).beyond(own, concerns) : lost;
+      boolean counts = ids.contains(mark.id()) && (mark.commands() == 0 || mark.commands() == hash);
+      Watches more = counts ? Watches.decode(mark.content()).beyond(own, concerns) : lost;
       if (!more.agreeWith(lost)) {
         return tryAgain();
       }
@@ -100,15 +104,28 @@ final class LostWatches {
         || all.prefixes().size() > Limits.MAX_BATCH_PREFIXES) {
       return tryAgain();
     }
-    Duration left = Duration.ofNanos(deadlineNanos - context.clock().nanos());
-    CompletableFuture<Resp> reply = transaction.apply(all, left);
+    CompletableFuture<Resp> reply = transaction.apply(all, timeLeft());
     return lost.isEmpty()
         ? reply
         : reply.thenCompose(
             it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
   }
 
+  /** If a watch of its own is broken, null is true whatever the marks say. */
   private CompletableFuture<Resp> tryAgain() {
+    if (own.isEmpty()) {
+      return awaitMarks();
+    }
+    return new Execution(from, List.of(), own, timeLeft())
+        .start()
+        .thenCompose(it -> it instanceof Resp.NullArray ? completedFuture(it) : awaitMarks());
+  }
+
+  private Duration timeLeft() {
+    return Duration.ofNanos(deadlineNanos - context.clock().nanos());
+  }
+
+  private CompletableFuture<Resp> awaitMarks() {
     long nowNanos = context.clock().nanos();
     if (nowNanos - startNanos >= PATIENCE.toNanos() || nowNanos - deadlineNanos >= 0) {
       return completedFuture(writes ? Failures.refused(WHY) : Failures.unavailable(WHY));

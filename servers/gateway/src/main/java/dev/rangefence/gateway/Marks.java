@@ -56,8 +56,9 @@ final class Marks {
    * A mark's value.
    *
    * @param id of one transaction, since later ones use the key again
+   * @param commands the hash of the only commands that it concerns, or 0 for any
    */
-  record Entry(String id, long beats, Bytes content) {}
+  record Entry(String id, long beats, Bytes content, long commands) {}
 
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
   private static final Duration WRITE_TIME = Duration.ofSeconds(1);
@@ -182,6 +183,7 @@ final class Marks {
     private @Nullable Future<?> nextBeat;
     private Bytes content = Bytes.EMPTY;
     private long beats;
+    private long commands;
     private boolean mayExist;
     private boolean ended;
 
@@ -205,8 +207,14 @@ final class Marks {
           });
     }
 
+    /** From its next commit on, it concerns only a transaction of the commands with this hash. */
+    void narrowTo(long hash) {
+      commands = hash;
+      Future<?> _ = write(clock.nanos() + WRITE_TIME.toNanos());
+    }
+
     private CompletableFuture<WriteOutcome> write(long deadlineNanos) {
-      Bytes value = Bytes.wrap(CODEC.encode(new Entry(id, ++beats, content)));
+      Bytes value = Bytes.wrap(CODEC.encode(new Entry(id, ++beats, content, commands)));
       CompletableFuture<WriteOutcome> written =
           lastWrite.thenCompose(
               _ -> client.write(key, value, Condition.always(), timeUntil(deadlineNanos)));

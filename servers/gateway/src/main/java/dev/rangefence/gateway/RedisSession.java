@@ -344,7 +344,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
-    conversation.lastWrites().expect(!queue.isEmpty());
+    conversation.lastWrites().expect(queue.size());
     if (next.verb.kind() == Verb.Kind.MULTI) {
       conversation
           .transaction()

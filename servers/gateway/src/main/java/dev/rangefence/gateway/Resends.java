@@ -57,7 +57,12 @@ final class Resends {
   }
 
   synchronized void note(Caller caller, long hash, End end, @Nullable Effect effect) {
-    writes.putLast(new Write(caller.identity(), hash), new Earlier(clock.nanos(), end, effect));
+    Write write = new Write(caller.identity(), hash);
+    forgetOld();
+    // An equal write that did change something must stay guarded.
+    if (!Effect.NONE.equals(effect) || !writes.containsKey(write)) {
+      writes.putLast(write, new Earlier(clock.nanos(), end, effect));
+    }
     forgetOld();
   }
 

@@ -6,12 +6,17 @@ import dev.rangefence.core.Bytes;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The {@link Marks} of one connection's transaction. */
 final class Trail {
   private final Marks marks;
   private final Caller caller;
   private final Map<Marks.Kind, Marks.Mark> own = new EnumMap<>(Marks.Kind.class);
+
+  /** Of the last watched transaction, if that failed and its client may not have heard so. */
+  private Marks.@Nullable Mark failed;
+
   private boolean broken;
 
   Trail(Marks marks, Caller caller) {
@@ -20,6 +25,7 @@ final class Trail {
   }
 
   CompletableFuture<Void> markWatches(Watches watches, long deadlineNanos) {
+    forgetFailure();
     return caller.mayGoOnAfterABreak()
         ? put(Marks.Kind.WATCH, watches.encode(), deadlineNanos)
         : completedFuture(null);
@@ -40,6 +46,23 @@ final class Trail {
     return marked;
   }
 
+  /** If that reply is lost, the commands with this hash may come again without their watches. */
+  void onFailedExec(long hash) {
+    Marks.Mark watches = own.remove(Marks.Kind.WATCH);
+    if (watches != null) {
+      failed = watches;
+      watches.narrowTo(hash);
+    }
+  }
+
+  /** The client has shown that it has had the reply to its last {@code EXEC}. */
+  void forgetFailure() {
+    if (failed != null) {
+      failed.remove();
+      failed = null;
+    }
+  }
+
   /** The client has ended its transaction. */
   void onEnd() {
     own.values().forEach(Marks.Mark::remove);
@@ -51,5 +74,9 @@ final class Trail {
     broken = true;
     own.values().forEach(Marks.Mark::leave);
     own.clear();
+    if (failed != null) {
+      failed.leave();
+      failed = null;
+    }
   }
 }

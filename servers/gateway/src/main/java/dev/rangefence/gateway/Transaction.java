@@ -145,7 +145,7 @@ final class Transaction {
       }
       case "EXEC" -> {
         if (open) {
-          clear();
+          endExec(false);
         }
       }
       default -> broken |= open;
@@ -392,7 +392,20 @@ final class Transaction {
             ? from.lastWrites()
                 .run(DataCommand.writtenKeys(queued), unchanged -> run(from, unchanged, timeout))
             : run(from, Watches.NONE, timeout);
-    return reply.whenComplete((_, _) -> clear());
+    return reply.whenComplete((answer, _) -> endExec(answer instanceof Resp.Array));
+  }
+
+  private void endExec(boolean applied) {
+    if (!applied && cameWhole && caller.isLibraryThatMayGoOn()) {
+      trail.onFailedExec(hash);
+    }
+    clear();
+  }
+
+  /** The client has said that it is leaving. */
+  void quit() {
+    trail.forgetFailure();
+    clear();
   }
 
   private CompletableFuture<Resp> run(Conversation from, Watches unchanged, Duration timeout) {
@@ -406,9 +419,7 @@ final class Transaction {
     if (sawAChange) {
       return CompletableFuture.completedFuture(new Resp.NullArray());
     } else if (mayRestOnALostWatch()) {
-      List<Key> keys = commands.stream().flatMap(command -> command.keys().stream()).toList();
-      return new LostWatches(context, caller, olderMarks, own, keys, writes(), timeout, run)
-          .start();
+      return new LostWatches(from, olderMarks, own, commands, timeout, run).start();
     }
     return run.apply(own, timeout);
   }

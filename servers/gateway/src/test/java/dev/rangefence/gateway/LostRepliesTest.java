@@ -4,6 +4,7 @@ import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,6 +39,11 @@ class LostRepliesTest {
         "MSET {t}x v {t}acl editor",
         "SET {t}x v;" + GRANT + ";GET y",
         "MULTI;SET {t}x v NX;" + GRANT + ";EXEC",
+        "DEL {t}none;" + GRANT,
+        "SETNX {t}x v;" + GRANT,
+        "RF.CAS {t}x 1 v;" + GRANT,
+        "MSET a v b v;" + GRANT,
+        GRANT + ";" + GRANT,
         "DEL {t}acl",
         "DEL {t}x {t}acl"
       })
@@ -124,6 +130,20 @@ class LostRepliesTest {
   }
 
   @Test
+  @ExpectedToFail("a pipeline of more than 16 writes is applied again if all its replies were lost")
+  void soIsALongPipeline() {
+    String[] commands =
+        IntStream.rangeClosed(0, 16)
+            .mapToObj(i -> i == 16 ? GRANT : "SET k" + i + " v")
+            .toArray(String[]::new);
+    askAndClose(commands);
+    revoker.ask("SET {t}acl none");
+    connect().ask(commands);
+
+    assertRevoked();
+  }
+
+  @Test
   void aResendDeletesNoKeyThatHadNoValueAtFirst() {
     askAndClose("MULTI", "DEL {t}deny", GRANT, "EXEC");
     revoker.ask("SET {t}deny banned");
@@ -152,6 +172,9 @@ class LostRepliesTest {
   void aProgramThatRunsAgainIsServedIfNothingCameBetween() {
     for (int run = 0; run < 3; run++) {
       assertThat(askAndClose(GRANT)).isEqualTo("+OK|");
+    }
+    for (int run = 0; run < 3; run++) {
+      assertThat(askAndClose("SET k v", "SET k v")).isEqualTo("+OK|+OK|");
     }
     assertThat(askAndClose("SETNX lock v") + askAndClose("SETNX lock v")).isEqualTo(":1|:0|");
   }

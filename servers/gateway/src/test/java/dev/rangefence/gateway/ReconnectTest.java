@@ -142,9 +142,54 @@ class ReconnectTest {
     Rig innocent = connect("Lettuce");
     assertThat(innocent.ask(GRANT)).isEqualTo("+OK|+QUEUED|");
 
-    assertThat(watcher.ask(GRANT)).endsWith("*-1|");
+    assertThat(watcher.ask("MULTI", "SET {t}acl viewer", "EXEC")).endsWith("*-1|");
     pass(ofMillis(20));
     assertThat(innocent.replies()).isEqualTo(COMMITTED);
+    watcher.ask("QUIT");
+    assertThat(revoker.marks.table).isEmpty();
+  }
+
+  @Test
+  void aTransactionWhoseOwnWatchIsBrokenWaitsForNoOther() {
+    Rig older = connect("Lettuce");
+    Rig younger = connect("Lettuce");
+    older.ask("WATCH {t}a");
+    younger.ask("WATCH {t}b");
+    revoker.ask("MSET {t}a v {t}b v");
+
+    assertThat(younger.ask(GRANT)).endsWith("*-1|");
+    assertThat(older.ask(GRANT)).endsWith("*-1|");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTransactionWhoseFailureWasLostKeepsItsWatchWhenItIsSentAgain(Break how) {
+    Rig old = connect("ioredis");
+    old.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    assertThat(old.ask(GRANT)).endsWith("*-1|");
+    old.ask("GET elsewhere");
+    lose(old, how);
+
+    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-REFUSED");
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+    assertThat(connect("ioredis").ask("MULTI", "SET {t}acl other", "EXEC")).endsWith(COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WATCH k;UNWATCH", "QUIT", "close"})
+  void thatMarkGoesToo(String next) {
+    Rig rig = connect("ioredis");
+    rig.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    rig.ask(GRANT);
+    if (next.equals("close")) {
+      lose(rig, Break.CLOSED);
+      pass(Caller.RECONNECT_TIME);
+    } else {
+      rig.ask(next.split(";", -1));
+    }
+
     assertThat(revoker.marks.table).isEmpty();
   }
 
