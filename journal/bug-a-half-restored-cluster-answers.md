@@ -21,7 +21,8 @@ The first run also showed that the client dropped the cause of a refusal that co
 | A field in each renewal | It changes every session's messages for a rare event |
 
 **What is left.** Before `restore` begins, the new cluster is empty and says so. Nothing tells it from a cluster that is meant to be empty, so applications must still be kept away.
-A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`.
+A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`. `UnfinishedRestoreTest.aServerThatWasCutOffBeforeItBeganRefusesToo` is expected to fail.
+Such a server goes on saying what the empty cluster said before. To wait for every server that ever had a lease would let a dead one block the restore, and was not tried.
 
 **Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest`, `WholeJobIT.aHalfRestoredClusterIsNotBackedUp` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
 

@@ -5,8 +5,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.rangefence.core.link.ClusterId;
 import dev.rangefence.store.history.CommitMark;
+import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
@@ -53,6 +56,40 @@ final class OtherPrimaries {
             .thenCompose(
                 _ -> new CompletableFuture<>().completeOnTimeout(null, PAUSE_SECONDS, SECONDS));
     return found.completeOnTimeout(false, PAUSE_SECONDS, SECONDS);
+  }
+
+  /** Yields the last admission of the primary that it has turned to, or 0 if it had no choice. */
+  CompletableFuture<Long> turnToLatest(ClusterId id) {
+    if (hosts.count() == 1) {
+      return completedFuture(0L);
+    }
+    List<CompletableFuture<Long>> answers =
+        IntStream.range(0, hosts.count())
+            .mapToObj(
+                host -> CompletableFuture.supplyAsync(() -> lastAdmissionOf(host, id), threads))
+            .toList();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<Long> admissions = answers.stream().map(CompletableFuture::join).toList();
+          long latest = Collections.max(admissions);
+          if (latest > 0) {
+            hosts.startWith(admissions.indexOf(latest));
+            reconnect.run();
+          }
+          return latest;
+        },
+        threads);
+  }
+
+  private long lastAdmissionOf(int host, ClusterId id) {
+    try (Connection connection = hosts.connectTo(host)) {
+      SessionSettings.apply(connection);
+      return History.lookOnce(connection, id) instanceof Sighting.Instance found
+          ? found.mark().lastAdmission()
+          : 0;
+    } catch (SQLException downOrAStandby) {
+      return 0;
+    }
   }
 
   private void ask(

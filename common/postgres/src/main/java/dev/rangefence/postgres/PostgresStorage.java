@@ -188,6 +188,18 @@ public final class PostgresStorage implements ExternalStorage {
         });
   }
 
+  /** One failed login may lead back to another host, so the look is checked. */
+  CompletableFuture<Sighting> lookAtLatest() {
+    return others
+        .turnToLatest(tie.id())
+        .thenCompose(latest ->
+            look()
+                .thenApply(seen ->
+                    seen instanceof Sighting.Instance found && found.mark().lastAdmission() < latest
+                        ? new Sighting.Unreachable("the latest primary has stopped answering")
+                        : seen));
+  }
+
   /**
    * For when a primary on this timeline takes no commit. It may be a former one, whose synchronous
    * standby has been promoted and will never come back to it.

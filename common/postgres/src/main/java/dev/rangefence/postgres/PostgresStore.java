@@ -138,6 +138,11 @@ final class PostgresStore implements RestorableStore {
   }
 
   @Override
+  public CompletableFuture<Sighting> lookAtLatest() {
+    return storage.lookAtLatest().thenApplyAsync(seen -> seen, loop);
+  }
+
+  @Override
   public CompletableFuture<Sighting> admit(long instance, long life, Token fresh) {
     return afterProofOfWait(
         instance, connection -> History.admit(connection, instance, life, fresh));

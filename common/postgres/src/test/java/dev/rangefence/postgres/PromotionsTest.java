@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.StoreUnavailable;
+import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import dev.rangefence.store.history.Sighting;
 import dev.rangefence.store.history.Sighting.Instance;
@@ -103,6 +105,25 @@ class PromotionsTest {
         .isInstanceOf(Sighting.Unreachable.class);
 
     Servers.await(() -> node.instance().id() == promoted);
+  }
+
+  @Test
+  void controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast() {
+    assertThat(admit()).isInstanceOf(Instance.class);
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
+    standby.sql("select pg_promote()");
+    Sighting begun;
+    try (Node leader = new Node(standby.url())) {
+      long promoted = leader.instance().id();
+      begun = leader.await(s -> s.beginLife(promoted, 9, new Token(9)));
+    }
+
+    try (Node empty = new Node(both())) {
+      assertThat(empty.look()).isNotEqualTo(begun);
+      Servers.await(() -> empty.await(RestorableStore::lookAtLatest).equals(begun));
+    }
   }
 
   /** An operator may promote it and accept the loss, with the former primary still running. */

@@ -190,10 +190,16 @@ public final class Controller {
       return Optional.of("its folder is labelled for another cluster than its log; wipe it");
     }
     return Optional.ofNullable(halt())
-        .map(Halt::advice)
+        .map(this::advise)
         .or(() -> Optional.ofNullable(replica.status().trouble()))
         .or(() -> Optional.of("no controller leads").filter(_ -> replica.leader().isEmpty()))
         .or(() -> Optional.ofNullable(witness).map(StorageWitness::waitingFor));
+  }
+
+  private String advise(Halt halt) {
+    StorageWitness leading = witness;
+    String objection = leading == null ? null : leading.databaseCheck().objection();
+    return objection == null ? halt.advice() : objection;
   }
 
   /** What of storage does not answer this controller, if it leads. For any thread. */
@@ -275,7 +281,7 @@ public final class Controller {
     LeaseMessage refusal =
         halt == null
             ? new LeaseMessage.NotLeader(leaderHint(), addresses())
-            : new LeaseMessage.Halted(halt.advice());
+            : new LeaseMessage.Halted(advise(halt));
     return (call, message) -> {
       if (message instanceof LeaseMessage.Hello hello) {
         logWitnesses.hear(new LogPosition(hello.seen().raftTerm(), hello.seen().index()));
@@ -283,7 +289,12 @@ public final class Controller {
           absentees.onGreeting(hello.self().id());
         }
       }
-      link.send(call, refusal);
+      StorageWitness leading = witness;
+      if (!(message instanceof LeaseMessage.Acknowledged report)) {
+        link.send(call, refusal);
+      } else if (leading != null && halt() == Halt.REBUILDING) {
+        leading.databaseCheck().hear(report.mark());
+      }
     };
   }
 
@@ -307,10 +318,17 @@ public final class Controller {
     } else if (leader != null) {
       return leader.handle(request);
     }
+    AdminMessage onLoss =
+        request instanceof AdminMessage.AcceptLoss accept
+            ? leading.databaseCheck().acceptLoss(accept)
+            : null;
+    if (onLoss != null) {
+      return completedFuture(onLoss);
+    }
     return completedFuture(
         halt == null
             ? new NotYet(String.valueOf(leading.waitingFor()), false)
-            : new Refused(halt.advice()));
+            : new Refused(advise(halt)));
   }
 
   private AdminMessage recover(
@@ -323,8 +341,9 @@ public final class Controller {
       return confirmed
           ? new Done()
           : new Refused("the controllers agree with storage, so there is nothing to recover");
-    } else if (!halt.isRecoverable()) {
-      return new Refused(halt.advice());
+    } else if (!halt.isRecoverable()
+        || (leading != null && leading.databaseCheck().objection() != null)) {
+      return new Refused(advise(halt));
     } else if (!confirmed) {
       return new AdminMessage.Unsound(halt == Halt.STATE_LOST);
     }
@@ -399,6 +418,7 @@ public final class Controller {
       }
       sawVouchedLeader = true;
       acting.onVouched();
+      acting.inheritAcceptedLoss(requireNonNull(witness).databaseCheck().takeAcceptance());
     }
 
     private Leader startLeader() {

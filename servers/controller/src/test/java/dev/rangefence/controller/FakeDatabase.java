@@ -169,6 +169,11 @@ final class FakeDatabase {
     }
 
     @Override
+    public CompletableFuture<Sighting> lookAtLatest() {
+      return look();
+    }
+
+    @Override
     public CompletableFuture<Sighting> beginLife(long on, long newLife, Token floor) {
       return later(() -> {
         if (wire.cut || on != instance) {

@@ -3,6 +3,7 @@ package dev.rangefence.controller;
 import static dev.rangefence.controller.Story.POSITION;
 import static dev.rangefence.controller.Story.seconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.control.admin.AdminMessage.Loss;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H8). */
+/** Real controllers and agents on a database that restarts, fails over and goes back (H2 to H9). */
 class HistoryTest {
   @TempDir Path folder;
 
@@ -335,6 +336,51 @@ class HistoryTest {
       }
       default -> {}
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveryWaitsWhileTheDatabaseLacksWhatALiveServerAcknowledged(boolean givenUp) {
+    start(1);
+    Runnable bringBack = database.copy();
+    loseControllers(() -> {
+      database.rollBack(1);
+      database.failOver();
+    });
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
+        .hasMessageContaining("accept-loss");
+    cluster.runFor(seconds(30));
+    assertThatThrownBy(cluster::status).hasMessageContaining("accept-loss");
+    assertThat(ControlPlane.WATCHED).allMatch(position -> cluster.ownerAt(position) == null);
+
+    if (givenUp) {
+      assertThat(acceptLoss()).isEqualTo(1);
+    } else {
+      bringBack.run();
+    }
+    cluster.runFor(seconds(25));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  @Test
+  void andNeedsNoWordIfItLacksNothing() {
+    start(1);
+    loseControllers(database::failOver);
+
+    cluster.await(cluster.admin.recover());
+
+    cluster.runFor(seconds(10));
+    assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
+  }
+
+  private void loseControllers(Runnable meanwhile) {
+    List<String> names = List.copyOf(cluster.controllers.keySet());
+    names.forEach(cluster::crashController);
+    cluster.group().rollBack(0);
+    meanwhile.run();
+    names.forEach(cluster::startController);
+    cluster.runFor(seconds(5));
   }
 
   private void start(long seed) {

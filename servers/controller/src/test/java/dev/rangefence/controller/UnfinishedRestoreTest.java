@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every cache server learns whether a restore is unfinished, whatever it has missed. */
 class UnfinishedRestoreTest extends Story {
@@ -18,6 +19,17 @@ class UnfinishedRestoreTest extends Story {
     cluster.runFor(seconds(15));
 
     assertThat(cluster.owners.values()).allMatch(owner -> owner.agent.isRestoring());
+  }
+
+  @Test
+  @ExpectedToFail("a server with no lease goes on reading from storage, and nobody waits for it")
+  void aServerThatWasCutOffBeforeItBeganRefusesToo() {
+    cutFromControllers(a);
+    cluster.runUntil(this::takenOver, seconds(10));
+
+    cluster.await(cluster.admin.setRestoring(true));
+
+    assertThat(a.agent.isRestoring()).isTrue();
   }
 
   @Test

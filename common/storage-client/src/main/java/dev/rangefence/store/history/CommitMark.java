@@ -63,6 +63,16 @@ public record CommitMark(long life, @AtMost(SLOTS) List<Long> counts) {
             .toList());
   }
 
+  /** Of two copies of a database, the one that the controllers chose last has the higher one. */
+  public long lastAdmission() {
+    return count(ADMISSIONS);
+  }
+
+  /** This mark without the commits since then. */
+  public CommitMark ofLastAdmission() {
+    return of(life, ADMISSIONS, lastAdmission());
+  }
+
   private long count(int slot) {
     return slot < counts.size() ? counts.get(slot) : 0;
   }

@@ -20,6 +20,12 @@ public interface RestorableStore extends Store {
   CompletableFuture<Sighting> look();
 
   /**
+   * Like {@link #look}, for controllers that have no mark. Of several primaries it turns to the one
+   * that was admitted last (H9), and so it waits for every named host to answer or fail.
+   */
+  CompletableFuture<Sighting> lookAtLatest();
+
+  /**
    * Makes a commit on {@code instance}, which is in life {@code life}, that no other copy has (H2).
    * Yields the instance only if that is durable, and if commits wait for a standby that is named.
    *

@@ -21,6 +21,17 @@ public sealed interface Sighting {
     };
   }
 
+  /**
+   * For a comparison with {@code wanted}. A life that was begun but never admitted excuses no
+   * missing commit: the cluster may have gone on with another copy of the database since (H3).
+   */
+  default Sighting inLifeOf(CommitMark wanted) {
+    return this instanceof Instance(long id, long lineage, CommitMark mark)
+            && mark.life() > wanted.life()
+        ? new Instance(id, lineage, new CommitMark(wanted.life(), mark.counts()))
+        : this;
+  }
+
   /** No primary answered, which says nothing of the data. */
   record Unreachable(String why) implements Sighting {}
 

@@ -19,7 +19,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cache server's part in the database's history (H2 to H8). It sets the gate by the controller's
+ * A cache server's part in the database's history (H2 to H9). It sets the gate by the controller's
  * rulings, and reports what this server has acknowledged. It also looks at the database itself, so
  * that hits stop after a restore even if the controllers cannot see it. One loop only.
  */
@@ -97,6 +97,10 @@ final class HistoryFollower {
 
   void onRecorded(LeaseMessage.Recorded answer) {
     recorder.onRecorded(answer.mark());
+  }
+
+  Acknowledged acknowledged() {
+    return new Acknowledged(ruled.round(), store.gate().mark());
   }
 
   private void tick() {

@@ -83,6 +83,9 @@ final class LeaseKeeper {
     void onRenewed(long roundTripNanos);
 
     void onLeaseEnded();
+
+    /** What controllers that are being rebuilt must learn from this server (H9). */
+    Optional<LeaseMessage> wordToHalted();
   }
 
   private final Network network;
@@ -345,6 +348,7 @@ final class LeaseKeeper {
         }
         case LeaseMessage.Halted halted -> {
           doubtLease(halted.reason());
+          listener.wordToHalted().ifPresent(link::send);
           miss(null);
         }
         case NameTaken _ when welcomed -> addressCheck.start();

@@ -356,6 +356,11 @@ public final class OwnerAgent implements Ownership {
     }
 
     @Override
+    public Optional<LeaseMessage> wordToHalted() {
+      return Optional.ofNullable(history).map(HistoryFollower::acknowledged);
+    }
+
+    @Override
     public long lastChange() {
       return lastChange;
     }

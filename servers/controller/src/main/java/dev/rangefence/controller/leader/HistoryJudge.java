@@ -149,7 +149,7 @@ final class HistoryJudge {
   /** Says what the database lacks, or gives that up if the request names its instance. */
   AdminMessage acceptLoss(AdminMessage.AcceptLoss request) {
     if (lacking != null && lacking.id() != request.instance()) {
-      boolean lacks = inLifeOf(acknowledged, lacking).objection(acknowledged) != null;
+      boolean lacks = lacking.inLifeOf(acknowledged).objection(acknowledged) != null;
       long commits = lacks ? Math.max(1, lacking.mark().commitsBehind(acknowledged)) : 0;
       return new AdminMessage.Loss(lacking.id(), commits);
     } else if (lacking != null) {
@@ -161,6 +161,10 @@ final class HistoryJudge {
       case Ruling.Closed(boolean refused, String reason) ->
           refused ? new AdminMessage.Refused(reason) : new AdminMessage.NotYet(reason, false);
     };
+  }
+
+  void onLossAccepted(long instance) {
+    lossAcceptedOn = instance;
   }
 
   /** A controller that does not lead makes no calls, and has no ruling to show in its health. */
@@ -221,7 +225,7 @@ final class HistoryJudge {
       return;
     }
     lastSightNanos = term.nanos();
-    String objection = inLifeOf(known.wanted(), sighting).objection(known.wanted());
+    String objection = sighting.inLifeOf(known.wanted()).objection(known.wanted());
     if (objection != null) {
       lacking = sighting instanceof Instance found ? found : null;
       examined = Instance.NONE.id();
@@ -232,17 +236,6 @@ final class HistoryJudge {
     } else if (sighting instanceof Instance found) {
       examine(found, known);
     }
-  }
-
-  /**
-   * A life that was begun but never admitted excuses no missing commit: the cluster may have gone
-   * on with another copy of the database since (H3).
-   */
-  private static Sighting inLifeOf(CommitMark wanted, Sighting sighting) {
-    return sighting instanceof Instance(long id, long lineage, CommitMark mark)
-            && mark.life() > wanted.life()
-        ? new Instance(id, lineage, new CommitMark(wanted.life(), mark.counts()))
-        : sighting;
   }
 
   private void examine(Instance found, Evidence known) {

@@ -149,6 +149,13 @@ public final class Leader {
     }
   }
 
+  /** The operator has accepted the loss on this instance of the database during a recovery. */
+  public void inheritAcceptedLoss(long instance) {
+    if (history != null) {
+      history.onLossAccepted(instance);
+    }
+  }
+
   /**
    * Splits the ranges that wait for an owner or a fence at the bounds of {@code silent}, so that
    * their other parts need not wait for that storage group (I7).

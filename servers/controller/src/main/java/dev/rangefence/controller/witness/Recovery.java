@@ -11,7 +11,6 @@ import dev.rangefence.store.Store;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
-import dev.rangefence.store.history.Sighting;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +30,13 @@ final class Recovery implements GuardInstaller.Listener {
   private final LeaderTerm leaderTerm;
   private final Store store;
   private final Token fence;
+  private final DatabaseCheck check;
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private GuardInstaller.@Nullable Install install;
   private String progress = "waiting for storage to fence every former owner";
 
-  Recovery(LeaderTerm leaderTerm, Store store, Token fence) {
+  Recovery(LeaderTerm leaderTerm, Store store, Token fence, DatabaseCheck check) {
+    this.check = check;
     this.leaderTerm = leaderTerm;
     this.store = store;
     this.fence = fence;
@@ -44,8 +45,17 @@ final class Recovery implements GuardInstaller.Listener {
   /** Fails if some other controller has outranked the fence. It can then be tried again. */
   CompletableFuture<Void> outlastEarlierLeases() {
     if (store instanceof RestorableStore database) {
-      // Nobody has ruled on the database yet. That is done once the controllers work again.
-      database.look().thenAcceptAsync(seen -> fenceThrough(database, seen), leaderTerm::soon);
+      check
+          .run(database)
+          .whenComplete((instance, failure) -> {
+            if (failure == null) {
+              // The ruling on it follows once the controllers work again.
+              database.gate().follow(new Ruling.Open(instance.id(), CommitMark.NONE));
+              fence();
+            } else {
+              done.completeExceptionally(failure);
+            }
+          });
     } else {
       fence();
     }
@@ -59,15 +69,6 @@ final class Recovery implements GuardInstaller.Listener {
   void cancel() {
     if (install != null) {
       install.cancel();
-    }
-  }
-
-  private void fenceThrough(RestorableStore database, Sighting seen) {
-    if (seen instanceof Sighting.Instance instance) {
-      database.gate().follow(new Ruling.Open(instance.id(), CommitMark.NONE));
-      fence();
-    } else {
-      done.completeExceptionally(new IllegalStateException("the database cannot be used: " + seen));
     }
   }
 

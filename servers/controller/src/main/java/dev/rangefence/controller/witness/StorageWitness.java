@@ -98,6 +98,7 @@ public final class StorageWitness {
   private final Store store;
   private final Listener listener;
   private final List<Runnable> afterNextLook = new ArrayList<>();
+  private final DatabaseCheck databaseCheck;
   private @Nullable Recovery recovery;
   private boolean recoveryWanted;
   private boolean vouched;
@@ -130,6 +131,7 @@ public final class StorageWitness {
     this.survey = survey;
     this.store = store;
     this.listener = listener;
+    this.databaseCheck = new DatabaseCheck(leaderTerm);
     this.ledSinceNanos = leaderTerm.nanos();
     this.foundNanos = ledSinceNanos;
     this.waitingSinceNanos = ledSinceNanos;
@@ -153,6 +155,11 @@ public final class StorageWitness {
    */
   public void afterNextLook(Runnable task) {
     afterNextLook.add(task);
+  }
+
+  /** For any thread. */
+  public DatabaseCheck databaseCheck() {
+    return databaseCheck;
   }
 
   /** Starts a recovery unless one is under way, and says how far it has got. */
@@ -397,7 +404,7 @@ public final class StorageWitness {
     // chance.
     Token fence =
         skipFrom(new Token(highest.value() + leaderTerm.loop().random().nextInt(RECOVERY_SKIP)));
-    Recovery running = new Recovery(leaderTerm, store, fence);
+    Recovery running = new Recovery(leaderTerm, store, fence, databaseCheck);
     recovery = running;
     boolean begun = state.hasBegun();
     Command reset =
