@@ -27,7 +27,7 @@ class CrashIT {
     try (CheckedLoad load = new CheckedLoad(cluster);
         Churner churner = Churner.start(cluster.access(), 500, 1, _ -> {})) {
       Waiting.sleep(Duration.ofSeconds(4));
-      assertThat(churner.completed()).isPositive();
+      Eventually.passes(() -> assertThat(churner.completed()).isPositive());
 
       cluster.killAll();
       // No later write may cover up a lost one.

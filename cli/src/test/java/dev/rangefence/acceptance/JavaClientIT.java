@@ -51,7 +51,7 @@ class JavaClientIT {
   @Test
   void theLargestKeyAndValueAndTheEmptyOnesSurvive() throws Exception {
     byte[] largest = new byte[Limits.MAX_VALUE_BYTES];
-    new Random().nextBytes(largest);
+    new Random(1).nextBytes(largest);
     Key longest = Key.of("k".repeat(Limits.MAX_KEY_BYTES));
     client.put(longest, Bytes.wrap(largest));
     client.put(Key.of(""), Bytes.EMPTY);

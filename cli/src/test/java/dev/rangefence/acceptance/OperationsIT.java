@@ -80,8 +80,11 @@ class OperationsIT {
     assertIsSound(cache);
 
     CLUSTER.node("storage-1").kill();
-    Waiting.until(Duration.ofSeconds(30), () -> Web.get(cache.http("/health")).statusCode() == 503);
-    assertThat(Web.get(cache.http("/health")).body()).startsWith("unhealthy").contains("lease");
+    Eventually.passes(() -> {
+      var health = Web.get(cache.http("/health"));
+      assertThat(health.statusCode()).isEqualTo(503);
+      assertThat(health.body()).startsWith("unhealthy").contains("lease");
+    });
     assertThat(Web.get(cache.http("/health/live")).statusCode()).isEqualTo(200);
     assertThat(cli.run("status", "--json").exits(1).json().findValuesAsText("state"))
         .contains("down", "unhealthy");

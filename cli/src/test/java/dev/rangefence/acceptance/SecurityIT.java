@@ -1,5 +1,6 @@
 package dev.rangefence.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -161,6 +162,10 @@ class SecurityIT {
       ADMIN.ok("user", "remove", "leaver", "--keyring", KEYRING.path());
 
       assertThat(Waiting.until(PATIENCE, () -> !succeeds(client.getAsync(KEY)))).isTrue();
+      // Each server reads the users by itself, and one that has not yet could still answer.
+      for (LocalNode server : CLUSTER.nodes(Role.CACHE)) {
+        assertThat(Waiting.until(PATIENCE, () -> !letsIn(server.address(), login))).isTrue();
+      }
       assertThatThrownBy(() -> client.get(KEY)).isInstanceOf(ReadException.class);
       assertThat(client.write(KEY, Bytes.EMPTY, Condition.always()).join())
           .isInstanceOf(WriteOutcome.Refused.class);
@@ -202,8 +207,10 @@ class SecurityIT {
     assertThat(Web.get(controller.http("/status.json")).statusCode()).isEqualTo(401);
     assertThat(Web.getAs(KEYRING.ofUser("writer"), controller.http("/status.json")).statusCode())
         .isEqualTo(401);
-    assertThat(Web.getAs(reader, controller.http("/status.json")).body())
-        .contains("cache-3", "\"hits\"");
+    // Servers that are slow over their first handshake leave gaps in that view.
+    Eventually.passes(() ->
+        assertThat(Web.getAs(reader, controller.http("/status.json")).body())
+            .contains("cache-3", "\"hits\""));
     assertThat(Web.getAs(reader, controller.http("/metrics")).body())
         .contains("rangefence_certificate_expiry_seconds");
   }
@@ -271,18 +278,16 @@ class SecurityIT {
   }
 
   @Test
-  void actsAndDenialsAreInTheAuditLog() throws IOException {
+  void actsAndDenialsAreInTheAuditLog() {
     as("admin").ok("sharder", "on");
     as("reader").run("sharder", "off").exits(3);
     as("reader").run("put", KEY, "changed").exits(3);
-    StringBuilder logs = new StringBuilder();
-    for (LocalNode node : CLUSTER.nodes()) {
-      logs.append(Files.readString(node.log()));
-    }
-    assertThat(logs)
-        .containsPattern("Audit - act by user admin .*SetSharder\\[on=true]: Done")
-        .containsPattern("Audit - denied to user reader .*SetSharder")
-        .containsPattern("Audit - denied to user reader at 127.0.0.1 .*: Write");
+    // A node answers without waiting for its log to be written.
+    Eventually.passes(() ->
+        assertThat(CLUSTER.nodes().stream().map(node -> contentOf(node.log())).collect(joining()))
+            .containsPattern("Audit - act by user admin .*SetSharder\\[on=true]: Done")
+            .containsPattern("Audit - denied to user reader .*SetSharder")
+            .containsPattern("Audit - denied to user reader at 127.0.0.1 .*: Write"));
   }
 
   @Test

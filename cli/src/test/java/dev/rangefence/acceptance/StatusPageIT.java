@@ -40,10 +40,13 @@ class StatusPageIT {
         RangefenceClient client = cluster.clientBuilder().copies(Copies.NONE).build()) {
       browser.get(cluster.node("controller-3").http("/").toString());
       awaitText("liveness", "Live"::equals);
-      assertThat(text("servers")).contains("cache-1", "cache-2", "cache-3");
-      assertThat(text("storage")).contains("storage-3");
-      assertThat(text("controllers")).contains(cluster.node("controller-2").address() + " up");
-      assertThat(text("totals")).contains("1,024 ranges");
+      // A node that is slow to answer for the first time leaves a gap in that view.
+      Eventually.passes(() -> {
+        assertThat(text("servers")).contains("cache-1", "cache-2", "cache-3");
+        assertThat(text("storage")).contains("storage-3");
+        assertThat(text("controllers")).contains(cluster.node("controller-2").address() + " up");
+        assertThat(text("totals")).contains("1,024 ranges");
+      });
 
       try (CheckedLoad _ = new CheckedLoad(cluster);
           Churner _ = Churner.start(cluster.access(), 500, 1, _ -> {})) {

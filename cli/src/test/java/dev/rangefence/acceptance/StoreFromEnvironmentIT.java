@@ -39,7 +39,9 @@ class StoreFromEnvironmentIT {
   @Test
   void nodesLogInWithThePasswordFromTheEnvironment(@TempDir Path folder) throws Exception {
     Installed.require(LocalPostgres.available(), "PostgreSQL");
+    // The cluster is down in between, when another test's could take the default ports.
     try (PortClaim claim = PortClaim.any(1);
+        PortClaim ports = PortClaim.any(50);
         LocalPostgres postgres =
             LocalPostgres.start(folder.resolve("pg"), claim.port(0), List.of())) {
       try (Connection connection = DriverManager.getConnection(postgres.url());
@@ -51,7 +53,15 @@ class StoreFromEnvironmentIT {
       }
       Cli cli = Cli.rangefence().with("RANGEFENCE_DIR", folder.resolve("cluster"));
       Object[] up = {
-        "cluster", "up", "--controllers=1", "--cache=1", "--gateways=0", "--store", postgres.url()
+        "cluster",
+        "up",
+        "--controllers=1",
+        "--cache=1",
+        "--gateways=0",
+        "--port",
+        ports.port(0),
+        "--store",
+        postgres.url()
       };
       try {
         cli.with("PGPASSWORD", "wrong").run(up).fails(3, "password authentication failed");

@@ -76,7 +76,7 @@ class GatewayIT {
   void jedisStoresBinaryDataAndItsTransactionsAcrossTagsChangeNothing() {
     byte[] key = {0, '\r', '\n', -1};
     byte[] value = new byte[200_000];
-    new Random().nextBytes(value);
+    new Random(1).nextBytes(value);
     try (var jedis = redis.clients.jedis.RedisClient.create(gateway.host(), gateway.port())) {
       jedis.set(key, value, SetParams.setParams().nx());
       assertThat(jedis.get(key)).isEqualTo(value);
@@ -100,7 +100,7 @@ class GatewayIT {
   void jedisStoresAValueOfFourMebibytes() {
     byte[] key = {'b', 'i', 'g'};
     byte[] value = new byte[4 << 20];
-    new Random().nextBytes(value);
+    new Random(1).nextBytes(value);
     try (var jedis = redis.clients.jedis.RedisClient.create(gateway.host(), gateway.port())) {
       assertThat(jedis.set(key, value)).isEqualTo("OK");
       assertThat(jedis.get(key)).isEqualTo(value);

@@ -34,7 +34,7 @@ class GatewayMemoryIT {
             .withSetting(Role.GATEWAY, "threads", 2)
             .withJvmOptions(Role.GATEWAY, "-Xmx384m");
     byte[] large = new byte[16 << 20];
-    new Random().nextBytes(large);
+    new Random(1).nextBytes(large);
     List<Socket> stalled = new ArrayList<>();
     try (LocalCluster cluster = LocalCluster.temporary(spec);
         RangefenceClient client = cluster.newClient()) {
