@@ -23,11 +23,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -80,13 +80,12 @@ final class SnapshotsIT {
         RangefenceClient writer = cluster.clientBuilder().name("writer").build();
         RangefenceClient client =
             cluster.clientBuilder().name("reader").copies(Copies.NONE).build();
-        RangefenceClient leasing = cluster.clientBuilder().name("reader").build();
+        RangefenceClient leasing = cluster.clientBuilder().name("holder").build();
         ExecutorService threads = Executors.newCachedThreadPool()) {
       cluster.admin().setSharder(false).join();
       give(cluster, ADA, "app");
       give(cluster, SECRET, "cache-1");
-      cluster.faults().add(Rule.delay("reader", "cache-1", Duration.ofMillis(20)));
-      cluster.faults().add(Rule.delay("app", "cache-1", Duration.ofMillis(20)));
+      slowDown(cluster, 20, "reader", "app", "holder");
 
       Map<String, Supplier<List<Boolean>>> snapshots =
           Map.of(
@@ -102,20 +101,31 @@ final class SnapshotsIT {
               () -> app.read(BOTH, values -> List.of(values.found(0), values.found(1))));
       Supplier<List<Boolean>> twoGets = () -> found(List.of(client.get(ADA), client.get(SECRET)));
 
-      race(writer, snapshots, twoGets, threads);
+      race(writer, snapshots, twoGets, threads, () -> {});
       Map<String, Supplier<List<Boolean>>> withCopies = new HashMap<>(snapshots);
       withCopies.put("getAll with copies", () -> found(leasing.getAll(BOTH)));
-      race(writer, withCopies, twoGets, threads);
+      // The secret's write waits 20 ms for a recall, so it fits only between reads further apart.
+      race(writer, withCopies, twoGets, threads, () -> slowDown(cluster, 60, "reader", "app"));
       assertThat(client.stats().secondRounds()).isPositive();
     }
   }
 
-  /** Checks that {@code control} sees both at once, and that none of the {@code snapshots} does. */
+  private static void slowDown(LocalCluster cluster, int millis, String... readers) {
+    for (String reader : readers) {
+      cluster.faults().add(Rule.delay(reader, "cache-1", Duration.ofMillis(millis)));
+    }
+  }
+
+  /**
+   * Checks that none of the {@code snapshots} sees both at once, and that after {@code midway} the
+   * {@code control} does.
+   */
   private void race(
       RangefenceClient writer,
       Map<String, Supplier<List<Boolean>>> snapshots,
       Supplier<List<Boolean>> control,
-      ExecutorService threads)
+      ExecutorService threads,
+      Runnable midway)
       throws Exception {
     writing.set(true);
     Map<String, Map<String, Integer>> seen = new HashMap<>();
@@ -131,8 +141,11 @@ final class SnapshotsIT {
       for (int cycle = 0; cycle < CYCLES; cycle++) {
         cycle(writer, () -> {});
       }
+      midway.run();
+      seenByControl.clear();
       // Uneven pauses take the writer out of step with the readers.
-      Runnable pause = () -> LockSupport.parkNanos(ThreadLocalRandom.current().nextInt(15_000_000));
+      Random random = new Random(1);
+      Runnable pause = () -> LockSupport.parkNanos(random.nextInt(15_000_000));
       long endNanos = System.nanoTime() + PATIENCE.toNanos();
       while (!seenByControl.containsKey(TORN) && System.nanoTime() - endNanos < 0) {
         cycle(writer, pause);
