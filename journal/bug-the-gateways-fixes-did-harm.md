@@ -45,3 +45,15 @@ Test: `BackupChaosTest.aViewLeavesOutTheMarksOfGateways`.
 
 A watch seemed to count three minutes after its connection had closed, though its mark lasts for one. The test's gateway kept its timers on the connection's `EmbeddedChannel`, which cancels them when it closes, so the mark was never removed.
 The timers now have a loop of their own, and the test is expected to fail again.
+
+## Found by a model that ran stock clients
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| A resent write that had committed got `REFUSED` | Marks stop a command just when it may be a resend, even by the watch that its own commit broke | `UNKNOWN`, unless its `MULTI` was answered on this connection, or its client resends nothing | `ReconnectTest.aTransactionThatCommitted...`, `norIsAWriteBeside...` |
+| One exception in a Spring `SessionCallback` stopped the application's writes for a minute | Spring closes inside `MULTI`, and every connection that had not yet written was suspected | A connection looks for marks at its handshake, and later ones do not count. A mark narrows to the tag of its queued writes when its connection ends | `ReconnectTest.aMultiThatWasLeftOpen...` |
+
+New connections are still stopped under that tag, or under all if no write was queued: Spring's close looks like a proxy's. The narrowing gives up the rest of a `MULTI` that goes on under a second tag, which could never have committed.
+
+A job that begins with a pipelined `SET state running`, ends with `SET state done`, and leaves without `QUIT` gets `UNKNOWN` in every second run. That is still open (`LostRepliesTest.soIsOneThatOverwrites...`).
+Letting the first write run over the job's own later one would let a resent grant undo the client's own revocation for a moment, or for good. Requiring the whole resend to have arrived would rest on how TCP cuts it up.

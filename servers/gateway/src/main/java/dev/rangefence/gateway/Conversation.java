@@ -134,11 +134,18 @@ final class Conversation {
     String verb = command.keyword(0);
     if (handshaking && (verb.equals("HELLO") || verb.equals("INFO"))) {
       caller.noticeGreeting();
+      noticeIdentity();
     }
     handshaking &= verb.equals("AUTH") || verb.equals("SELECT") || verb.equals("CLIENT");
     if (verb.equals("SELECT")) {
       wantsOtherDatabase =
           command.size() != 2 || !command.keyword(1).equals("0") || selectIsHeldBack();
+    }
+  }
+
+  private void noticeIdentity() {
+    if (loggedIn()) {
+      transaction.lostMulti().noticeIdentity();
     }
   }
 
@@ -227,6 +234,7 @@ final class Conversation {
     keys = accounts.keysOf(login);
     user = login.user();
     caller.setUser(user);
+    noticeIdentity();
     denied.clear();
     memory.assignTo(login.user());
   }
@@ -245,6 +253,7 @@ final class Conversation {
     if (what.equals("SETINFO") && command.size() == 4) {
       if (command.keyword(2).equals("LIB-NAME")) {
         caller.setLibrary(command.keyword(3));
+        noticeIdentity();
       }
       return Resp.Status.OK;
     } else if (what.equals("SETNAME") && command.size() == 3) {

@@ -35,11 +35,16 @@ final class LoneCommands {
                 return list.reply().apply(page);
               });
       case Write write ->
-          from.transaction()
-              .lostMulti()
-              .guard(
-                  timeout,
-                  left -> from.lastWrites().run(write.keys(), it -> write(from, write, it, left)));
+          from.lastWrites()
+              .run(
+                  write.keys(),
+                  unchanged ->
+                      from.transaction()
+                          .lostMulti()
+                          .guard(
+                              write.keys().getFirst().position(),
+                              timeout,
+                              left -> write(from, write, unchanged, left)));
       case DataCommand.Answered(Resp reply) -> CompletableFuture.completedFuture(reply);
     };
   }

@@ -92,7 +92,7 @@ final class LostWatches {
     suspects = ids;
     Watches lost = Watches.NONE;
     for (Marks.Entry mark : marks.values()) {
-      boolean counts = ids.contains(mark.id()) && (mark.commands() == 0 || mark.commands() == hash);
+      boolean counts = ids.contains(mark.id()) && mark.concerns(hash);
       Watches more = counts ? Watches.decode(mark.content()).beyond(own, concerns) : lost;
       if (!more.agreeWith(lost)) {
         return tryAgain();
@@ -121,6 +121,16 @@ final class LostWatches {
         .thenCompose(it -> it instanceof Resp.NullArray ? completedFuture(it) : awaitMarks());
   }
 
+  /** The broken watch may be that of its own first attempt, whose commit broke it. */
+  private Resp failure() {
+    if (!writes) {
+      return Failures.unavailable(WHY);
+    }
+    return caller.mayResend() && from.transaction().cameWhole()
+        ? Failures.unknown(WHY + ", but read first: if it was resent, it may have been applied")
+        : Failures.refused(WHY);
+  }
+
   private Duration timeLeft() {
     return Duration.ofNanos(deadlineNanos - context.clock().nanos());
   }
@@ -128,7 +138,7 @@ final class LostWatches {
   private CompletableFuture<Resp> awaitMarks() {
     long nowNanos = context.clock().nanos();
     if (nowNanos - startNanos >= PATIENCE.toNanos() || nowNanos - deadlineNanos >= 0) {
-      return completedFuture(writes ? Failures.refused(WHY) : Failures.unavailable(WHY));
+      return completedFuture(failure());
     }
     return context.marks().pause().thenCompose(_ -> attempt());
   }

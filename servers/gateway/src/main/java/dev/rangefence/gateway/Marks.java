@@ -56,9 +56,14 @@ final class Marks {
    * A mark's value.
    *
    * @param id of one transaction, since later ones use the key again
-   * @param commands the hash of the only commands that it concerns, or 0 for any
+   * @param scope all that it concerns, or 0 for everything: of a {@code WATCH} the hash of a
+   *     transaction's commands, and of a {@code MULTI} the position of its tag
    */
-  record Entry(String id, long beats, Bytes content, long commands) {}
+  record Entry(String id, long beats, Bytes content, long scope) {
+    boolean concerns(long what) {
+      return scope == 0 || scope == what;
+    }
+  }
 
   private static final Codec<Entry> CODEC = Codec.of(Entry.class);
   private static final Duration WRITE_TIME = Duration.ofSeconds(1);
@@ -183,7 +188,7 @@ final class Marks {
     private @Nullable Future<?> nextBeat;
     private Bytes content = Bytes.EMPTY;
     private long beats;
-    private long commands;
+    private long scope;
     private boolean mayExist;
     private boolean ended;
 
@@ -207,14 +212,14 @@ final class Marks {
           });
     }
 
-    /** From its next commit on, it concerns only a transaction of the commands with this hash. */
-    void narrowTo(long hash) {
-      commands = hash;
+    /** See {@link Entry#scope}. This write is no beat. */
+    void narrowTo(long newScope) {
+      scope = newScope;
       Future<?> _ = write(clock.nanos() + WRITE_TIME.toNanos());
     }
 
     private CompletableFuture<WriteOutcome> write(long deadlineNanos) {
-      Bytes value = Bytes.wrap(CODEC.encode(new Entry(id, ++beats, content, commands)));
+      Bytes value = Bytes.wrap(CODEC.encode(new Entry(id, beats, content, scope)));
       CompletableFuture<WriteOutcome> written =
           lastWrite.thenCompose(
               _ -> client.write(key, value, Condition.always(), timeUntil(deadlineNanos)));
@@ -232,6 +237,7 @@ final class Marks {
 
     private void beat() {
       if (lastWrite.isDone()) {
+        beats++;
         Future<?> _ = write(clock.nanos() + WRITE_TIME.toNanos());
       }
     }

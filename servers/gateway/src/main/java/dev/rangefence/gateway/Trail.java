@@ -55,6 +55,14 @@ final class Trail {
     }
   }
 
+  /** The rest of a transaction that can commit is under the same tag as what it has queued. */
+  void narrowMulti(long position) {
+    Marks.Mark multi = own.get(Marks.Kind.MULTI);
+    if (multi != null) {
+      multi.narrowTo(position);
+    }
+  }
+
   /** The client has shown that it has had the reply to its last {@code EXEC}. */
   void forgetFailure() {
     if (failed != null) {

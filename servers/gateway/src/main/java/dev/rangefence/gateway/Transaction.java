@@ -88,6 +88,11 @@ final class Transaction {
 
   /** The client may get no further reply, and may go on with the transaction elsewhere. */
   void noticeBreak() {
+    List<Long> tags =
+        DataCommand.writtenKeys(queued).stream().map(Key::position).distinct().toList();
+    if (tags.size() == 1) {
+      trail.narrowMulti(tags.getFirst());
+    }
     trail.onBreak();
   }
 
@@ -422,6 +427,10 @@ final class Transaction {
       return new LostWatches(from, olderMarks, own, commands, timeout, run).start();
     }
     return run.apply(own, timeout);
+  }
+
+  boolean cameWhole() {
+    return cameWhole;
   }
 
   /** A library sends a whole transaction again only in one piece, and with no watch before it. */

@@ -180,6 +180,18 @@ class LostRepliesTest {
   }
 
   @Test
+  @ExpectedToFail("a job's own later write counts as a change, so its next run gets UNKNOWN")
+  void soIsOneThatOverwritesItsOwnFirstWrite() {
+    Rig job = connect();
+    job.ask("SET state running", "GET config");
+    job.ask("SET state done");
+    job.pass(RedisSession.PROMPT_CLOSE);
+    job.channel.close();
+
+    assertThat(connect().ask("SET state running", "GET config")).startsWith("+OK|");
+  }
+
+  @Test
   void soIsOneThatCannotBeResending() {
     Rig stepwise = connect();
     stepwise.ask(GRANT);

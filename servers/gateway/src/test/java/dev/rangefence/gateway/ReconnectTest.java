@@ -89,8 +89,9 @@ class ReconnectTest {
       Rig unguarded = connect(library);
       halfGuarded.ask("WATCH {t}other");
 
-      assertThat(askAndWait(halfGuarded, GRANT)).contains("-REFUSED");
-      assertThat(askAndWait(unguarded, GRANT)).contains("-REFUSED");
+      String error = library.isEmpty() ? "-REFUSED" : "-UNKNOWN";
+      assertThat(askAndWait(halfGuarded, GRANT)).contains(error);
+      assertThat(askAndWait(unguarded, GRANT)).contains(error);
       assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
       assertThat(unguarded.ask(GRANT)).as("it has been told").endsWith(COMMITTED);
     }
@@ -112,7 +113,7 @@ class ReconnectTest {
     assertThat(connect("ioredis").ask(GRANT)).as("while the watch holds").endsWith(COMMITTED);
     revoker.ask(change.split(";", -1));
 
-    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-REFUSED");
+    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-UNKNOWN");
     assertThat(askAndWait(connect("ioredis"), "MULTI", "GET k", "EXEC")).contains("-UNAVAILABLE");
   }
 
@@ -125,7 +126,7 @@ class ReconnectTest {
     revoker.client.holding = false;
     revoker.ask("SET {t}acl none");
 
-    assertThat(resumed.finish(0, ZERO) + askAndWait(resumed)).startsWith("-REFUSED");
+    assertThat(resumed.finish(0, ZERO) + askAndWait(resumed)).startsWith("-UNKNOWN");
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
   }
 
@@ -171,7 +172,7 @@ class ReconnectTest {
     old.ask("GET elsewhere");
     lose(old, how);
 
-    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-REFUSED");
+    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-UNKNOWN");
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
     assertThat(connect("ioredis").ask("MULTI", "SET {t}acl other", "EXEC")).endsWith(COMMITTED);
   }
@@ -213,9 +214,9 @@ class ReconnectTest {
     lose(old, how);
     Rig resumed = connect("Lettuce");
 
-    assertThat(askAndWait(resumed, "SET {t}b v")).startsWith("-REFUSED");
+    assertThat(askAndWait(resumed, "SET {t}b v")).startsWith("-UNKNOWN");
     pass(ofSeconds(50));
-    assertThat(resumed.ask("SET {t}c v")).startsWith("-REFUSED");
+    assertThat(resumed.ask("SET {t}c v")).startsWith("-UNKNOWN");
     assertThat(resumed.ask("EXEC")).startsWith("-");
     assertThat(revoker.client.table).isEmpty();
     assertThat(resumed.ask("SET after v")).isEqualTo("+OK|");
@@ -228,7 +229,7 @@ class ReconnectTest {
     old.ask(greeting, "MULTI");
     lose(old, Break.CLOSED);
 
-    assertThat(askAndWait(connect(""), greeting, "SET k v")).contains("-REFUSED");
+    assertThat(askAndWait(connect(""), greeting, "SET k v")).contains("-UNKNOWN");
     assertThat(connect("").ask("SET k v")).as("a script").isEqualTo("+OK|");
   }
 
@@ -340,6 +341,65 @@ class ReconnectTest {
   }
 
   @Test
+  void aMultiThatWasLeftOpenStopsNoOlderConnectionAndNoOtherTag() {
+    Rig shared = connect("Lettuce");
+    Rig thrown = connect("Lettuce");
+    thrown.ask("MULTI");
+    thrown.ask("SET {t}a v");
+    lose(thrown, Break.CLOSED);
+    Rig younger = connect("Lettuce");
+
+    assertThat(shared.ask("SET {t}acl none")).isEqualTo("+OK|");
+    assertThat(younger.ask("SET acl none")).isEqualTo("+OK|");
+    assertThat(askAndWait(younger, "SET {t}b v")).startsWith("-");
+  }
+
+  @Test
+  @ExpectedToFail("a connection that is closed inside MULTI stops new ones' writes for a minute")
+  void norAnyOtherWriteOnceItsClientHasClosedIt() {
+    Rig thrown = connect("Lettuce");
+    thrown.ask("MULTI");
+    lose(thrown, Break.CLOSED);
+
+    assertThat(askAndWait(connect("Lettuce"), "SET acl none")).isEqualTo("+OK|");
+  }
+
+  @Test
+  void aTransactionThatCommittedIsNotSaidToBeRefusedWhenItIsSentAgain() {
+    revoker.ask("SET {t}acl viewer");
+    Rig old = connect("ioredis");
+    old.ask("WATCH {t}acl");
+    old.client.holding = true;
+    old.ask(GRANT);
+    lose(old, Break.CLOSED);
+    old.client.holding = false;
+    old.finish(0, ZERO);
+
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$6|editor|");
+    assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-UNKNOWN");
+  }
+
+  @Test
+  void norIsAWriteBesideALostMulti() {
+    connect("ioredis").ask("SET acl editor");
+    Rig inMulti = connect("ioredis");
+    inMulti.ask("MULTI");
+    lose(inMulti, Break.CRASH);
+
+    assertThat(askAndWait(connect("ioredis"), "SET acl editor")).startsWith("-UNKNOWN");
+  }
+
+  @Test
+  void butOneThatCannotHaveRunIs() {
+    connect("Lettuce").ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    Rig resumed = connect("Lettuce");
+    resumed.ask("MULTI");
+
+    assertThat(askAndWait(resumed, "SET {t}acl editor", "EXEC")).contains("-REFUSED");
+  }
+
+  @Test
   void anExecThatIsSentAgainIsNotSaidToHaveFailed() {
     Rig old = connect("Lettuce");
     old.ask("MULTI", "SET k v");
@@ -358,8 +418,8 @@ class ReconnectTest {
     connect("Lettuce").ask("WATCH open");
     revoker.ask("SET {t}acl none");
     Rig innocent = connect("Lettuce");
-    assertThat(askAndWait(innocent, "SET k v")).startsWith("-REFUSED");
-    assertThat(askAndWait(connect("Lettuce"), GRANT)).contains("-REFUSED");
+    assertThat(askAndWait(innocent, "SET k v")).startsWith("-UNKNOWN");
+    assertThat(askAndWait(connect("Lettuce"), GRANT)).contains("-UNKNOWN");
     pass(ofSeconds(70));
 
     assertThat(innocent.ask("SET k v")).isEqualTo("+OK|");
