@@ -67,7 +67,12 @@ final class Hosts extends PGSimpleDataSource {
           startWith(host);
         }
         SessionSettings.apply(connection);
-        return connection;
+        if (learns || first.get() == start) {
+          return connection;
+        }
+        // A better host was found meanwhile, and the pool has already dropped its connections here.
+        Connections.abort(connection);
+        return getConnection(user, password);
       } catch (SQLException e) {
         Connections.abort(connection);
         // That some host is a standby says least about why no primary was found.

@@ -6,6 +6,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 
 /** Passes connections on to a server, and can hold back all that the open ones send to it. */
 final class Relay implements AutoCloseable {
@@ -20,7 +21,12 @@ final class Relay implements AutoCloseable {
   /** Once it is in force, what its connections send waits for the release. */
   static final class Hold {
     private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private final CompletableFuture<Void> reached = new CompletableFuture<>();
     private volatile boolean inForce;
+
+    void awaitFirstBytes() throws ExecutionException, InterruptedException {
+      reached.get();
+    }
 
     void release() {
       released.complete(null);
@@ -49,6 +55,11 @@ final class Relay implements AutoCloseable {
     return hold;
   }
 
+  Hold silenceAllConnections() {
+    current.inForce = true;
+    return current;
+  }
+
   private void accept(int serverPort) {
     try {
       while (!listener.isClosed()) {
@@ -69,6 +80,7 @@ final class Relay implements AutoCloseable {
       int length = from.getInputStream().read(buffer);
       while (length >= 0) {
         if (hold.inForce) {
+          hold.reached.complete(null);
           hold.released.join();
         }
         Thread.sleep(delay);
