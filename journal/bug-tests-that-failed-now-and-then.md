@@ -1,0 +1,49 @@
+# Tests that failed now and then
+
+CI refused a tree that had passed twice. A model then read every integration test, and the unit tests that use real time, and ran the suspects many times on a machine with a load of over 100.
+
+## `BackupIT` asked for a leader during a handover
+
+It failed with `No value present`, where it asked placement who leads the first tablet. The backup before had killed a storage node and started it again, and placement was giving that node a group to lead.
+Nodes report by themselves, so the old leader can have said that it has stepped down before the new one has said that it leads. A probe that asked every 2 ms saw a group with no leader after two of three restarts,
+for 98 and 188 ms. One gap began 195 ms after the node was ready, which is about when the test looked.
+
+The overview is right: it says that no leader reports, and `backup` itself tries again. The test looked once, and for three backups of four had no use for the answer.
+It now asks when the backup has its instant, and waits if it must. The answer used to be older than the start of the command's JVM, so the kill is surer to hit the leader than it was.
+
+## A login to a former primary outlived the turn to its successor
+
+`PromotionsTest.aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits` failed once in four runs, with a refused read. When a better host is found, the pool drops its connections. A login that was under way
+joined the pool afterwards, and could be the one that a call got for its single second try. The database refuses such a call, so no answer was wrong.
+
+With `post_auth_delay` at 1 s on the former primary the test failed in two runs of three. The pool's login now starts over if the host changed meanwhile, and that form passed six times of six. The test is unchanged.
+`HostsTest` holds the login, and fails without the fix.
+
+## `SnapshotsIT` waited for a tear that could hardly happen
+
+Its control, two plain gets 20 ms apart, must see a state that never was. Beside a reader with copies, the write between the gets waits for a recall, over a link that is as slow. So it fitted only when that reader chanced to hold no lease.
+
+| The second race | Tears of the control |
+|---|---|
+| As it was, in its 150 cycles | 1, 3 and 2 |
+| As it was, in the 30 s that it may add | 5 and 0 |
+| With the readers that keep no copies at 60 ms, in 10 s | 7 and 8 |
+
+The 150 cycles are as they were. After them the gap widens, for the control and the snapshots alike, and the control must tear afresh. Holding the link does not work, since after 140 ms the client asks a backup.
+The reader with copies stays at 20 ms, because its delay is the recall's. So the control still does not show that this one reader met the window.
+
+## Found by reading, and never seen to fail
+
+| Test | The race |
+|---|---|
+| Every `@Property` | Each run drew a new seed, and two of them judge shares of their inputs. Nine seeds passed. The seed is now 1, and `-Dproperty.seed` sets another |
+| `StatusPageIT`, `SecurityIT` | They judged the first view of the status page, which leaves out a node that takes over 700 ms |
+| `SecurityIT` | It read the audit log once, though another thread writes it. It took one server's refusal of a removed user for that of all |
+| `OperationsIT` | It took the first 503 for the one that names the lease |
+| `CrashIT` | It took 4 s of sleep for a finished move |
+| `StoreFromEnvironmentIT` | It and `WholeJobIT` each stop and start a cluster on the default ports, which the other could take in between |
+
+## Suspects that were cleared
+
+Raft's `PlantedBugsTest` looked the likeliest, and is not. Of its ten cases, eight were caught by nine or ten of the ten seeds. The sole voter was caught by the same three seeds in two runs, and the fork by the same four and once a fifth:
+the seed decides most of it. `BatchesIT` must answer before a takeover, and took under 0.5 s of 2.7. The faults of `GatewayIT` failed seven writes, where it needs one, but nothing forces that.
