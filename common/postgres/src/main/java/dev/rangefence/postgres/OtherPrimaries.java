@@ -96,7 +96,7 @@ final class OtherPrimaries {
       int host, CommitMark mark, ClusterId id, long after, CompletableFuture<Boolean> found) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
-      if (History.lookOnce(connection, id).objection(mark) == null
+      if (History.lookOnce(connection, id).inLifeOf(mark).objection(mark) == null
           && History.timeline(connection) > after) {
         hosts.startWith(host);
         reconnect.run();

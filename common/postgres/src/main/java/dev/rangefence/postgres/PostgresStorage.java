@@ -130,7 +130,7 @@ public final class PostgresStorage implements ExternalStorage {
     tie = new Tie(id, tie.lanes());
     lanes()
         .gate
-        .follow(new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)));
+        .openOnTrial(new Ruling.Open(instance.id(), CommitMark.of(instance.mark().life(), 0, 0)));
   }
 
   @Override
@@ -173,7 +173,7 @@ public final class PostgresStorage implements ExternalStorage {
     CommitMark wanted = lanes.gate.mark();
     return inspect(current.id())
         .thenCompose(seen ->
-            seen.objection(wanted) == null
+            seen.inLifeOf(wanted).objection(wanted) == null
                 ? completedFuture(seen)
                 : others
                     .turnToOneWith(wanted, current.id(), 0)
@@ -190,10 +190,11 @@ public final class PostgresStorage implements ExternalStorage {
 
   /** One failed login may lead back to another host, so the look is checked. */
   CompletableFuture<Sighting> lookAtLatest() {
+    ClusterId id = tie.id();
     return others
-        .turnToLatest(tie.id())
+        .turnToLatest(id)
         .thenCompose(latest ->
-            look()
+            inspect(id)
                 .thenApply(seen ->
                     seen instanceof Sighting.Instance found && found.mark().lastAdmission() < latest
                         ? new Sighting.Unreachable("the latest primary has stopped answering")

@@ -126,6 +126,27 @@ class PromotionsTest {
     }
   }
 
+  @Test
+  void aLifeThatWasNeverAdmittedEntersNoMarkAndIsPassedOver() {
+    standby.sql("select pg_promote()");
+    try (Node leader = new Node(standby.url())) {
+      long promoted = leader.instance().id();
+      assertThat(leader.<Sighting>await(s -> s.beginLife(promoted, 9, TOKEN.next())))
+          .isInstanceOf(Instance.class);
+    }
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    Instance inUse = node.instance();
+    String abandonedFirst =
+        standby.url().replace("/postgres?", ",127.0.0.1:" + primary.port() + "/postgres?");
+
+    try (Node restarted = new Node(abandonedFirst)) {
+      restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.mark()));
+
+      assertThat(restarted.store.gate().mark()).isEqualTo(inUse.mark());
+      Servers.await(() -> restarted.instance().id() == inUse.id());
+    }
+  }
+
   /** An operator may promote it and accept the loss, with the former primary still running. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -27,6 +27,7 @@ public final class Gate {
   private volatile Recorder recorder = (_, _) -> CompletableFuture.completedFuture(true);
   private volatile BooleanSupplier awaited = () -> true;
   private volatile HolderId holder = HolderId.NOBODY;
+  private boolean onTrial;
   private int failedLooks;
   private String lastFailure = "";
   private Ruling ruling;
@@ -37,7 +38,20 @@ public final class Gate {
     follow(first);
   }
 
+  /**
+   * Opens the gate to whichever instance a process has met at its start. The next ruling drops the
+   * mark, since that instance may be a copy which the cluster has never used.
+   */
+  public synchronized void openOnTrial(Ruling.Open met) {
+    follow(met);
+    onTrial = true;
+  }
+
   public synchronized void follow(Ruling next) {
+    if (onTrial) {
+      onTrial = false;
+      mark = CommitMark.NONE;
+    }
     ruling = next;
     if (next instanceof Ruling.Open open) {
       mark = mark.max(open.mark());

@@ -8,7 +8,6 @@ import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.store.HolderId;
 import dev.rangefence.store.Store;
-import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.RestorableStore;
 import dev.rangefence.store.history.Ruling;
 import java.time.Duration;
@@ -50,7 +49,9 @@ final class Recovery implements GuardInstaller.Listener {
           .whenComplete((instance, failure) -> {
             if (failure == null) {
               // The ruling on it follows once the controllers work again.
-              database.gate().follow(new Ruling.Open(instance.id(), CommitMark.NONE));
+              database
+                  .gate()
+                  .follow(new Ruling.Open(instance.id(), instance.mark().ofLastAdmission()));
               fence();
             } else {
               done.completeExceptionally(failure);
