@@ -91,8 +91,9 @@ final class StraddlingInstall {
           });
       run.expect(
           "an install that straddles tablets fences the former owner beyond the cut",
-          result[0] instanceof InstallResult.Outranked,
-          result[0].getClass().getSimpleName());
+          result[0] instanceof InstallResult.Outranked found
+              && found.guard().isAbove(before.token()),
+          result[0] + ", against " + before.token());
     }
   }
 
