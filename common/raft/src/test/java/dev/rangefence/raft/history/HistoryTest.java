@@ -45,6 +45,7 @@ class HistoryTest {
     "16, 2, TURMOIL BLACKOUT",
     "17, 5, TURMOIL RESTART_BESIDE_THE_DEAD",
     "18, 3, WIPED_AND_NOT_CAUGHT_UP",
+    "19, 3, TWIN_ELSEWHERE",
   })
   void everyStoryKeepsThePromises(long seed, int founders, String stories) throws IOException {
     assertThat(Trial.failureOf(root, seed, founders, List.of(stories.split(" ", -1)))).isNull();

@@ -240,6 +240,21 @@ enum Story {
     }
   },
 
+  /** A copy starts at another address, on the smaller side of a cut. No witness helps. */
+  TWIN_ELSEWHERE(3, 5) {
+    @Override
+    void tell(Trial trial) throws IOException {
+      trial.blindTheWitness();
+      Cast cast = new Cast(trial);
+      DiskImage image = trial.backUp(cast.victim);
+      cast.separateHolders();
+      trial.giveAChanceTo(trial.twinElsewhere(cast.victim, image));
+      trial.requireProgress();
+      trial.heal();
+      trial.runFor(A_FEW_ELECTIONS);
+    }
+  },
+
   /** With a member dead, another starts once on an empty folder, and then on its real one. */
   VOLUME_NOT_MOUNTED(3, 5) {
     @Override

@@ -182,6 +182,14 @@ public final class Trial implements AutoCloseable {
     return launch(member.name(), address, copy);
   }
 
+  /** Like {@link #twin}, but the copy is left as it is, and so knows that it has moved. */
+  NodeProcess twinElsewhere(NodeProcess member, DiskImage image) throws IOException {
+    note("copy " + member);
+    Path copy = newFolder();
+    image.restoreTo(copy, false);
+    return launch(member.name(), newAddress(), copy);
+  }
+
   /** Makes {@code process} the one of its name that the operator means to keep. */
   void keep(NodeProcess process) {
     addresses.put(process.name(), process.member.address());
