@@ -40,5 +40,6 @@ Any other three failures in a row show in health.
 A new file is read twice, the second time from the page cache, on a worker. No format changed.
 
 - The check at a start uses only the CRC. Otherwise a cluster whose three copies already share damage would not start at all. Such a group still cannot refill a replica:
-  each sender stops in turn. It needs a restore.
+  each sender stops in turn. It needs a restore. `SnapshotTest.aGroupWhoseCopiesShareOldRotRefillsAReplica` is expected to fail.
+  A refill would have to pass on a file that is known to be damaged, or to drop keys that it cannot name.
 - The controllers' and placement's snapshots are summed from the page cache within a moment of being written, and have no checksums inside.

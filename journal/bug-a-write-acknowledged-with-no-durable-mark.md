@@ -42,7 +42,7 @@ Questions about guards are not held: an owner serves only after its install was 
 
 We first sent the news on the leader's tick, every 50 ms. An older test then failed: it pauses the leader, kills the controllers and reads a key in the very instant of its acknowledgement. The news now leaves before the acknowledgement, one message at a time for each follower.
 
-`WitnessStoriesTest` has four tests, for each kind of read and for the next leader. `model/on-record.pml` has the gate for writes and reads, with three planted bugs.
+`WitnessStoriesTest` has four tests, for each kind of read and for the next leader. `model/on-record.pml` has the gate for writes and reads, with three planted bugs, and the storage node's `PlantedBugsTest` takes the rule out of the code.
 
 ### Cost
 

@@ -62,12 +62,6 @@ final class StorageLosses {
                 + ". The recovery goes on once they are back. If their data is gone for good, run"
                 + " it again with --without-missing");
       }
-      if (state.unowned().contains(Interval.ALL)) {
-        throw new CommandFailure(
-            Exit.REFUSED,
-            "no storage group answers: start its nodes. If every disk is gone, create the cluster"
-                + " anew, and restore a backup");
-      }
       state.doubts().stream().filter(printed::add).forEach(System.out::println);
       requireConsent(state.unowned());
       storage.reconcile(givenUp, inDoubt).exceptionally(_ -> null).join();
@@ -80,7 +74,13 @@ final class StorageLosses {
     return givenUp.isEmpty() ? "" : ", without " + Reconciliation.describe(givenUp);
   }
 
-  private void requireConsent(List<Interval> unowned) {
+  void requireConsent(List<Interval> unowned) {
+      if (unowned.contains(Interval.ALL)) {
+        throw new CommandFailure(
+            Exit.REFUSED,
+            "no storage group answers: start its nodes. If every disk is gone, create the cluster"
+                + " anew, and restore a backup");
+      }
     if (unowned.stream().allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.rangefence.raft.jraft;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -245,6 +246,30 @@ class SnapshotTest {
       group.await("a new copy", () -> rotten.diary.restores.get() > 0);
       group.awaitAgreement();
       assertThat(table).hasBinaryContent(DurableDiary.table(2));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("replicas that all share damage from an earlier release cannot refill a peer")
+  void aGroupWhoseCopiesShareOldRotRefillsAReplica() throws IOException {
+    try (TestGroup group = new TestGroup(root, 3, OFTEN, DurableDiary::new)) {
+      TestNode late = group.others(group.leader()).getFirst();
+      List<TestNode> rotten = group.others(late);
+      for (TestNode node : rotten) {
+        ((DurableDiary) node.diary).trusting = true;
+        rot(node);
+      }
+      late.wipe();
+      outrunTheLog(group);
+      rotten.forEach(node -> ((DurableDiary) node.diary).trusting = false);
+      late.start();
+
+      group.await(
+          "a verdict",
+          () ->
+              late.trouble() == null
+                  || rotten.stream().anyMatch(it -> String.valueOf(it.trouble()).contains("rotted")));
+      assertThat(late.trouble()).as("the empty replica's trouble").isNull();
     }
   }
 

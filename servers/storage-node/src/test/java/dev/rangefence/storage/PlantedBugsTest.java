@@ -1,0 +1,49 @@
+package dev.rangefence.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.rangefence.mutation.Mutant;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Takes one rule out of the storage node at a time, and requires a story to show it. */
+final class PlantedBugsTest {
+  @TempDir Path folder;
+
+  /** The stories, for a mutant's class loader. */
+  public static final class Stories {
+    private Stories() {}
+
+    public static @Nullable String failureOf(Path folder, String story) {
+      try {
+        if (story.equals("half a copy")) {
+          LostDisksStoriesTest stories = new LostDisksStoriesTest();
+          stories.prepare(folder);
+          stories.aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords();
+        } else {
+          WitnessStoriesTest stories = new WitnessStoriesTest();
+          stories.prepare(folder);
+          stories.aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord();
+        }
+        return null;
+      } catch (AssertionError failure) {
+        return failure.getMessage();
+      }
+    }
+  }
+
+  @Test
+  void withNoSealNeededHalfACopyIsServed() {
+    Mutant mutant = new Mutant("storage.tablet.Moves", "awaitsSeal", Mutant::returnFalse);
+    assertThat(mutant.failureOf(Stories.class, folder, "half a copy")).contains("but was");
+  }
+
+  @Test
+  void withEveryWriteTakenForRecordedAReaderSeesOneThatCanVanish() {
+    Mutant mutant = new Mutant("storage.tablet.Unrecorded", "isOnRecord", Mutant::returnTrue);
+    assertThat(mutant.failureOf(Stories.class, folder, "an early read"))
+        .contains("unseen, or on record");
+  }
+}
