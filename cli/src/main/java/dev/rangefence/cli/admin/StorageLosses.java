@@ -75,12 +75,12 @@ final class StorageLosses {
   }
 
   void requireConsent(List<Interval> unowned) {
-      if (unowned.contains(Interval.ALL)) {
-        throw new CommandFailure(
-            Exit.REFUSED,
-            "no storage group answers: start its nodes. If every disk is gone, create the cluster"
-                + " anew, and restore a backup");
-      }
+    if (unowned.contains(Interval.ALL)) {
+      throw new CommandFailure(
+          Exit.REFUSED,
+          "no storage group answers: start its nodes. If every disk is gone, create the cluster"
+              + " anew, and restore a backup");
+    }
     if (unowned.stream().allMatch(gap -> givenUp.stream().anyMatch(it -> it.contains(gap)))) {
       return;
     }

@@ -1,6 +1,5 @@
 package dev.rangefence.raft.jraft;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -32,6 +31,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Execution(ExecutionMode.CONCURRENT)
 class SnapshotTest {
@@ -268,7 +268,8 @@ class SnapshotTest {
           "a verdict",
           () ->
               late.trouble() == null
-                  || rotten.stream().anyMatch(it -> String.valueOf(it.trouble()).contains("rotted")));
+                  || rotten.stream()
+                      .anyMatch(it -> String.valueOf(it.trouble()).contains("rotted")));
       assertThat(late.trouble()).as("the empty replica's trouble").isNull();
     }
   }
