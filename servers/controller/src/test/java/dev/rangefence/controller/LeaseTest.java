@@ -95,8 +95,10 @@ class LeaseTest extends Story {
     assertThat(a.events).containsSubsequence("lease lapsed", "ended", "lease valid");
   }
 
-  @Test
-  void aDeposedLeaderRenewsNobody() {
+  @ParameterizedTest
+  @ValueSource(ints = {2, 6})
+  void aDeposedLeaderRenewsNobody(int term, @TempDir Path disk) {
+    open(disk, settings().withLeaseTerm(seconds(term)));
     String deposed = cluster.leader();
     cluster.raft.isolate(deposed);
     for (String controller : cluster.controllers.keySet()) {
