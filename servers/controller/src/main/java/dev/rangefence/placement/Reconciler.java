@@ -3,6 +3,7 @@ package dev.rangefence.placement;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.core.time.Clock;
 import dev.rangefence.placement.NodeReports.Lead;
 import dev.rangefence.placement.Step.Send;
 import dev.rangefence.store.directory.GroupLife;
@@ -15,6 +16,7 @@ import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.TabletRoute;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,7 +40,11 @@ final class Reconciler {
   /** Groups that were given up unheard may return, so their ids must not be used again. */
   private static final int SKIPPED_GROUP_IDS = 1000;
 
+  /** A command repeats its word several times a second for as long as it runs. */
+  private static final Duration WORD_LASTS = Duration.ofSeconds(3);
+
   private final PlacementLeader leader;
+  private final Clock clock;
   private final NodeReports reports;
   private final Plan plan;
   private final int initialNodes;
@@ -49,9 +55,11 @@ final class Reconciler {
   private List<Interval> givenUp = List.of();
   private Set<Integer> answering = Set.of();
   private boolean despiteDoubts;
+  private long allowedNanos;
   private boolean looking;
 
-  Reconciler(PlacementLeader leader, int initialNodes) {
+  Reconciler(PlacementLeader leader, Clock clock, int initialNodes) {
+    this.clock = clock;
     this.leader = leader;
     this.reports = leader.reports;
     this.plan = reports.plan;
@@ -66,12 +74,13 @@ final class Reconciler {
 
   /**
    * Takes an operator's word. It holds only for these positions, and only until a group returns or
-   * falls silent.
+   * falls silent, or the operator's command ends.
    */
   void allow(List<Interval> positions, boolean evenInDoubt) {
     if (!positions.isEmpty() || evenInDoubt) {
       givenUp = positions;
       despiteDoubts = evenInDoubt;
+      allowedNanos = clock.nanos();
     }
   }
 
@@ -122,7 +131,8 @@ final class Reconciler {
   }
 
   private CompletableFuture<Void> settle(Map<Integer, Holdings> answers) {
-    if (!answering.equals(answers.keySet())) {
+    if (!answering.equals(answers.keySet())
+        || clock.nanos() - allowedNanos > WORD_LASTS.toNanos()) {
       answering = Set.copyOf(answers.keySet());
       givenUp = List.of();
       despiteDoubts = false;

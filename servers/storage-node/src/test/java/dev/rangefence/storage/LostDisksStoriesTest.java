@@ -13,6 +13,7 @@ import dev.rangefence.storage.group.Group;
 import dev.rangefence.store.Cursor;
 import dev.rangefence.store.Page;
 import dev.rangefence.store.backup.ClusterView;
+import dev.rangefence.store.directory.NodeMessage;
 import dev.rangefence.store.directory.Reconciliation;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletRoute;
@@ -173,6 +174,23 @@ final class LostDisksStoriesTest {
   }
 
   @Test
+  void aWordThatCouldNotBeCarriedOutLapsesWithItsCommand() {
+    List<String> down = membersOf(tablet.group());
+    restartWithout(down, Map.of());
+    holdUpPlacementsLooks();
+    world.await(storage.admin.reconcile(look().unowned(), true));
+    holdUpPlacementsLooks();
+    assertThat(look().changes()).isEmpty();
+
+    storage.start(down.getFirst());
+    world.wires().heal();
+    world.runFor(Duration.ofSeconds(10));
+    down.subList(1, down.size()).forEach(storage::start);
+
+    assertWholeWithout(List.of());
+  }
+
+  @Test
   void groupsThatWereGivenUpTakeNothingBackWhenTheyReturn() {
     List<String> down = membersOf(tablet.group());
     restartWithout(down, Map.of());
@@ -236,6 +254,13 @@ final class LostDisksStoriesTest {
         .contains(KEY)
         .allMatch(
             key -> overview.leaderOf(overview.locate(key.position()).orElseThrow()).isEmpty());
+  }
+
+  private void holdUpPlacementsLooks() {
+    for (int second = 0; second < 10; second++) {
+      world.wires().holdAt("controller-*", "storage-*", NodeMessage.GetHoldings.class::isInstance);
+      world.runFor(Duration.ofSeconds(1));
+    }
   }
 
   private List<String> membersOf(int group) {
