@@ -47,3 +47,5 @@ Reserving a block with every grant keeps that sign, but 64,000 busy ranges use 2
 **The third server,** in a cluster of over 32, or if its answer takes over 300 ms. Asking a thousand servers would hold up the lease's loop with handshakes just when it renews ten times a second.
 
 **A split move** of which one half was recorded. The other half waits for the controllers.
+
+`FallbackTest` has a story for each of the three that is expected to fail. That of the third server has 36 servers.

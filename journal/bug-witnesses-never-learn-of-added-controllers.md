@@ -29,3 +29,8 @@ The warm-up runs a made-up controller inside the cache server. It needed a list 
 ## Cost
 
 None in formats. A process remembers at most 64 addresses that no leader has confirmed.
+
+## An outage that we could not repeat
+
+Once, on 0.2.0 at a load average over 150, all writes failed for 40 s after a cache server was killed, with controllers that had replaced the first three and then restarted. No logs were kept.
+In three later runs of that script, at load averages of 100 to 120, writes resumed after 1.9, 2.3 and 2.1 s. `LeaseTest.controllersThatReplacedTheFirstAndThenRestartedReplaceADeadOwner` plays the same steps, and passed at once. The cause is unknown.

@@ -8,11 +8,13 @@ import dev.rangefence.control.lease.LeaseMessage;
 import dev.rangefence.core.Interval;
 import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -295,18 +297,43 @@ class FallbackTest extends Story {
   }
 
   @Test
+  @ExpectedToFail("the old owner asks only 32 servers whether they have heard of a move's commit")
+  void everyMapLeadsToTheOwnerThoughOnlyTheLastOfManyServersHeardOfTheMove(@TempDir Path disk) {
+    cluster = new ControlPlane(1, disk, settings().withRanges(64), 36);
+    a = cluster.ownerAt(POSITION);
+    List<Owner> others =
+        a.agent.map().servers().stream()
+            .map(server -> cluster.owners.get(server.name()))
+            .filter(owner -> !owner.equals(a))
+            .toList();
+    b = others.getFirst();
+    c = others.getLast();
+
+    leaveAMoveThatOnlyTheThirdServerHearsOf();
+
+    assertThat(c.agent.map().ownerAt(POSITION)).isEqualTo(cluster.ownerAt(POSITION).agent.self());
+  }
+
+  @Test
   void everyMapLeadsToTheServerThatAnUnfinishedMoveFallsBackTo() {
+    leaveAMoveThatOnlyTheThirdServerHearsOf();
+
+    assertThat(c.agent.map().ownerAt(POSITION)).isEqualTo(cluster.ownerAt(POSITION).agent.self());
+  }
+
+  private void leaveAMoveThatOnlyTheThirdServerHearsOf() {
     var wires = cluster.world.wires();
     wires.onNext(
         LeaseMessage.Installed.class::isInstance,
-        () -> List.of(a, b).forEach(owner -> wires.hold("controller-*", owner.name())));
+        () ->
+            cluster.owners.values().stream()
+                .filter(owner -> !owner.equals(c))
+                .forEach(owner -> wires.hold("controller-*", owner.name())));
     cluster.admin.move(POSITION, b.name());
     cluster.runUntil(() -> b.agent.self().equals(c.agent.map().ownerAt(POSITION)), seconds(1));
     killControllers();
 
     cluster.runFor(seconds(4));
-
-    assertThat(c.agent.map().ownerAt(POSITION)).isEqualTo(cluster.ownerAt(POSITION).agent.self());
   }
 
   @Test
@@ -325,6 +352,23 @@ class FallbackTest extends Story {
     cluster.runFor(seconds(6));
 
     assertThat(halves).allMatch(cluster::takesWrites);
+  }
+
+  @Test
+  @ExpectedToFail("half of a split move stays out if only the other half was recorded")
+  void aMoveThatWasSplitAndHalfRecordedFallsBackToo() {
+    Interval tablet = Wire.TABLETS.get(1);
+    cluster.tablets.groups.put(tablet, 1);
+    Owner target = cluster.otherThan(cluster.ownerAt(tablet.first()));
+    onceTheMoveHasBegun(() -> cluster.wires.values().forEach(wire -> wire.silent.add(1)));
+    cluster.admin.move(tablet.first(), target.name());
+    cluster.runUntil(() -> target.writes(tablet.first() - 1), seconds(10));
+    killControllers();
+    cluster.wires.values().forEach(wire -> wire.silent.clear());
+
+    cluster.runFor(seconds(6));
+
+    assertThat(cluster.takesWrites(tablet.first())).as("the unrecorded half takes writes").isTrue();
   }
 
   private void moveUntil(Class<?> lost) {

@@ -326,6 +326,26 @@ class LeaseTest extends Story {
 
   @Test
   void everyControllerCanBeReplacedWithoutALapse() {
+    replaceEveryController();
+    assertThat(a.events).isEmpty();
+    assertThat(cluster.await(cluster.admin.move(POSITION, b.name())).owner()).isEqualTo(b.name());
+  }
+
+  @Test
+  void controllersThatReplacedTheFirstAndThenRestartedReplaceADeadOwner() {
+    replaceEveryController();
+    for (int i = 4; i <= 6; i++) {
+      cluster.crashController("controller-" + i);
+      cluster.startController("controller-" + i);
+      cluster.runFor(seconds(3));
+    }
+
+    a.process.crash();
+
+    cluster.runUntil(this::takenOver, seconds(6.2).plus(FENCE_GRACE));
+  }
+
+  private void replaceEveryController() {
     for (int i = 1; i <= 3; i++) {
       String added = "controller-" + (i + 3);
       cluster.startController(added);
@@ -336,7 +356,5 @@ class LeaseTest extends Story {
       cluster.crashController("controller-" + i);
       cluster.runFor(seconds(3));
     }
-    assertThat(a.events).isEmpty();
-    assertThat(cluster.await(cluster.admin.move(POSITION, b.name())).owner()).isEqualTo(b.name());
   }
 }

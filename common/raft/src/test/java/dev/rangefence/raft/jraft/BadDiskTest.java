@@ -73,6 +73,32 @@ class BadDiskTest {
     }
   }
 
+  /** JRaft can acknowledge an entry before it has stored that entry's term. */
+  @Test
+  void votersThatForgetTheTermOfTheirLastEntriesLoseNone() throws IOException {
+    try (TestGroup group = new TestGroup(root)) {
+      group.write(5, 100);
+      group.awaitAgreement();
+      TestNode former = group.leader();
+      List<TestNode> holders = group.others(former);
+      byte[] earlierVote = Files.readAllBytes(former.file("data/vote"));
+      group.cutOff.add(former.name);
+      group.write(5, 100);
+
+      holders.forEach(TestNode::kill);
+      for (TestNode holder : holders) {
+        assertThat(Files.readAllBytes(holder.file("data/vote"))).isNotEqualTo(earlierVote);
+        Files.write(holder.file("data/vote"), earlierVote);
+      }
+      group.cutOff.clear();
+      holders.getFirst().startOnTheSamePort();
+      group.write(5, 100);
+      holders.getLast().startOnTheSamePort();
+
+      group.awaitAgreement();
+    }
+  }
+
   @Test
   void eachDiskIsWipedInTurn() throws IOException {
     RaftSettings settings = RaftSettings.defaults().withSnapshotLogBytes(50_000);
