@@ -136,6 +136,10 @@ final class LostDisksStoriesTest {
 
   @Test
   void aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords() {
+    goOnWithHalfACopy();
+  }
+
+  void goOnWithHalfACopy() {
     long opened = end(other) + 1;
     long handedOver = end(tablet.group()) + List.of("Begin", "Freeze", "HandOver").size();
     moveAndWrite();

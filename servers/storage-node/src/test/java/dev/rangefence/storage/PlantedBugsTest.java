@@ -21,11 +21,11 @@ final class PlantedBugsTest {
         if (story.equals("half a copy")) {
           LostDisksStoriesTest stories = new LostDisksStoriesTest();
           stories.prepare(folder);
-          stories.aTabletThatWasHandedOverIsWholeThoughItsReceiverWentBackToBeforeItsRecords();
+          stories.goOnWithHalfACopy();
         } else {
           WitnessStoriesTest stories = new WitnessStoriesTest();
           stories.prepare(folder);
-          stories.aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord();
+          stories.readEarlyAndRestart();
         }
         return null;
       } catch (AssertionError failure) {

@@ -122,6 +122,10 @@ final class WitnessStoriesTest {
 
   @Test
   void aValueThatWasReadWithAVoterAndTheControllersDownIsOnRecord() {
+    readEarlyAndRestart();
+  }
+
+  void readEarlyAndRestart() {
     storage.crash(asker);
     SimStorage.CONTROLLERS.forEach(storage::crash);
     storage.write(KEY, Version.of(token, 1), OPEN);
