@@ -38,3 +38,18 @@ So each step that this run can take is one that a first start takes, and a rule 
 | A mark outside the data folder | It goes with the machine or the container, and it stops "Create the cluster anew" wherever it survives |
 | Waiting longer before founding | The nodes with data can be down for longer, and every first start pays |
 | Halting when the nodes with data return | The wrong answers have been given by then, and a stranger that takes a controller's address could stop any cluster |
+
+## The attempt
+
+We built the first row: empty controllers found nothing until `rangefence create` asks them to, and that word lapses after 3 s. It took one request, one command and one branch in `StorageNodeSurvey`.
+We tried it on real processes, with one controller and one storage node. All were killed, the controller's folder was deleted, and an empty spare started before the node with data.
+
+| | Without it | With it |
+|---|---|---|
+| The manual's first start | takes writes | took none in 40 s, and health said to run `create`. It took writes after that command |
+| Beside the spare | 48 of 48 keys read as absent | no key read as absent in 45 s, and health said to start a node with data |
+| Once the node with data was up, and after `recover` | not run | 48 of 48 keys were back |
+| `FoundingTest` | fails | passes |
+
+So it cures the bug, and it stops every script, unit and container that creates a cluster as the manuals of three releases say. **It is not in the product**, for that reason.
+To take it, `cluster up`, the simulation, the audit and the tests that start nodes by hand must give the word too, and an empty PostgreSQL database needs the same rule.
