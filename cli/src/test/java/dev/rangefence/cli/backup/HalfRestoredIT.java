@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.cluster.Waiting;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
@@ -15,6 +16,7 @@ import dev.rangefence.store.Stored;
 import dev.rangefence.testkit.Installed;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -48,7 +50,11 @@ class HalfRestoredIT {
       cli.run("list", "{deny}").fails(3, "part of a backup");
       cli.run("export").fails(3, "part of a backup");
       cli.run("delete", "{deny}ada").fails(3, "part of a backup");
-      assertThat(cli.ok("status").out()).contains("problem: the cluster holds only part");
+      assertThat(
+              Waiting.until(
+                  Duration.ofMinutes(1),
+                  () -> cli.run("status").out().contains("problem: the cluster holds only part")))
+          .isTrue();
 
       cli.ok("restore", "--abandon");
       cli.run("get", "{deny}ada").exits(1);

@@ -64,7 +64,7 @@ final class Hosts extends PGSimpleDataSource {
       try {
         connection = connectTo(host);
         if (learns) {
-          startWith(host);
+          first.compareAndSet(start, host); // A search may have found a better one meanwhile.
         }
         SessionSettings.apply(connection);
         if (learns || first.get() == start) {

@@ -101,10 +101,11 @@ class PromotionsTest {
       promoted = other.instance().id();
     }
 
-    assertThat(node.<Sighting>await(s -> s.admit(former, 0, TOKEN.next().next())))
-        .isInstanceOf(Sighting.Unreachable.class);
-
-    Servers.await(() -> node.instance().id() == promoted);
+    while (node.instance().id() != promoted) {
+      assertThat(node.<Sighting>await(s -> s.admit(former, 0, TOKEN.next().next())))
+          .isInstanceOf(Sighting.Unreachable.class);
+      Servers.pause();
+    }
   }
 
   @Test
@@ -128,6 +129,9 @@ class PromotionsTest {
 
   @Test
   void aLifeThatWasNeverAdmittedEntersNoMarkAndIsPassedOver() {
+    String written = primary.sql("select pg_current_wal_flush_lsn()");
+    Servers.await(
+        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
     standby.sql("select pg_promote()");
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
