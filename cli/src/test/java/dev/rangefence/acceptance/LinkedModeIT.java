@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
@@ -231,6 +232,9 @@ final class LinkedModeIT {
           .isTrue();
       cluster.admin().setRestoring(true).join();
       try {
+        // A copy that its client leased before the move lasts until that lease ends.
+        assertThat(Waiting.until(PATIENCE, () -> catchThrowable(() -> app.get(key)) != null))
+            .isTrue();
         assertThatThrownBy(() -> app.get(key)).hasMessageContaining("part of a backup");
       } finally {
         cluster.admin().setRestoring(false).join();
