@@ -28,6 +28,7 @@ final class Index {
   private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
   private static final int CURSOR_SLICE_SHIFT = Integer.SIZE + Byte.SIZE;
   private static final int MIN_SLOTS = 8;
+  private static final int MAX_WITH_ONE_HASH = 8;
   private static final long[] NO_TABLE = new long[1];
   private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
 
@@ -165,6 +166,18 @@ final class Index {
       }
     }
     return Entries.SCAN_OVER;
+  }
+
+  /** False only if keys were chosen to collide. Each search would have to compare them all. */
+  boolean hasPlaceFor(Key key) {
+    long[] table = tables.get(Slices.of(key.position()));
+    int mask = table.length - 1;
+    int hash = hashBits(key.hashCode());
+    int same = 0;
+    for (int at = home(hash, mask); table[at] != 0; at = (at + 1) & mask) {
+      same += hashOf(table[at]) == hash ? 1 : 0;
+    }
+    return same < MAX_WITH_ONE_HASH;
   }
 
   /** Adds an entry whose key is not here. Returns by how many bytes the tables grew. */

@@ -74,7 +74,7 @@ public final class Partition {
     remove(key);
     Bytes bytes = value == null ? Bytes.EMPTY : value;
     int size = Entry.size(key.length(), bytes.length());
-    if (size > pool.limitBytes() / 4 / all.size() || !makeRoom(size)) {
+    if (size > pool.limitBytes() / 4 / all.size() || !index.hasPlaceFor(key) || !makeRoom(size)) {
       return;
     }
     Entry entry = append(uses > 0 || ghosts.contains(key.hashCode()) ? main : probation, size);

@@ -1,5 +1,6 @@
 package dev.rangefence.cache.memory;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Bytes;
@@ -185,5 +186,20 @@ final class EntriesTest {
 
   private void put(String key, int valueBytes) {
     partition.put(Key.of(key), new Version(1), Bytes.wrap(new byte[valueBytes]), 0, 1, 0);
+  }
+
+  /** These agree in the bits of their hashes that the index keeps. */
+  @Test
+  void onlyAFewKeysWithOneHashAreCached() {
+    List<Key> keys =
+        Stream.of("002687370", "026986473", "027380400", "055971001", "115659465", "122094633", "140457946", "145571261", "153197046", "154690222")
+            .map(name -> Key.of("{t}" + name))
+            .toList();
+    keys.forEach(key -> partition.put(key, new Version(1), key.bytes(), 0, 1, 0));
+
+    assertThat(keys)
+        .filteredOn(key -> entries.find(key) != null)
+        .hasSize(8)
+        .allMatch(key -> entries.find(key).copyValue().equals(key.bytes()));
   }
 }
