@@ -52,6 +52,10 @@ final class Lane<Q, A> implements AutoCloseable {
   private final Query<Q, A> query;
   private final ToIntFunction<Q> bytesOf;
   private final SequencedSet<Job<Q, A>> queue = new LinkedHashSet<>();
+
+  /** Those in the queue that may pass the others. */
+  private final SequencedSet<Job<Q, A>> hurried = new LinkedHashSet<>();
+
   private volatile ToIntFunction<A> bytesOfAnswer = _ -> 0;
   private long queuedBytes;
   private long unconsumedBytes;
@@ -87,6 +91,15 @@ final class Lane<Q, A> implements AutoCloseable {
     return job;
   }
 
+  /** The same for a request that passes the others, for up to half of each batch. */
+  synchronized @Nullable Job<Q, A> offerAhead(Q request) {
+    Job<Q, A> job = offer(request);
+    if (job != null) {
+      hurried.add(job);
+    }
+    return job;
+  }
+
   /** Queues {@code request}, whose answer nobody awaits, unless another is queued. */
   synchronized void offerIfIdle(Q request) {
     if (queue.isEmpty()) {
@@ -98,6 +111,7 @@ final class Lane<Q, A> implements AutoCloseable {
   synchronized boolean withdraw(Job<Q, A> job) {
     boolean queued = queue.remove(job);
     if (queued) {
+      hurried.remove(job);
       queuedBytes -= bytesOf.applyAsInt(job.request);
     }
     return queued;
@@ -225,14 +239,21 @@ final class Lane<Q, A> implements AutoCloseable {
   private synchronized List<Job<Q, A>> takeBatch(long last) {
     List<Job<Q, A>> batch = new ArrayList<>();
     long before = queuedBytes;
-    while (!queue.isEmpty()
-        && queue.getFirst().number <= last
-        && batch.size() < MAX_BATCH
-        && before - queuedBytes < BATCH_BYTES) {
-      batch.add(queue.getFirst());
+    take(hurried, last, batch, MAX_BATCH / 2, before - BATCH_BYTES / 2);
+    take(queue, last, batch, MAX_BATCH, before - BATCH_BYTES);
+    return batch;
+  }
+
+  /** Moves jobs to {@code batch} until it has {@code size}, or {@code leftBytes} are queued. */
+  private void take(
+      SequencedSet<Job<Q, A>> from, long last, List<Job<Q, A>> batch, int size, long leftBytes) {
+    while (!from.isEmpty()
+        && from.getFirst().number <= last
+        && batch.size() < size
+        && queuedBytes > leftBytes) {
+      batch.add(from.getFirst());
       withdraw(batch.getLast());
     }
-    return batch;
   }
 
   @Override

@@ -94,7 +94,32 @@ final class PostgresStore implements RestorableStore {
   @Override
   public CompletableFuture<WriteResult> write(Write write) {
     Lanes lanes = storage.lanes();
-    return call(lanes.writes, write)
+    return resultOf(lanes, call(lanes.writes, write));
+  }
+
+  /** It waits for at most half its time, which leaves the other half for its commit. */
+  @Override
+  public CompletableFuture<WriteResult> writeSoon(Write write, long withinNanos) {
+    Lanes lanes = storage.lanes();
+    Lane.Job<Write, Unconfirmed<WriteResult>> job = lanes.writes.offerAhead(write);
+    CompletableFuture<Unconfirmed<WriteResult>> answer = consume(job, await(lanes.writes, job));
+    if (job != null) {
+      Timer patience =
+          loop.schedule(
+              withinNanos / 2,
+              () -> {
+                if (lanes.writes.withdraw(job)) {
+                  answer.completeExceptionally(new NotApplied(Reason.OVERLOADED, ""));
+                }
+              });
+      answer.whenComplete((_, _) -> patience.cancel());
+    }
+    return resultOf(lanes, answer);
+  }
+
+  private CompletableFuture<WriteResult> resultOf(
+      Lanes lanes, CompletableFuture<Unconfirmed<WriteResult>> answer) {
+    return answer
         .thenCompose(
             done -> afterRecord(lanes, done).exceptionally(_ -> new WriteResult.Doubtful()))
         .exceptionally(failure ->

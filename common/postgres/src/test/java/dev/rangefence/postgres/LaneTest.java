@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
+import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Limits;
 import dev.rangefence.postgres.Lookups.Unconfirmed;
 import dev.rangefence.store.Stored;
+import dev.rangefence.store.Write;
+import dev.rangefence.store.WriteResult;
 import dev.rangefence.store.history.CommitMark;
 import dev.rangefence.store.history.Gate;
 import dev.rangefence.store.history.Ruling;
@@ -100,6 +104,52 @@ class LaneTest {
 
       assertThatThrownBy(lane.offer(true).answer::join).hasMessageContaining("planted");
       assertThat(lane.offer(false).answer.join()).isNotEqualTo(before);
+    }
+  }
+
+  @Test
+  void requestsInAHurryGetHalfOfEachBatchBesideAFlood(@TempDir Path folder) throws IOException {
+    CompletableFuture<Void> busy = new CompletableFuture<>();
+    CompletableFuture<Void> mayGoOn = new CompletableFuture<>();
+    Lane.Query<String, List<String>> whichBatch =
+        (_, batch) -> {
+          busy.complete(null);
+          mayGoOn.join();
+          return Collections.nCopies(batch.size(), batch);
+        };
+    try (LocalPostgres server = Servers.start(folder.resolve("data"));
+        SqlSessions sessions =
+            new SqlSessions(
+                new Gate(new Ruling.Open(1, CommitMark.NONE)),
+                () -> Connections.pool(Connections.to(server.url(), null), 1),
+                () -> null);
+        Lane<String, List<String>> lane = new Lane<>("test", 1, sessions, whichBatch, _ -> 1)) {
+      lane.offer("first");
+      busy.join();
+      Lane.Job<String, List<String>> oldest = lane.offer("flood");
+      for (int i = 0; i < 1000; i++) {
+        lane.offer("flood");
+      }
+      for (int i = 0; i < 1000; i++) {
+        lane.offerAhead("hurried");
+      }
+      mayGoOn.complete(null);
+
+      assertThat(oldest.answer.join()).hasSize(128).filteredOn("hurried"::equals).hasSize(64);
+    }
+  }
+
+  @Test
+  void aWriteInAHurryThatCannotLeaveInTimeIsRefused(@TempDir Path folder) throws IOException {
+    try (LocalPostgres server = Servers.start(folder.resolve("data"));
+        Node node = new Node(server.url())) {
+      node.install(Node.TOKEN);
+      node.storage.lanes().writes.close(); // As if its threads were busy for good.
+      Write write = Write.of(Key.of("k"), Version.of(Node.TOKEN, 1), Bytes.EMPTY);
+
+      WriteResult result = node.await(store -> store.writeSoon(write, 100_000_000));
+
+      assertThat(result).isEqualTo(new WriteResult.Refused(WriteResult.Reason.OVERLOADED, ""));
     }
   }
 
