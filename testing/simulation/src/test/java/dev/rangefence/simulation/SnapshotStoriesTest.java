@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.jimfs.Configuration;
 import com.google.common.jimfs.Jimfs;
+import dev.rangefence.client.Batch;
 import dev.rangefence.client.Copies;
 import dev.rangefence.client.Listing;
 import dev.rangefence.client.ProvisionalReader;
@@ -21,6 +22,7 @@ import dev.rangefence.core.Key;
 import dev.rangefence.core.Prefix;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.link.Role;
+import dev.rangefence.store.StampedPage;
 import dev.rangefence.testkit.SimProcess;
 import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
@@ -35,6 +37,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Reads of several keys on a whole simulated cluster. Ada is in a group, and a secret is not shared
@@ -360,5 +363,27 @@ class SnapshotStoriesTest {
                 .thenApply(Listing::keys));
     assertThat(soon(listed)).containsExactly(SECRET);
     assertThat(reader.stats().throughBackup()).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a tag with so many deleted keys has no stamp, so two of its pages wait for an owner",
+      withExceptions = AssertionError.class)
+  void soArePagesOfATagWithManyDeletedKeys() {
+    for (int first = 0; first <= StampedPage.MAX_TOMBSTONES; first += 1024) {
+      Batch batch = new Batch();
+      IntStream.range(first, first + 1024).forEach(i -> batch.delete(Key.of("{secret}old" + i)));
+      world.await(writer.write(batch));
+    }
+    cluster.kill(FAR);
+
+    CompletableFuture<List<Key>> listed =
+        reader.snapshotAsync(view ->
+            view.listAsync(Prefix.of("{secret}none"))
+                .thenCompose(_ -> view.listAsync(Prefix.of("{secret}s")))
+                .thenApply(Listing::keys));
+    world.runFor(SOON);
+
+    assertThat(listed).isCompletedWithValue(List.of(SECRET));
   }
 }
