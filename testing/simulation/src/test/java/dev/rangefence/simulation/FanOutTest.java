@@ -13,6 +13,7 @@ import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Read leases where each link carries a few keys a second, as in a large cluster. */
 class FanOutTest {
@@ -68,8 +69,22 @@ class FanOutTest {
   @EnabledIfSystemProperty(named = "fleet.seed", matches = "[0-9]+")
   @Timeout(value = 30, unit = TimeUnit.MINUTES)
   void sixHundredClientsOnAHundredServers() throws IOException {
+    runSixHundredClients(Long.getLong("fleet.seed"));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fleet.slowSeed", matches = "true")
+  @Timeout(value = 30, unit = TimeUnit.MINUTES)
+  @ExpectedToFail(
+      value = "when a key that is often written becomes the most read, a step's p99 is over 100 ms",
+      withExceptions = AssertionError.class)
+  void andWithSeedOne() throws IOException {
+    runSixHundredClients(1);
+  }
+
+  private static void runSixHundredClients(long seed) throws IOException {
     Shape shape = new Shape(600, 100, 100_000, 500, 50, MESSAGES_PER_SECOND, ofMillis(500));
-    try (Fleet fleet = new Fleet(shape, Long.getLong("fleet.seed"));
+    try (Fleet fleet = new Fleet(shape, seed);
         AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
       fleet.runFor(ofSeconds(5));
       for (int step = 0; step < 5; step++) {
