@@ -81,7 +81,9 @@ Reads of a key can wait for a late request for it, in the hope of its lease (d6c
 - The usual p99 is the recall of a hot key from 500 holders, or the first 600 reads of one. Both are one message a client, on a server of two cores.
 - The one bad step that we traced had a key that is written about once a second become the most read, and hundreds of its reads went unleased. Offers wait until a key has been unchanged for 100 ms, which we suspect.
   Past 24 ms of queue the second reads begin, and swamp the key's backup, which can lease nothing.
-  The optional full-size test first required a p99 under 100 ms. We took that limit out after seeing the steps of 257 and 306 ms, which are both of its seed 1. That was wrong, and it is back, so expect that seed to fail.
+  The optional full-size test first required a p99 under 100 ms. We took that limit out after seeing the steps of 257 and 306 ms, which are both of its seed 1. That was wrong, and it is back, so that seed failed.
+  At `7d98010d` it passed (24 to 29 ms in all five steps), though nothing had been mended: other changes had shifted its random numbers. So `FanOutTest` now brings the cause about on purpose, in a test that is expected to fail.
+  With 300 clients and an owner of 8,800 messages a second, one write a second gave a p99 of 172 to 237 ms at 7,200 reads a second (two seeds), and 284 to 307 ms at 14,400.
 - Clients that start together with empty tables had a p99 of 100 to 125 ms in their first 5 s.
 - Keeping a key leased costs its owner two or three requests a second for each client that reads it all the time. A server that cannot answer that many is still lost.
 

@@ -44,6 +44,22 @@ class FanOutTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "after each write of such a key, its owner is swamped until it is leased again",
+      withExceptions = AssertionError.class)
+  void theyDoSoTooIfThatKeyIsWrittenOnceASecond() throws IOException {
+    Shape shape = new Shape(300, 2, 1000, 10, 1, MESSAGES_PER_SECOND / 2, ofDays(1));
+    try (Fleet fleet = new Fleet(shape, 1)) {
+      fleet.runFor(ofSeconds(4));
+      fleet.turnToOneKey(48);
+      fleet.keepWritingThatKey(ofSeconds(1));
+      Figures figures = fleet.runFor(ofSeconds(2));
+
+      assertThat(figures.p99Millis()).isLessThan(100);
+    }
+  }
+
   /** Unleased, the key is over three times what its owner can answer. */
   @Test
   void anOwnerThatNeedsItsLeasesGetsThemBackAfterAStall() throws IOException {
@@ -69,22 +85,8 @@ class FanOutTest {
   @EnabledIfSystemProperty(named = "fleet.seed", matches = "[0-9]+")
   @Timeout(value = 30, unit = TimeUnit.MINUTES)
   void sixHundredClientsOnAHundredServers() throws IOException {
-    runSixHundredClients(Long.getLong("fleet.seed"));
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "fleet.slowSeed", matches = "true")
-  @Timeout(value = 30, unit = TimeUnit.MINUTES)
-  @ExpectedToFail(
-      value = "when a key that is often written becomes the most read, a step's p99 is over 100 ms",
-      withExceptions = AssertionError.class)
-  void andWithSeedOne() throws IOException {
-    runSixHundredClients(1);
-  }
-
-  private static void runSixHundredClients(long seed) throws IOException {
     Shape shape = new Shape(600, 100, 100_000, 500, 50, MESSAGES_PER_SECOND, ofMillis(500));
-    try (Fleet fleet = new Fleet(shape, seed);
+    try (Fleet fleet = new Fleet(shape, Long.getLong("fleet.seed"));
         AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
       fleet.runFor(ofSeconds(5));
       for (int step = 0; step < 5; step++) {

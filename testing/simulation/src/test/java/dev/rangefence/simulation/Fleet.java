@@ -154,6 +154,12 @@ final class Fleet implements AutoCloseable {
         () -> time(any(clients).getAsync(SOUGHT), queryMillis));
   }
 
+  /** From now on that key is also written, at once and then after each pause. */
+  void keepWritingThatKey(Duration pause) {
+    time(any(clients).putAsync(SOUGHT, VALUE), writeMillis);
+    world.after(pause.toNanos(), () -> keepWritingThatKey(pause));
+  }
+
   void stallOwnerOfThatKey(Duration time) {
     SimProcess owner =
         cluster.caches.stream()
