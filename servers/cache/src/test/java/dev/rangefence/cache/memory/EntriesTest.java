@@ -1,6 +1,5 @@
 package dev.rangefence.cache.memory;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.core.Bytes;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.lifecycle.BeforeTry;
@@ -192,7 +192,17 @@ final class EntriesTest {
   @Test
   void onlyAFewKeysWithOneHashAreCached() {
     List<Key> keys =
-        Stream.of("002687370", "026986473", "027380400", "055971001", "115659465", "122094633", "140457946", "145571261", "153197046", "154690222")
+        Stream.of(
+                "002687370",
+                "026986473",
+                "027380400",
+                "055971001",
+                "115659465",
+                "122094633",
+                "140457946",
+                "145571261",
+                "153197046",
+                "154690222")
             .map(name -> Key.of("{t}" + name))
             .toList();
     keys.forEach(key -> partition.put(key, new Version(1), key.bytes(), 0, 1, 0));
