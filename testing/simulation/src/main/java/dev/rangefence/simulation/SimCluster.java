@@ -85,10 +85,14 @@ final class SimCluster {
   record Shape(int caches, ControllerSettings controller, CacheSettings cache) {}
 
   SimCluster(SimWorld world, Path disk, Tally tally) {
-    this(world, disk, tally, null);
+    this(world, disk, tally, null, false);
   }
 
   SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape) {
+    this(world, disk, tally, shape, false);
+  }
+
+  SimCluster(SimWorld world, Path disk, Tally tally, @Nullable Shape shape, boolean shortestTerm) {
     RandomGenerator random = world.random();
     this.world = world;
     this.disk = disk;
@@ -103,6 +107,9 @@ final class SimCluster {
             .withMaxDelay(Duration.ofMillis(1L << random.nextInt(5)))
             .withSnapshotEvery(random.nextInt(100, 1000));
     controllerSettings = shape == null ? drawControllerSettings(random) : shape.controller();
+    if (shortestTerm) {
+      useShortestLeaseTerm();
+    }
     cacheSettings = shape == null ? drawCacheSettings(random) : shape.cache();
     echoChance = shape == null && random.nextBoolean() ? 0.2 : 0;
     Stream.of(controllers, storage, caches).flatMap(List::stream).forEach(this::start);

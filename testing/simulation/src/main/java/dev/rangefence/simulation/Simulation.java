@@ -36,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * reads.
  */
 public final class Simulation {
+  /**
+   * Seeds this far from zero all have the shortest lease term. A longer one has slack, in which a
+   * leader could end a lease early unnoticed.
+   */
+  static final long SHORTEST_TERM_FROM = 1_000_000;
+
   private static final Duration FAULTS = Duration.ofSeconds(20);
   private static final Duration RECOVERY = Duration.ofSeconds(30);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(20);
@@ -53,7 +59,7 @@ public final class Simulation {
   private Simulation(
       SimWorld world, long seed, Path disk, Tally tally, Consumer<Throwable> wrongAnswers) {
     this.world = world;
-    cluster = new SimCluster(world, disk, tally);
+    cluster = new SimCluster(world, disk, tally, null, Math.abs(seed) >= SHORTEST_TERM_FROM);
     recorder = new Recorder(cluster.observer.clock(), 1);
     workload = new Workload(cluster, hasEveryWayIn(seed), recorder, tally, wrongAnswers);
     nemesis = new Nemesis(cluster, workload, tally, seed < 0);

@@ -2,6 +2,7 @@ package dev.rangefence.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,15 @@ class SimulationTest {
   @Test
   void everySeedThatInterruptsMovesKeepsThePromises() {
     assertThat(Simulate.run(-40, 40))
+        .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
+  }
+
+  @Test
+  void everySeedWithTheShortestTermKeepsThePromises() {
+    long from = Simulation.SHORTEST_TERM_FROM;
+    List<Simulation.Result> all = new ArrayList<>(Simulate.run(from, SEEDS / 2));
+    all.addAll(Simulate.run(-from - 20, 20));
+    assertThat(all)
         .allSatisfy(result -> assertThat(result.failure()).as("seed " + result.seed()).isNull());
   }
 
