@@ -49,4 +49,13 @@ We first sent the news on the leader's tick, every 50 ms. An older test then fai
 - A read of a key or tag that has just been written waits as long as the write does: for the last voter, or for the controllers.
 - Up to two small messages and their replies for each entry, and a hash table's insert and removal for each write on each replica.
 - With all controllers and a voter down, storage answers no read of the keys whose writes were under way, or have entered the log since. Neither value would be safe.
-- A replica that has restarted, and leads before any leader has told it anything, answers no read until one entry is on record.
+- A leader that has restarted, and can put nothing on record, answers no read for a second, until it has asked its follower. If that one has restarted too and heard no news since, the reads wait for the record.
+
+## The fix did harm after a restart
+
+What is on record is known only in memory. A model that read the change saw that a replica which restarts, and leads before any leader has told it anything, takes all that it has applied for unrecorded.
+With the controllers and a voter down it can put nothing on record, so it answered no read of any key, though its follower knew better. The simulation showed it.
+Real processes have a narrow way in, which we did not stage: a start needs a leader, the controllers or every voter (G9), so the last of the faults must come just after it.
+
+A follower's answer to the news now says what it knows, and a leader asks every second even if it has no news. `WitnessStoriesTest.norDoesALeaderThatHasRestartedWhichLearnsFromItsFollowerWhatItMayShow` shows it.
+`on-record.pml` has the answer and restarts, with a planted bug in which a follower answers what it has applied.

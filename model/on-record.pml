@@ -32,6 +32,12 @@ byte leader;
 #define mayShow onRecord[_pid]
 #endif
 
+#ifdef BUG_FOLLOWER_ANSWERS_WHAT_IT_APPLIED
+#define answer applied[_pid]
+#else
+#define answer onRecord[_pid]
+#endif
+
 active [3] proctype Voter() {
 end:
   do
@@ -41,6 +47,8 @@ end:
   :: d_step { leads && applied[_pid] -> marked = true }
   :: d_step { leads && applied[_pid] && (copies == 3 || marked) -> onRecord[_pid] = true }
   :: d_step { onRecord[leader] -> onRecord[_pid] = true }          /* hears the leader's news */
+  :: d_step { answer -> onRecord[leader] = true }                  /* and answers it */
+  :: d_step { onRecord[_pid] = false }                             /* restarts */
   :: d_step { leads && applied[_pid] && mayAcknowledge -> seen = true }
   :: d_step { leads && applied[_pid] && mayShow -> seen = true }
   od

@@ -193,8 +193,10 @@ public final class StorageServer {
         return group.receive(delivery);
       }
     } else if (request instanceof TransferMessage.OnRecord(GroupMark through)) {
-      Optional.ofNullable(groups.get(through.group())).ifPresent(it -> it.noteOnRecord(through));
-      return completedFuture(new TransferMessage.Noted());
+      Group group = groups.get(through.group());
+      if (group != null) {
+        return group.noteOnRecord(through).thenApply(TransferMessage.Noted::new);
+      }
     }
     return completedFuture(new TryAgain(null));
   }

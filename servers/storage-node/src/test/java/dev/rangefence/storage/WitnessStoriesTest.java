@@ -167,6 +167,20 @@ final class WitnessStoriesTest {
   }
 
   @Test
+  void norDoesALeaderThatHasRestartedWhichLearnsFromItsFollowerWhatItMayShow() {
+    Key other = leaveAWriteUnrecorded();
+
+    storage.crash(leader);
+    storage.start(leader);
+    world.runFor(Duration.ofMillis(100));
+    group.elect(leader);
+    world.runFor(Duration.ofSeconds(2));
+
+    assertThat(group.leader()).contains(leader);
+    assertOnlyReadsOfTheKeyFail(other);
+  }
+
+  @Test
   void aReadThatMeetsAWriteOnItsWayToTheRecordIsAnsweredAsSoonAsItIsThere() {
     storage.crash(asker);
     write(1);

@@ -184,12 +184,13 @@ public final class Group {
     });
   }
 
-  /** An index names the same entry here only if both logs have entries of that term. */
-  public void noteOnRecord(GroupMark through) {
-    loop.run(() -> {
-      if (replica().position().term() == through.term()) {
-        machine.unrecorded().noteOnRecord(through.index());
-      }
+  /** Takes a leader's {@link RecordNews}, and yields all that this replica knows of the record. */
+  public CompletableFuture<GroupMark> noteOnRecord(GroupMark through) {
+    return onLoop(() -> {
+      GroupMark own = positionOf(id, replica());
+      machine.unrecorded().hear(through, own);
+      long index = Math.min(own.index(), machine.unrecorded().recordedThrough());
+      return completedFuture(GroupMark.at(id, own.term(), index));
     });
   }
 

@@ -10,7 +10,8 @@ import java.util.Set;
 
 /**
  * Tells a leader's followers how far its log is on record (G11). Whichever leads next then holds
- * back only the reads of writes that were under way, even if it can put nothing on record itself.
+ * back only the reads of writes that were under way, even if it can put nothing on record itself. A
+ * leader that has restarted has forgotten that, and learns it from their answers.
  */
 final class RecordNews {
   /** A follower that has restarted or missed the news hears it again within this time. */
@@ -26,6 +27,7 @@ final class RecordNews {
     this.term = term;
     this.caller = caller;
     this.self = self;
+    this.toldNanos = term.loop.clock().nanos();
   }
 
   void spread() {
@@ -38,7 +40,7 @@ final class RecordNews {
   }
 
   void tick() {
-    if (term.recorded().index() > 0 && term.loop.clock().nanos() - toldNanos > REPEAT.toNanos()) {
+    if (term.loop.clock().nanos() - toldNanos > REPEAT.toNanos()) {
       spread();
     }
   }
@@ -48,6 +50,10 @@ final class RecordNews {
     caller
         .call(follower, new TransferMessage.OnRecord(told), REPEAT)
         .whenComplete((reply, _) -> {
+          if (reply instanceof TransferMessage.Noted(GroupMark known) && !term.isOver()) {
+            term.unrecorded().hear(known, term.position());
+            term.heldReplies.release();
+          }
           if (reply == null || term.isOver() || told.equals(term.recorded())) {
             beingTold.remove(follower);
           } else {

@@ -36,6 +36,7 @@ public sealed interface TransferMessage {
   @Tag(3)
   record OnRecord(GroupMark through) implements TransferMessage {}
 
+  /** How far the follower knows the log to be on record, in the term that it has reached. */
   @Tag(4)
-  record Noted() implements TransferMessage {}
+  record Noted(GroupMark known) implements TransferMessage {}
 }

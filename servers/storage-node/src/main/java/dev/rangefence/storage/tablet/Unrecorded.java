@@ -1,6 +1,7 @@
 package dev.rangefence.storage.tablet;
 
 import dev.rangefence.core.Interval;
+import dev.rangefence.store.directory.GroupMark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,17 @@ public final class Unrecorded {
     while (!written.isEmpty() && isOnRecord(written.firstEntry().getValue())) {
       written.pollFirstEntry();
     }
+  }
+
+  /** Another replica's index names the same entry only if both logs have entries of its term. */
+  public void hear(GroupMark onRecord, GroupMark ownPosition) {
+    if (onRecord.term() == ownPosition.term()) {
+      noteOnRecord(onRecord.index());
+    }
+  }
+
+  public long recordedThrough() {
+    return recordedThrough;
   }
 
   public boolean isOnRecord(long index) {
