@@ -25,4 +25,12 @@ The light writer of `OverloadTest`, of 100 writes with a timeout of 300 ms besid
 | The window then also starts at 32 KiB | 100, and the flood committed 9,594 where the first step left it 9,604 |
 
 Cost: while such writes come, a store whose storage takes over a third of their time keeps only 16 KiB on their way to each group.
-PostgreSQL's store has its own queue. There such writes get up to half of each batch, and one that has not left in half its time is refused (`LaneTest`). A write can still be unknown if storage turns slow after it has left.
+PostgreSQL's store has its own queues, and is unchanged. A write can still be unknown if storage turns slow after it has left.
+
+## Reads after a restart
+
+All cache servers were restarted under 10,000 reads a second. The reads of the outage joined the line with half of their time gone, so the first of them was judged hopeless 1.7 s later, while the servers were still cold.
+That made the overload a lasting one, and the whole line was refused, just as the servers became quick. A read that has waited for want of any server no longer counts as such evidence.
+
+Still open: a server that stays slow for two thirds of a timeout cannot be told from a lasting overload, and `RetryWindowTest` shows reads refused that would have been in time. Judging later would make every read of a real overload wait for longer.
+An outage's backlog also counts against the client's limit on open keys, so new reads can be refused until it has gone.

@@ -26,6 +26,9 @@ abstract class Operation<T> {
   /** Whether it is a read with some key that was no hit. */
   boolean missed;
 
+  /** Whether it has waited for want of any server. */
+  boolean metOutage;
+
   /** Whether it is a read that a server has told of a large value. */
   boolean awaitsLarge;
 

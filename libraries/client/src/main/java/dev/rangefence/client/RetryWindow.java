@@ -180,7 +180,8 @@ final class RetryWindow {
   }
 
   private void refuse(Ticket ticket, long nowNanos) {
-    overload.refused(nowNanos - ticket.sinceNanos, nowNanos);
+    // The backlog of an outage has little time left, and does not show that an overload will last.
+    overload.refused(ticket.read.metOutage ? 0 : nowNanos - ticket.sinceNanos, nowNanos);
     ticket.read.fail(ticket.why);
   }
 

@@ -300,6 +300,7 @@ final class Router implements ConnectionListener {
       search();
     } else {
       operation.obstacle = whyNoRoute(owner);
+      operation.metOutage = true;
       park(attempt);
     }
   }

@@ -1,5 +1,6 @@
 package dev.rangefence.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -33,6 +34,7 @@ class RetryWindowTest {
   private int hitsEvery;
   private boolean closedLoop;
   private boolean saysItSheds;
+  private boolean afterOutage;
   private int begun;
   private int hits;
   private int turnedAway;
@@ -56,6 +58,7 @@ class RetryWindowTest {
             }
           }
         };
+    read.metOutage = afterOutage;
     read.future.whenComplete((answer, failure) -> {
       (failure == null ? answerWaits : refusalWaits).add(loop.clock().nanos() - beganNanos);
       if (read.ticket != null) {
@@ -113,6 +116,32 @@ class RetryWindowTest {
     offer(CAPACITY / 2, ofSeconds(6));
     assertThat(refusalWaits).isEmpty();
     assertThat(answerWaits.get(answerWaits.size() - 1)).isLessThan(ofMillis(10).toNanos());
+  }
+
+  @Test
+  @ExpectedToFail("a server that is slow for most of a timeout is taken for lastingly overloaded")
+  void norDoesOneThatStaysColdForLonger() {
+    capacity = CAPACITY / 10;
+    world.after(ofMillis(4500).toNanos(), () -> capacity = CAPACITY);
+    offer(CAPACITY / 2, ofSeconds(10));
+
+    assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
+  void theBacklogOfAnOutageCostsNoReadThatStillHasTime() {
+    capacity = CAPACITY / 10;
+    world.after(ofSeconds(2).toNanos(), () -> capacity = 4 * CAPACITY);
+    loop.execute(() -> {
+      afterOutage = true;
+      for (int leftMillis = 2500; leftMillis < 5000; leftMillis++) {
+        read(ofMillis(leftMillis));
+      }
+      afterOutage = false;
+    });
+    offer(CAPACITY / 2, ofSeconds(6));
+
+    assertThat(refusalWaits).hasSizeLessThan(1000).allMatch(nanos -> nanos > ofMillis(1500).toNanos());
   }
 
   @Test
