@@ -26,3 +26,20 @@ The test that showed this used the simulated loop, whose clock stands still with
 
 Under Netty 4.1 a loop cannot be kept alive, since its class cannot be extended. An error inside Netty's own loop still ends a client there: its calls time out. A linked server notices, and stops.
 A loop waits for up to 5 s for the memory to set a timer, which holds up whatever shares it.
+
+## What the JVM does only once
+
+A model that tested the client in a 64 MB heap found two more. `FullHeapTest` sees neither, since it fails only our own allocations, and none in a static initializer.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| In 11 of 16 applications whose first write met a full heap, every later write threw `NoClassDefFoundError` | A static initializer had failed | The first `build()` runs them all. It follows the names in the class files, since a list would miss the compiler's own classes for `switch` |
+| A few futures of `putAsync` and `snapshotAsync` never ended | `CompletableFuture` takes a stage off its stack before it completes it, and loses it if that needs memory | A future remembers its stages. If completing it throws, the sweep fails those that have not ended. A snapshot has an operation of its own, which ends it half a second after its timeout |
+
+Tests: `OwnProcessTest` and `CarelessCallersTest`. Not covered: a lambda or a class of the JDK or Netty that is first linked while the heap is full, and the outer future of a linked `snapshotAsync`.
+
+## Netty 4.1
+
+Not fixed. Its loop rethrows any `Error`, its class is final, and its channels accept no other. Its executor cannot run it again either, since the loop marks itself as shut down on its way out.
+A new loop would lose the old one's tasks, timers and links. A whole new client behind the same object would forget which writes were abandoned, and is impossible on an application's own loops.
+So its calls fail by their timeouts, and the application must build another. `LoopsTest` shows it.

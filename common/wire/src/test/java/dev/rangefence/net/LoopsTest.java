@@ -6,8 +6,16 @@ import dev.rangefence.core.time.Loop;
 import dev.rangefence.net.internal.NettyLoop;
 import dev.rangefence.net.internal.Sockets;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SelectStrategy;
+import io.netty.channel.nio.NioEventLoopGroup;
+import java.nio.channels.spi.SelectorProvider;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LoopsTest {
   /** Repeated, since the task and the shutdown race to wake the loop. */
@@ -24,5 +32,31 @@ class LoopsTest {
 
     assertThat(wasOpen).isCompletedWithValue(true);
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** Of the kind that {@link Sockets} makes on Netty 4.1. */
+  @Test
+  @ExpectedToFail(
+      "on Netty 4.1, a full heap inside Netty's own loop ends that loop and its clients")
+  @SuppressWarnings({"deprecation", "FutureReturnValueIgnored"})
+  void aLoopOfTheOlderKindOutlivesAFullHeap() throws InterruptedException {
+    CompletableFuture<Boolean> struck = new CompletableFuture<>();
+    SelectStrategy failsOnce =
+        (select, hasTasks) -> {
+          if (struck.complete(true)) {
+            throw new OutOfMemoryError("Java heap space");
+          }
+          return hasTasks ? select.get() : SelectStrategy.SELECT;
+        };
+    EventLoopGroup group =
+        new NioEventLoopGroup(1, (Executor) null, SelectorProvider.provider(), () -> failsOnce);
+    try {
+      group.execute(() -> {});
+      struck.join();
+
+      assertThat(group.awaitTermination(5, TimeUnit.SECONDS)).as("it has ended").isFalse();
+    } finally {
+      group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    }
   }
 }

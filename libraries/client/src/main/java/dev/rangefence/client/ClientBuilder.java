@@ -150,7 +150,7 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Returns at once, and connects in the background: see {@link RangefenceClient#ready}. */
+  /** Connects in the background: see {@link RangefenceClient#ready}. */
   public RangefenceClient build() {
     ClientSettings settings = settings(1);
     Network links = links();
@@ -185,6 +185,9 @@ public final class ClientBuilder {
   }
 
   private Network links() {
+    if (loop == null || loop.runsByItself()) {
+      Classes.initializeAll();
+    }
     Network links = network != null ? network : new NettyNetwork(identity, security);
     if (!followsSuccessor) {
       links.affiliation().keepOn(unused -> {}, clusterId);

@@ -11,6 +11,8 @@ record Failure(Reason reason, String detail) {
           Reason.TIMEOUT,
           "no answer came in time: the client's event loop is held up, perhaps by a callback");
 
+  static final Failure NO_MEMORY = new Failure(Reason.OVERLOADED, "this process ran out of memory");
+
   static final Failure CLOSED = new Failure(Reason.CLOSED, "the client is closed");
 
   static Failure of(Address server, Refusal refusal) {

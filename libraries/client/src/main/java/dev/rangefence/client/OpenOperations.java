@@ -47,7 +47,7 @@ final class OpenOperations {
     this.loop = loop;
     this.nextSweepNanos = loop.clock().nanos();
     this.ticker = ticker;
-    this.watchdog = new Watchdog(loop, () -> weightBytes.get() > 0, this::endOverdueFromOutside);
+    this.watchdog = new Watchdog(loop, this::anyOpen, this::endOverdueFromOutside);
   }
 
   /** Any thread may call this. */
@@ -210,7 +210,7 @@ final class OpenOperations {
    * For the watchdog's thread. The loop stands still, so its list can be read. If it has just gone
    * on, some may be missed, which it then ends itself.
    */
-  private void endOverdueFromOutside() {
+  void endOverdueFromOutside() {
     long nowNanos = loop.clock().nanos();
     for (Operation<?> waiting : List.copyOf(inbox)) {
       if (nowNanos - waiting.deadlineNanos >= 0 && inbox.remove(waiting)) {
@@ -247,6 +247,10 @@ final class OpenOperations {
     return found;
   }
 
+  boolean anyOpen() {
+    return weightBytes.get() > 0;
+  }
+
   boolean closed() {
     return closed;
   }
@@ -259,6 +263,7 @@ final class OpenOperations {
 
   private void refuseInbox() {
     for (Operation<?> operation = inbox.poll(); operation != null; operation = inbox.poll()) {
+      weightBytes.addAndGet(-operation.weightBytes); // Or the watchdog would never rest.
       operation.fail(Failure.CLOSED);
     }
   }

@@ -4,7 +4,7 @@ import dev.rangefence.core.internal.LoopFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a caller is waiting for. Once it is handed in, only the loop touches it. */
-abstract class Operation<T> {
+abstract class Operation<T extends @Nullable Object> {
   /** What a key, or an operation with none, counts against the limit on open work. */
   static final int BASE_WEIGHT_BYTES = 1024;
 
@@ -83,6 +83,7 @@ abstract class Operation<T> {
       if (future.completeExceptionally(thrown)) {
         onEnd(thrown);
       }
+      mend();
     } finally {
       keepIfUntold(open);
     }
@@ -95,9 +96,24 @@ abstract class Operation<T> {
       if (future.complete(result)) {
         onEnd(null);
       }
+      mend();
     } finally {
       keepIfUntold(open);
     }
+  }
+
+  private void mend() {
+    if (future.isTorn()) {
+      future.mend(untold(Failure.NO_MEMORY));
+    }
+  }
+
+  /**
+   * What a stage fails with if it could not be told the result. A read's stage may have gone on to
+   * write, so this must not be a failure of the read.
+   */
+  Throwable untold(Failure why) {
+    return new OutOfMemoryError(why.detail());
   }
 
   /** From now on it can only fail. This allocates nothing, where telling its caller does. */
@@ -107,7 +123,7 @@ abstract class Operation<T> {
 
   /** With no memory to tell its caller, it stays open, and the next sweep tries again. */
   private void keepIfUntold(@Nullable OpenOperations open) {
-    if (open != null && owner == null && !future.isDone()) {
+    if (open != null && owner == null && (!future.isDone() || future.isTorn())) {
       doom();
       open.takeBack(this);
     }

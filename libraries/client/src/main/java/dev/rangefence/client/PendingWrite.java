@@ -183,6 +183,11 @@ final class PendingWrite<T> extends Operation<T> {
     future.complete(toResult.apply(outcomeOf(failure, inDoubt || undated)));
   }
 
+  @Override
+  Throwable untold(Failure why) {
+    return new UnknownOutcomeException(why.reason(), why.detail());
+  }
+
   private static BatchOutcome outcomeOf(Failure failure, boolean doubtful) {
     return doubtful
         ? new BatchOutcome.Unknown(failure.reason(), failure.detail())

@@ -23,8 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Query<T> extends Operation<T> {
   private static final boolean[] NO_SLOTS = {};
-  private static final Failure NO_MEMORY =
-      new Failure(Reason.OVERLOADED, "this process ran out of memory");
 
   private final Reads reads;
   private final ReadSet set;
@@ -258,7 +256,7 @@ final class Query<T> extends Operation<T> {
     doom();
     failWith(
         thrown instanceof OutOfMemoryError
-            ? NO_MEMORY.causedBy(thrown.toString()).toReadException()
+            ? Failure.NO_MEMORY.causedBy(thrown.toString()).toReadException()
             : thrown);
   }
 

@@ -320,7 +320,7 @@ final class RoutingClient implements RangefenceClient {
         .map(owner -> new Location(owner.name(), owner.address()));
   }
 
-  private <T> CompletableFuture<T> submit(Operation<T> operation) {
+  <T extends @Nullable Object> CompletableFuture<T> submit(Operation<T> operation) {
     operations.submit(operation);
     return operation.future;
   }

@@ -31,10 +31,17 @@ final class SteppedRead<T extends @Nullable Object> {
   private static final Failure CONTRADICTED =
       new Failure(Reason.UNAVAILABLE, "a key of the snapshot has changed; the read starts again");
 
+  /** A step that is late knows why, so it fails first. */
+  private static final long GRACE_NANOS = 500_000_000;
+
   private final RoutingClient client;
   private final Reads reads;
   private final long startNanos;
   private final long deadlineNanos;
+
+  /** Ends the outcome if the stages that should do so never do, as after a full heap. */
+  private final Operation<T> backstop;
+
   private final CompletableFuture<T> outcome;
   private final PauseRequests pauses;
   private final boolean fromOutside;
@@ -44,7 +51,12 @@ final class SteppedRead<T extends @Nullable Object> {
     this.client = client;
     this.reads = reads;
     this.fromOutside = !reads.loop().inLoop();
-    this.outcome = new LoopFuture<T>().completedBy(reads.loop());
+    this.backstop =
+        new Operation<>(deadlineNanos + GRACE_NANOS, 1) {
+          @Override
+          void start() {}
+        };
+    this.outcome = backstop.future.completedBy(reads.loop());
     this.deadlineNanos = deadlineNanos;
     this.startNanos = reads.clock().nanos();
     this.pauses = new PauseRequests(reads, outcome, startNanos);
@@ -72,7 +84,7 @@ final class SteppedRead<T extends @Nullable Object> {
 
   CompletableFuture<T> runAsync(Function<Snapshot, ? extends CompletionStage<T>> reader) {
     runAsync(reader, new Run(Wanted.NOTHING));
-    return outcome;
+    return outcome.isDone() ? outcome : client.submit(backstop);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every path ends the outcome, or runs again.
@@ -83,11 +95,20 @@ final class SteppedRead<T extends @Nullable Object> {
           if (!run.end() && !outcome.isDone()) {
             runAgain(reader, run);
           } else if (failure == null) {
-            outcome.complete(result);
+            finish(result);
           } else {
             outcome.completeExceptionally(Causes.unwrap(failure));
           }
         });
+  }
+
+  /** Off the loop, the backstop is left to the next sweep. */
+  private void finish(T result) {
+    if (reads.loop().inLoop()) {
+      backstop.finish(result);
+    } else {
+      outcome.complete(result);
+    }
   }
 
   private void runAgain(Function<Snapshot, ? extends CompletionStage<T>> reader, Run spoiled) {

@@ -151,6 +151,16 @@ class CarelessCallersTest {
     }
   }
 
+  @Test
+  void aSnapshotEndsThoughOneOfItsStagesNeverDoes() {
+    CompletableFuture<?> snapshot =
+        client.snapshotAsync(view -> view.getAsync(X).thenCompose(x -> new CompletableFuture<>()));
+
+    world.runFor(ofMillis(600));
+
+    assertThat(snapshot).isCompletedExceptionally();
+  }
+
   /** The simulated loop does not run while this thread waits. */
   @Test
   void blockingCallsEndByTheirTimeoutsThoughTheLoopStandsStill() {

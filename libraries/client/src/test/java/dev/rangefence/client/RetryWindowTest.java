@@ -1,6 +1,5 @@
 package dev.rangefence.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The server turns away each miss that has no place. It answers 2,000 others a second, and sheds
@@ -141,7 +141,9 @@ class RetryWindowTest {
     });
     offer(CAPACITY / 2, ofSeconds(6));
 
-    assertThat(refusalWaits).hasSizeLessThan(1000).allMatch(nanos -> nanos > ofMillis(1500).toNanos());
+    assertThat(refusalWaits)
+        .hasSizeLessThan(1000)
+        .allMatch(nanos -> nanos > ofMillis(1500).toNanos());
   }
 
   @Test

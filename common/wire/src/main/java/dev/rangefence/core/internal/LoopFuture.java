@@ -2,6 +2,7 @@ package dev.rangefence.core.internal;
 
 import dev.rangefence.core.time.Loop;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -23,6 +24,15 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
 
   /** Shared with the stages that are derived from this one. */
   private @Nullable AtomicReference<@Nullable Abandonment> onAbandoned;
+
+  /** The future that this stage is derived from, in any number of steps, or else itself. */
+  private LoopFuture<?> root = this;
+
+  // A list of the stages that were derived from a root before its end, oldest first.
+  private @Nullable LoopFuture<?> nextStage;
+  private LoopFuture<?> lastStage = this;
+
+  private volatile boolean torn;
 
   public static void requireMayBlock(Loop loop) {
     if (loop.inLoop()) {
@@ -53,6 +63,11 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   public <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
     LoopFuture<U> stage = new LoopFuture<U>().completedBy(loop);
     stage.onAbandoned = onAbandoned;
+    if (!root.isDone()) {
+      stage.root = root;
+      root.lastStage.nextStage = stage;
+      root.lastStage = stage;
+    }
     return stage;
   }
 
@@ -74,13 +89,42 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   @Override
   public boolean complete(T value) {
     abandon(false);
-    return super.complete(value);
+    try {
+      return super.complete(value);
+    } catch (OutOfMemoryError full) {
+      noteTear();
+      throw full;
+    }
   }
 
   @Override
   public boolean completeExceptionally(Throwable thrown) {
     abandon(false);
-    return super.completeExceptionally(thrown);
+    try {
+      return super.completeExceptionally(thrown);
+    } catch (OutOfMemoryError full) {
+      noteTear();
+      throw full;
+    }
+  }
+
+  private void noteTear() {
+    if (isDone()) {
+      root.torn = true;
+    }
+  }
+
+  /** Whether memory ran out while its stages were told. The JDK never tells such a stage again. */
+  public boolean isTorn() {
+    return torn;
+  }
+
+  /** Fails each stage that has not ended. */
+  public void mend(Throwable why) {
+    for (LoopFuture<?> stage = nextStage; stage != null; stage = stage.nextStage) {
+      stage.completeExceptionally(new CompletionException(why));
+    }
+    torn = false;
   }
 
   private void abandon(boolean cancelled) {
