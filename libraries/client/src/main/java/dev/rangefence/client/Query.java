@@ -3,6 +3,7 @@ package dev.rangefence.client;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Payload;
 import dev.rangefence.protocol.Reply;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ final class Query<T> extends Operation<T> {
 
   /** Hears of the end, for a caller that has no use for the future. */
   private @Nullable InPlaceRead listener;
+
+  /**
+   * Set if the watchdog could end it beside a call of its reader. The loop holds the permit for
+   * each such call, and the watchdog takes it for good.
+   */
+  private @Nullable Semaphore readerTurn;
 
   private long startNanos;
   private long firstRoundNanos;
@@ -104,11 +111,30 @@ final class Query<T> extends Operation<T> {
     }
   }
 
+  /** Its caller may use the reader's memory again once it has ended. Before it is handed in. */
+  void endOnlyBetweenCallsOfItsReader() {
+    readerTurn = new Semaphore(1);
+  }
+
   /** A listener has no future to be late, and hears of the end on the loop. */
   @Override
   void endFromOutside(Failure failure) {
-    if (listener == null) {
+    if (listener == null && (readerTurn == null || readerTurn.tryAcquire())) {
       super.endFromOutside(failure);
+    }
+  }
+
+  private boolean beginReaderTurn() {
+    if (readerTurn != null && !readerTurn.tryAcquire()) {
+      doom();
+      return false;
+    }
+    return true;
+  }
+
+  private void endReaderTurn() {
+    if (readerTurn != null) {
+      readerTurn.release();
     }
   }
 
@@ -191,20 +217,30 @@ final class Query<T> extends Operation<T> {
 
   private void record(
       int slot, long version, Payload value, long fromNanos, long untilNanos, long group) {
+    if (!beginReaderTurn()) {
+      return;
+    }
     try {
       set.record(slot, version, value, fromNanos, untilNanos, group);
     } catch (Throwable thrown) {
       failBy(thrown); // A reader's failure must not break the link that others share.
+    } finally {
+      endReaderTurn();
     }
   }
 
   /** Takes the length of a large value that it {@link #needs}, which has not been asked for yet. */
   void announce(int slot, int length) {
     awaitsLarge = true;
+    if (!beginReaderTurn()) {
+      return;
+    }
     try {
       set.announce(slot, length);
     } catch (Throwable thrown) {
       failBy(thrown);
+    } finally {
+      endReaderTurn();
     }
   }
 
@@ -312,10 +348,15 @@ final class Query<T> extends Operation<T> {
     if (delay != null) {
       reads.counters().slowQueries.add(delay, slowNanos);
     }
+    if (!beginReaderTurn()) {
+      return;
+    }
     try {
       finish(result.apply(set));
     } catch (Throwable thrown) {
       failBy(thrown);
+    } finally {
+      endReaderTurn();
     }
   }
 }

@@ -161,7 +161,10 @@ public interface RangefenceClient extends AutoCloseable {
     return snapshotAsync(reader, readTimeout());
   }
 
-  /** As {@link #snapshotAsync(Function)}, with a timeout of its own for the steps of all runs. */
+  /**
+   * As {@link #snapshotAsync(Function)}, with a timeout of its own for all runs. If the function's
+   * stage waits for something else, the future fails half a second after that timeout.
+   */
   <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout);
 

@@ -40,7 +40,7 @@ final class RoutingClient implements RangefenceClient {
   private final Counters counters = new Counters();
   private final CopyTable copies;
   private final List<CopyTable> sharing;
-  private final OpenOperations operations;
+  final OpenOperations operations;
   private final Retries retries;
   private final Router router;
   private final Detours detours;
@@ -120,10 +120,10 @@ final class RoutingClient implements RangefenceClient {
   @Override
   public CompletableFuture<Integer> readInPlace(
       List<Key> keys, ValueReader reader, Duration timeout) {
-    return read(keys, provisional(reader), set -> set.lendTo(reader), timeout);
+    return read(keys, reader, set -> set.lendTo(reader), timeout);
   }
 
-  private static @Nullable ProvisionalReader provisional(ValueReader reader) {
+  private static @Nullable ProvisionalReader provisional(@Nullable ValueReader reader) {
     return reader instanceof ProvisionalReader willing ? willing : null;
   }
 
@@ -177,7 +177,7 @@ final class RoutingClient implements RangefenceClient {
 
   private <T> CompletableFuture<T> read(
       List<Key> keyList,
-      @Nullable ProvisionalReader atOnce,
+      @Nullable ValueReader reader,
       Function<ReadSet, T> result,
       Duration timeout) {
     Key[] keys = toArray(keyList);
@@ -187,8 +187,12 @@ final class RoutingClient implements RangefenceClient {
     }
     long nowMillis = clock.wallMillis();
     long nowNanos = clock.nanos();
-    ReadSet set = new ReadSet(keys, atOnce, reads.clusterNumber(), nowNanos, nowMillis);
+    ReadSet set =
+        new ReadSet(keys, provisional(reader), reads.clusterNumber(), nowNanos, nowMillis);
     Query<T> query = new Query<>(reads, set, result, null, after(nowNanos, timeout));
+    if (reader != null && !loop.inLoop()) {
+      query.endOnlyBetweenCallsOfItsReader();
+    }
     return read(query, keys, nowNanos, nowMillis);
   }
 

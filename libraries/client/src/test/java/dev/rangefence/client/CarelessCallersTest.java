@@ -13,6 +13,7 @@ import dev.rangefence.testkit.SimWorld;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ReadOnlyBufferException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +62,47 @@ class CarelessCallersTest {
     }
     assertThat(client.stats().copies()).isOne();
     assertThat(world.await(client.getAsync(X))).isEqualTo(cluster.get(X));
+  }
+
+  /** The answer comes just after the timeout, and the watchdog looks while the reader has it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReadDoesNotEndWhileItsReaderRuns(boolean provisional) {
+    cluster.set(X, "value");
+    List<CompletableFuture<Integer>> read = new ArrayList<>();
+    List<Boolean> hadEnded = new ArrayList<>();
+    ValueReader slow =
+        reader(value -> {
+          ((RoutingClient) client).operations.endOverdueFromOutside();
+          hadEnded.add(read.get(0).isDone());
+        });
+    ValueReader plain =
+        new ValueReader() {
+          @Override
+          public void found(int index, Version version, ByteBuffer value) {
+            slow.found(index, version, value);
+          }
+
+          @Override
+          public void missing(int index) {}
+        };
+
+    read.add(client.readInPlace(List.of(X), provisional ? slow : plain, Duration.ofNanos(1000)));
+    world.runFor(ofMillis(100));
+
+    assertThat(hadEnded).containsExactly(false);
+    assertThat(read.get(0)).isCompletedWithValue(1);
+  }
+
+  @Test
+  void aCallThatClosingRefusesLeavesTheWatchdogNothingToWatch() {
+    CompletableFuture<?> read = client.getAsync(X);
+    OpenOperations operations = ((RoutingClient) client).operations;
+
+    operations.close();
+
+    assertThat(read).isCompletedExceptionally();
+    assertThat(operations.anyOpen()).isFalse();
   }
 
   @Test
