@@ -26,5 +26,26 @@ Details that each took a second thought:
 **Costs.** 8 bytes and a second lookup for each absent answer. A read of storage for each write that rests on one. A conflict with no write behind it if the range moves or gets its next token
 between the read and the write: for a range that takes writes, once in five to ten minutes. Storage would have to keep tombstones for longer to avoid that. An older server or client gives no bound, and behaves as before.
 
-Tests: `AbsenceStoriesTest`, for a miss, a hit, a leased copy and a backup; `LocalReadsTest` for linked mode; `model/absences.pml` with four planted bugs.
+Tests: `AbsenceStoriesTest`, for a miss, a hit, a leased copy and a backup; `LocalReadsTest` for linked mode; `model/absences.pml` with planted bugs.
 The recorded workloads use `ifAbsent()` after a read that found nothing, as they did in effect before, since a history does not say which absence a write rested on.
+
+## A read beside the revocation
+
+Found by a model that recorded clients' requests, with no fault, in 174 of 300 tries. A revoker sent the batch `put(state, "left").delete(grant)`. While that committed, a granter read `active` and an absence, and its grant later went through.
+The bound was the last version *given out*, so it covered the delete that was still on its way. We had thought that harmless, since such a delete can be said to precede the read, and the model said so too. A batch shows the order.
+
+The rule is now that a bound covers no write that lands within the time for which the answer is given. Reading for that found five ways to break it:
+
+| Way | Fix |
+|---|---|
+| A reader of a marked key | Gets the version below the commit's, unless it saw a cached value go |
+| Such a reader dated the absence after the delete from its own look, which may precede the delete | Only a look that shows the commit dates it |
+| A hit on another thread, between the write's getting its version and its mark | The keys are announced first, and such a hit gets no bound |
+| A hit whose thread slept through a whole delete had the old age and the new bound | Its second look compares the ages |
+| A stalled read that storage answered at the owner took the higher of the stamp and the owner's bound | It keeps the stamp, or has no bound |
+
+One bound for the range, below its oldest open write, would need no announcement. But a slow write of any key would then fail grants on keys that were deleted since.
+
+Cost: a write that rests on a read which overlapped a delete of its key can conflict although that delete came first. The conflict's version is good for the next attempt.
+
+Tests: `AbsenceBoundsTest`, and two more planted bugs in `model/absences.pml`, where any write that lands after the answer now counts.

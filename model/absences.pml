@@ -1,7 +1,7 @@
 /*
  * A grant that rests on a read of an absent key: rule C12 of docs/protocol.md. One key is put and
  * deleted while its range changes tokens and storage drops tombstones. The grant may pass its check
- * only if no life of the key and no delete began after the read. Leases are in read-leases.pml.
+ * only if no put and no delete has landed since the read. Leases are in read-leases.pml.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -19,23 +19,24 @@ bool present;
 /* ---- Owners ---- */
 byte granted = 1;              /* the newest token, whose guard may not be in yet */
 byte sequence[TOKENS + 1];
-byte out;                      /* the version of the write that has marked the key, or 0 */
+byte out;                      /* the version of the write that is out, or 0 */
 bool outDeletes;
+bool marked;                   /* false while that write has only its version */
 byte writes;
 
 /* ---- The read ---- */
 byte bound;
 bool bounded, answered;
-bool beganAfter;               /* the write that is out began after the answer */
-bool changed;                  /* since the answer, the key has had a value or a new delete */
+bool changed;                  /* since the answer, a write of the key has landed */
 
 active proctype Owners() {
 end:
   do
   :: d_step { out == 0 && writes < WRITES -> writes++; sequence[guard]++;
-       out = version(guard, sequence[guard]); outDeletes = false; beganAfter = answered }
+       out = version(guard, sequence[guard]); outDeletes = false; marked = false }
   :: d_step { out == 0 && writes < WRITES -> writes++; sequence[guard]++;
-       out = version(guard, sequence[guard]); outDeletes = true; beganAfter = answered }
+       out = version(guard, sequence[guard]); outDeletes = true; marked = false }
+  :: d_step { out != 0 && !marked -> marked = true }
   :: d_step { granted == guard && granted < TOKENS -> granted++ }
   od
 }
@@ -43,8 +44,8 @@ end:
 active proctype Storage() {
 end:
   do
-  :: d_step { out != 0 && out / 10 == guard -> last = out; present = !outDeletes; out = 0;
-       changed = changed || (answered && (present || beganAfter)) }
+  :: d_step { out != 0 && marked && out / 10 == guard -> last = out; present = !outDeletes; out = 0;
+       changed = changed || answered }
   :: d_step { out != 0 && out / 10 != guard -> out = 0 }                            /* G4 */
   :: d_step { granted > guard -> guard = granted }
   :: d_step { !present && last / 10 < guard -> last = 0 }                           /* G5 */
@@ -60,6 +61,20 @@ inline takeBound() {
   bounded = true
 }
 
+/* A mark knows its write's version. A hit sees only that some write is announced. */
+inline lookUp() {
+  if
+#ifndef BUG_BOUND_COVERS_MARK
+  :: out != 0 && marked -> bound = out - 1
+#endif
+#ifndef BUG_BOUND_COVERS_UNMARKED
+  :: out != 0 && !marked -> bound = 0
+#endif
+  :: else
+  fi;
+  answered = true
+}
+
 active proctype Reader() {
 end:
   do
@@ -68,7 +83,7 @@ end:
   :: d_step { !answered && !present -> answered = true }
 #else
   :: d_step { !bounded -> takeBound() }
-  :: d_step { bounded && !answered && !present -> answered = true }
+  :: d_step { bounded && !answered && !present -> lookUp() }
 #endif
   :: d_step { !bounded && !answered && !present -> bound = stamp;                   /* C2 */
        bounded = true; answered = true }

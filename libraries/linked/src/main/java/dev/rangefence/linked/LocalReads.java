@@ -192,11 +192,11 @@ final class LocalReads {
       if (i >= fetched.length || fetched[i] == null) {
         sought++;
         long place = hits.locate(keys, i);
-        if (place != NOWHERE
-            && Fetched.heldAt(startNanos, hits.sinceNanos(keys.get(i).position(), place))) {
+        long sinceNanos = place == NOWHERE ? 0 : hits.sinceNanos(keys.get(i).position(), place);
+        if (place != NOWHERE && Fetched.heldAt(startNanos, sinceNanos)) {
           Entry entry = cache.entries().at(place);
           long version = entry.versionValue();
-          local.set(i, entry, version == 0 ? hits.absence(keys.get(i)) : version);
+          local.set(i, entry, version == 0 ? hits.absence(keys.get(i), sinceNanos) : version);
           found++;
         }
       }

@@ -29,6 +29,7 @@ final class ScriptedOwner implements Ownership {
   private boolean cutOff;
   boolean mayFallBack;
   boolean wantsToken;
+  Runnable afterVersion = () -> {};
   final List<Long> complaints = new ArrayList<>();
   private volatile Held tenure;
   private volatile Token token;
@@ -116,7 +117,10 @@ final class ScriptedOwner implements Ownership {
   public Version nextVersion(Tenure asked, long position) {
     Token current = token;
     boolean writable = asked.phaseAt(position) == Tenure.Phase.SERVING && leaseNanosLeft > 0;
-    return writable && current != null ? Version.of(current, sequence.incrementAndGet()) : null;
+    Version next =
+        writable && current != null ? Version.of(current, sequence.incrementAndGet()) : null;
+    afterVersion.run();
+    return next;
   }
 
   @Override

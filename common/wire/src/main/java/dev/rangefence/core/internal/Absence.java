@@ -20,9 +20,12 @@ public final class Absence {
     return Version.decode(upTo(bound.value()));
   }
 
-  /** The version of an absence that was found after its owner had given out {@code bound}. */
+  /**
+   * The version of an absence that was found after its owner had given out {@code bound}. One with
+   * a bound of its own keeps that, since the owner's may cover a write that has yet to land.
+   */
   public static Version of(Version found, long bound) {
-    return Version.decode(Math.min(found.encode(), upTo(bound)));
+    return hasBound(found) ? found : Version.decode(upTo(bound));
   }
 
   public static boolean hasBound(Version version) {

@@ -4,6 +4,7 @@ import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Fingerprint;
 import dev.rangefence.protocol.Trace;
@@ -215,7 +216,10 @@ final class BackupReads {
       shard
           .hints()
           .add(List.of(new Hint(key, stored.version(), value, ageNanos, (byte) 0, 0)), null);
-      takeSent().forEach(reader -> reader.found(stored, sinceNanos));
+      // With no stamp there is no bound. An owner's own would cover its write that is out (C12).
+      Stored answer =
+          stored.value() == null ? new Stored(Absence.upTo(Version.ABSENT), null) : stored;
+      takeSent().forEach(reader -> reader.found(answer, sinceNanos));
       endRound();
     }
 

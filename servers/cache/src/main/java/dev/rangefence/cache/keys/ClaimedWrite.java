@@ -174,6 +174,15 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
     if (!mayGoOn()) {
       return;
     }
+    shard.partition().announce(changed); // C12: other threads find their entries until the marks.
+    try {
+      commit();
+    } finally {
+      shard.partition().announce(Set.of());
+    }
+  }
+
+  private void commit() {
     List<Commit.Member> members = new ArrayList<>(1);
     for (ClaimedWrite next = this; next != null; next = next.follower()) {
       Version version = shard.ownership().nextVersion(tenure, write.position());

@@ -71,7 +71,8 @@ final class Commit {
     for (Change change : write.changes()) {
       KeyState state = shard.stateOf(change.key(), tenure);
       Bytes value = change.value();
-      state.mark(value == null ? Stored.ABSENT : new Stored(write.version(), value));
+      state.mark(
+          value == null ? Stored.ABSENT : new Stored(write.version(), value), write.version());
       states.add(state);
     }
     shard.listings().willWrite(tenure, write);

@@ -69,24 +69,34 @@ public final class Hits implements AutoCloseable {
   }
 
   /**
-   * The encoded version of a key that was just found to have no value (C12). It looks again once it
-   * has the bound, which could otherwise be above a whole life of the key.
+   * The encoded version of a key that was just found to have had no value since {@code sinceNanos}
+   * (C12). It looks again once it has the bound, which could otherwise cover a later write.
    */
-  public long absence(AskTable keys, int index) {
+  public long absence(AskTable keys, int index, long sinceNanos) {
     long position = keys.position(index);
-    long bound = shared.ownership().lastVersion(position);
-    return absence(bound, shared.vouchFor(position, keys.hash(index), entries.locate(keys, index)));
+    long bound = bound(position, keys.hash(index));
+    long place = shared.vouchFor(position, keys.hash(index), entries.locate(keys, index));
+    return absence(bound, position, place, sinceNanos);
   }
 
   /** The same for one key. */
-  public long absence(Key key) {
-    long bound = shared.ownership().lastVersion(key.position());
-    return absence(bound, shared.locate(key));
+  public long absence(Key key, long sinceNanos) {
+    long bound = bound(key.position(), key.hashCode());
+    return absence(bound, key.position(), shared.locate(key), sinceNanos);
   }
 
-  private long absence(long bound, long place) {
-    boolean absent = place != Entries.NOWHERE && entries.at(place).versionValue() == 0;
-    return Absence.upTo(absent ? bound : 0);
+  /** A write is announced from before it gets its version until it has dropped the key's entry. */
+  private long bound(long position, int hash) {
+    long bound = shared.ownership().lastVersion(position);
+    return entries.partition(entries.partitionOf(position)).isAnnounced(hash) ? 0 : bound;
+  }
+
+  private long absence(long bound, long position, long place, long sinceNanos) {
+    boolean same =
+        place != Entries.NOWHERE
+            && entries.at(place).versionValue() == 0
+            && sinceNanos(position, place) - sinceNanos <= 0;
+    return Absence.upTo(same ? bound : 0);
   }
 
   /** Whether {@code version} is the key's latest, and its range is not about to move (L6). */

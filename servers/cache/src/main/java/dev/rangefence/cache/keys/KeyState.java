@@ -129,14 +129,18 @@ final class KeyState {
   }
 
   /** Call it before a write of the key is sent (C4), with what that would store. */
-  void mark(Stored next) {
+  void mark(Stored next, Version version) {
     Invariant.check(mark == null, "a key has one commit out at a time");
     shard.keySetLoader().willWrite(key);
     shard.hints().willWrite(key);
     Entry entry = shard.entries().find(key);
     mark =
         new Mark(
-            shard, this, entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null, next);
+            shard,
+            this,
+            entry != null && Hits.belongsTo(entry, tenure.id()) ? entry : null,
+            next,
+            version);
     usesBeforeWrite = shard.partition().remove(key);
     if (fill != null) {
       fill.overlap();

@@ -2,6 +2,8 @@ package dev.rangefence.cache.keys;
 
 import dev.rangefence.cache.memory.Entry;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.protocol.Trace;
 import dev.rangefence.store.Stamp;
 import dev.rangefence.store.Stored;
@@ -30,6 +32,13 @@ final class Mark {
   private final KeyState state;
   private final Stored next;
   private final long previousSinceNanos;
+
+  /** An absence that may be from before the commit, which must then end it (C12). */
+  private final Stored earlierAbsence;
+
+  /** False for the delete of a key that may have had no value: that looks the same beforehand. */
+  private final boolean nextShowsCommit;
+
   private final List<Question> questions = new ArrayList<>(0);
 
   /** Null if it was not cached, or not worth a copy. Questions are then for the value. */
@@ -39,11 +48,13 @@ final class Mark {
   private long nextSeenNanos;
 
   /** Takes the key's entry, if it has one, before that is dropped. */
-  Mark(Shard shard, KeyState state, @Nullable Entry entry, Stored next) {
+  Mark(Shard shard, KeyState state, @Nullable Entry entry, Stored next, Version version) {
     this.shard = shard;
     this.state = state;
     this.next = next;
     boolean absent = entry != null && entry.version().isAbsent();
+    this.earlierAbsence = new Stored(Version.decode(Absence.upTo(version.value() - 1)), null);
+    this.nextShowsCommit = next.value() != null || (entry != null && !absent);
     this.previousSinceNanos =
         entry == null || absent ? state.unchangedSinceNanos() : entry.sinceNanos();
     if (absent) {
@@ -57,7 +68,7 @@ final class Mark {
     reader.waitsFor(Trace.Wait.WRITE);
     shard.overlaps().noteReader(state.key());
     if (nextSeen) {
-      state.answer(List.of(reader), next, nextSeenNanos);
+      state.answer(List.of(reader), seenNext(), nextSeenNanos);
     } else if (!questions.isEmpty() && mayShare(questions.getLast())) {
       questions.getLast().readers.add(reader);
     } else {
@@ -80,9 +91,13 @@ final class Mark {
     return next;
   }
 
+  private Stored seenNext() {
+    return nextShowsCommit ? next : earlierAbsence;
+  }
+
   /** Given that the write has been applied, a time by which it was. */
   long nextSinceNanos() {
-    return nextSeen ? nextSeenNanos : state.nowNanos();
+    return nextSeen && nextShowsCommit ? nextSeenNanos : state.nowNanos();
   }
 
   /** Returns the readers that still wait. */
@@ -165,11 +180,11 @@ final class Mark {
       if (isNext(stored)) {
         nextSeen = true;
         nextSeenNanos = state.nowNanos();
-        state.answer(end(), next, nextSeenNanos);
+        state.answer(end(), seenNext(), nextSeenNanos);
       } else {
         List<Reader> served = takeReaders(place + 1);
         askNext();
-        state.answer(served, stored, previousSinceNanos);
+        state.answer(served, stored.value() == null ? earlierAbsence : stored, previousSinceNanos);
       }
     }
 

@@ -8,6 +8,7 @@ import dev.rangefence.core.Version;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class Partition {
   private final SequencedSet<Segment> sparse = new LinkedHashSet<>();
   private final Ghosts ghosts = new Ghosts();
   private final AtomicBoolean askedForRoom = new AtomicBoolean();
+  private volatile Set<Key> announced = Set.of();
   private boolean closed;
   private long segmentBytes;
   private long liveBytes;
@@ -60,6 +62,17 @@ public final class Partition {
     this.maxEntries = maxEntries;
     this.all = all;
     this.thread = thread;
+  }
+
+  /** Says whose entries are about to be removed. The set must not change. */
+  public void announce(Set<Key> keys) {
+    announced = keys;
+  }
+
+  /** For any thread. */
+  public boolean isAnnounced(int hash) {
+    Set<Key> keys = announced;
+    return !keys.isEmpty() && keys.stream().anyMatch(key -> key.hashCode() == hash);
   }
 
   /**

@@ -203,7 +203,7 @@ final class ReadCall {
           boolean leased =
               isToLease(keys, index, ageNanos) && grantLease(keys, index, version, hits);
           if (version == Version.ABSENT.value()) {
-            answers.absent(index, leased, ageNanos, hits.absence(keys, index));
+            answers.absent(index, leased, ageNanos, hits.absence(keys, index, sinceNanos));
           } else if (!answerWithNoValue(
               answers, index, keys.heldVersion(index), version, entry.length(), leased, ageNanos)) {
             answers.foundReady(index, leased, ageNanos, version, entry.answerAddress());
