@@ -49,3 +49,11 @@ One bound for the range, below its oldest open write, would need no announcement
 Cost: a write that rests on a read which overlapped a delete of its key can conflict although that delete came first. The conflict's version is good for the next attempt.
 
 Tests: `AbsenceBoundsTest`, and two more planted bugs in `model/absences.pml`, where any write that lands after the answer now counts.
+
+## A bound from an earlier cluster
+
+The same model kept a read's absence while the cluster was created anew, as for a restore. If the new cluster's random first token was the lower one, that bound was above every stamp, and its grant undid any number of deletes.
+
+A stamp always has the guard's token, and no bound of this cluster has a higher one. So the two tokens must now be equal. Comparing with the owner's last version would do too, but an owner has none while its next guard goes in.
+
+Tests: `AbsenceStoriesTest`, and a planted bug in the model.

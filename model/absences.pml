@@ -52,6 +52,12 @@ end:
   od
 }
 
+#ifdef BUG_FOREIGN_BOUND
+#define ours true
+#else
+#define ours (bound / 10 <= stamp / 10)
+#endif
+
 inline takeBound() {
 #ifdef BUG_TOKEN_BEFORE_GUARD
   bound = version(granted, sequence[granted]);
@@ -87,13 +93,15 @@ end:
 #endif
   :: d_step { !bounded && !answered && !present -> bound = stamp;                   /* C2 */
        bounded = true; answered = true }
+  :: d_step { !bounded && !answered -> bound = version(TOKENS + 1, 0);   /* in an earlier cluster */
+       bounded = true; answered = true }
   /* The grant's check, under its claim (B2). */
 #if defined(BUG_ANY_ABSENCE)
-  :: d_step { answered && bounded && out == 0 && !present -> assert(!changed) }
+  :: d_step { answered && bounded && out == 0 && !present && ours -> assert(!changed) }
 #elif defined(BUG_GUARD_IGNORED)
-  :: d_step { answered && bounded && out == 0 && !present && last <= bound -> assert(!changed) }
+  :: d_step { answered && bounded && out == 0 && !present && ours && last <= bound -> assert(!changed) }
 #else
-  :: d_step { answered && bounded && out == 0 && !present && stamp <= bound -> assert(!changed) }
+  :: d_step { answered && bounded && out == 0 && !present && ours && stamp <= bound -> assert(!changed) }
 #endif
   od
 }

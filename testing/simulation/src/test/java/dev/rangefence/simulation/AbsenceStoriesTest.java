@@ -13,7 +13,9 @@ import dev.rangefence.client.WriteOutcome.Committed;
 import dev.rangefence.client.WriteOutcome.Conflict;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
+import dev.rangefence.core.internal.Absence;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Request;
 import java.util.concurrent.CompletableFuture;
@@ -113,6 +115,15 @@ class AbsenceStoriesTest extends WriteStory {
     world.runFor(ofSeconds(30));
 
     assertThat(grant(seen)).isInstanceOf(Conflict.class);
+    assertThat(grant(read())).isInstanceOf(Committed.class);
+  }
+
+  @Test
+  void anAbsenceFromAnEarlierClusterWithHigherTokensDoesNotHold() {
+    Token ours = world.await(other.deleteAsync(NEW)).token();
+
+    assertThat(grant(Absence.upTo(Version.of(ours.next(), 0)))).isInstanceOf(Conflict.class);
+    assertThat(grant(Version.decode(Long.MIN_VALUE))).isInstanceOf(Conflict.class);
     assertThat(grant(read())).isInstanceOf(Committed.class);
   }
 

@@ -32,8 +32,12 @@ public final class Absence {
     return version.encode() < 0;
   }
 
-  /** Whether a key that has no value, and this stamp (S2), is still in the absence {@code seen}. */
+  /**
+   * Whether a key that has no value, and this stamp (S2), is still in the absence {@code seen}. A
+   * stamp has the guard's token, so a bound with a higher one is not of this cluster's past (I2).
+   */
   public static boolean lasts(Version seen, Version stamp) {
-    return stamp.value() + seen.encode() <= 0;
+    Version bound = new Version(-Math.max(seen.encode(), -Long.MAX_VALUE));
+    return bound.token().equals(stamp.token()) && !stamp.isAbove(bound);
   }
 }
