@@ -25,7 +25,7 @@ The light writer of `OverloadTest`, of 100 writes with a timeout of 300 ms besid
 | The window then also starts at 32 KiB | 100, and the flood committed 9,594 where the first step left it 9,604 |
 
 Cost: while such writes come, a store whose storage takes over a third of their time keeps only 16 KiB on their way to each group.
-PostgreSQL's store has its own queues, and is unchanged. A write can still be unknown if storage turns slow after it has left.
+PostgreSQL's store has its own queue. There such writes get up to half of each batch, and one that has not left in half its time is refused (`LaneTest`). A write can still be unknown if storage turns slow after it has left.
 
 ## Reads after a restart
 
