@@ -163,7 +163,7 @@ public interface RangefenceClient extends AutoCloseable {
 
   /**
    * As {@link #snapshotAsync(Function)}, with a timeout of its own for all runs. If the function's
-   * stage waits for something else, the future fails half a second after that timeout.
+   * stage waits for something else, the future may fail half a second after that timeout.
    */
   <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout);
