@@ -36,6 +36,10 @@ A model that tested the client in a 64 MB heap found two more. `FullHeapTest` se
 | In 11 of 16 applications whose first write met a full heap, every later write threw `NoClassDefFoundError` | A static initializer had failed | The first `build()` runs them all. It follows the names in the class files, since a list would miss the compiler's own classes for `switch` |
 | A few futures of `putAsync` and `snapshotAsync` never ended | `CompletableFuture` takes a stage off its stack before it completes it, and loses it if that needs memory | A future remembers its stages. If completing it throws, the sweep fails those that have not ended. A snapshot has an operation of its own, which ends it half a second after its timeout |
 
+A stage of a read that is failed in this way gets an `OutOfMemoryError`, not a `ReadException`, since it may have gone on to write.
+
+Cost: the first `build()` of a JVM took 0.9 to 1.1 s of its thread's CPU, where it had taken 0.35 to 0.5 s (four runs each, on a busy machine). The whole process took about 0.4 s more.
+
 Tests: `OwnProcessTest` and `CarelessCallersTest`. Not covered: a lambda or a class of the JDK or Netty that is first linked while the heap is full, and the outer future of a linked `snapshotAsync`.
 
 ## Netty 4.1
