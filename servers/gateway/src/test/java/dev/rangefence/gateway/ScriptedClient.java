@@ -38,6 +38,8 @@ import java.util.function.Supplier;
 
 /** A client over a map. While {@link #holding}, a test decides when each operation takes effect. */
 final class ScriptedClient implements RangefenceClient {
+  private static final Version GUARD = new Version(1L << 60);
+
   record Held(Duration timeout, Runnable finish) {}
 
   final Map<Key, Versioned> table = new HashMap<>();
@@ -49,7 +51,7 @@ final class ScriptedClient implements RangefenceClient {
   int largeValuesFetched;
   int valuesInSnapshots;
   final Map<Key, Version> stamps = new HashMap<>();
-  private long lastVersion = 1L << 60;
+  private long lastVersion = GUARD.value();
 
   @Override
   public CompletableFuture<List<Versioned>> getAllAsync(List<Key> keys, Duration timeout) {
@@ -91,8 +93,7 @@ final class ScriptedClient implements RangefenceClient {
   }
 
   private boolean hasEnded(Key key, Version absence) {
-    return Absence.hasBound(absence)
-        && !Absence.lasts(absence, stamps.getOrDefault(key, new Version(1)));
+    return Absence.hasBound(absence) && !Absence.lasts(absence, stamps.getOrDefault(key, GUARD));
   }
 
   private WriteOutcome apply(Key key, Bytes value, Condition condition) {
