@@ -129,6 +129,15 @@ class RetryWindowTest {
   }
 
   @Test
+  @ExpectedToFail("near capacity, the backlog of one stall is taken for a lasting overload")
+  void nearCapacityAStallCostsNoReadThatHasTime() {
+    world.after(ofSeconds(1).toNanos(), () -> busyUntilNanos += ofMillis(3500).toNanos());
+    offer(CAPACITY * 9 / 10, ofSeconds(10));
+
+    assertThat(refusalWaits).isEmpty();
+  }
+
+  @Test
   void theBacklogOfAnOutageCostsNoReadThatStillHasTime() {
     capacity = CAPACITY / 10;
     world.after(ofSeconds(2).toNanos(), () -> capacity = 4 * CAPACITY);
