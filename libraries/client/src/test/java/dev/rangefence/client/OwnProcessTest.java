@@ -90,7 +90,7 @@ class OwnProcessTest {
       } catch (Throwable full) {
         hoard = null;
       }
-      System.out.print(stage.isDone() ? "not lost" : "lost");
+      System.out.print(stage.isDone() ? "ended" : "lost");
       cluster.world.runFor(ofSeconds(1));
       stage.whenComplete((none, failure) ->
           System.out.println(", and then " + failure.getCause().getClass().getSimpleName()));
