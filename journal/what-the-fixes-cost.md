@@ -35,3 +35,18 @@ The same command and method, against c1961fd7.
 | Move p99, ms | 23.4; 20.6; 17.2 | 34.6; 22.0; 19.8 |
 
 The picture is the same: moves are slower, and the other rows overlap. On PostgreSQL the median write went from 7 to 15 ms, in one run each on a busy machine.
+
+Later fixes put a flag on every request, and a bound on every absent hit. The same again, against aeeefbc5:
+
+| | 7c8a25b4 | aeeefbc5 |
+|---|---|---|
+| Queries/s per core, at that rate | 5,700; 5,640; 5,660 | 5,370; 5,440; 5,450 |
+| Query p50, ms | 0.273; 0.287; 0.279 | 0.317; 0.307; 0.325 |
+| Query p99, ms | 3.74; 3.42; 7.94 | 4.96; 8.38; 6.72 |
+| Write p50, ms | 2.35; 2.58; 2.45 | 2.67; 2.72; 2.86 |
+| Write p99, ms | 9.09; 8.38; 11.0 | 10.3; 13.6; 12.9 |
+| Storage's cores | 2.82; 2.66; 2.65 | 3.22; 3.22; 3.47 |
+| Move p50, ms | 10.2; 10.9; 10.9 | 17.5; 18.0; 17.5 |
+| Move p99, ms | 27.3; 22.3; 22.7 | 36.6; 31.5; 30.3 |
+
+Now only the tails of queries and writes overlap. By the medians, a core serves 4% fewer queries, a query takes 14% longer, a write 11% and a move 7 ms, and storage takes 21% more CPU. We did not trace which fix costs what, and tuned nothing.
