@@ -112,8 +112,10 @@ class ReconnectTest {
     lose(old, Break.CRASH);
     assertThat(connect("ioredis").ask(GRANT)).as("while the watch holds").endsWith(COMMITTED);
     revoker.ask(change.split(";", -1));
+    revoker.ask("SET {t}acl none");
 
     assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-UNKNOWN");
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
     assertThat(askAndWait(connect("ioredis"), "MULTI", "GET k", "EXEC")).contains("-UNAVAILABLE");
   }
 
@@ -230,6 +232,7 @@ class ReconnectTest {
     lose(old, Break.CLOSED);
 
     assertThat(askAndWait(connect(""), greeting, "SET k v")).contains("-UNKNOWN");
+    assertThat(revoker.client.table).isEmpty();
     assertThat(connect("").ask("SET k v")).as("a script").isEqualTo("+OK|");
   }
 
@@ -420,6 +423,7 @@ class ReconnectTest {
     Rig innocent = connect("Lettuce");
     assertThat(askAndWait(innocent, "SET k v")).startsWith("-UNKNOWN");
     assertThat(askAndWait(connect("Lettuce"), GRANT)).contains("-UNKNOWN");
+    assertThat(revoker.ask("GET {t}acl", "EXISTS k")).isEqualTo("$4|none|:0|");
     pass(ofSeconds(70));
 
     assertThat(innocent.ask("SET k v")).isEqualTo("+OK|");
