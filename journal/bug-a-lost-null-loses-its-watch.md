@@ -10,6 +10,10 @@ After a restart, at another gateway, or on a young connection, they committed an
 | **Keep the mark of a failed `EXEC`, for the same commands only** | Chosen. A connection has one at most, until its next `WATCH` or `QUIT`, or a minute after its end |
 
 It costs one more commit for each such failure. A transaction that committed keeps no mark, so its resend is [a resent write](bug-redis-client-resends-a-write.md) like any other.
-Nor does one whose `EXEC` came after `MULTI` was answered, since a library does not send an answered command again.
+Nor does one whose `MULTI` was answered before more had arrived, since a library does not send an answered command again. That is [a guess](bug-a-large-transaction-passes-for-new.md).
+
+The same model asked whether `REFUSED` and `EXECABORT` keep the mark too. They do (`soDoesOneThatWasRefused`, `soDoesOneThatWasAborted`), with one exception that is still open.
+Of a command for which the gateway had no memory only the name is left, so the mark's hash lacks it, and the resend passes for other commands. `soDoesOneThatWasAbortedForLackOfMemory` is expected to fail.
+Such a mark could count for all commands, but an idle pooled connection would then hold it against every new one. We did not try that.
 
 Tests: `ReconnectTest.aTransactionWhoseFailureWasLost...`, and `BUG_FAILED_EXEC_REMOVES_MARK` in `model/marks.pml`.

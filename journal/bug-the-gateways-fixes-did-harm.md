@@ -50,7 +50,7 @@ The timers now have a loop of their own, and the test is expected to fail again.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A resent write that had committed got `REFUSED` | Marks stop a command just when it may be a resend, even by the watch that its own commit broke | `UNKNOWN`, unless its `MULTI` was answered on this connection, or its client resends nothing | `ReconnectTest.aTransactionThatCommitted...`, `norIsAWriteBeside...` |
+| A resent write that had committed got `REFUSED` | Marks stop a command just when it may be a resend, even by the watch that its own commit broke | `UNKNOWN`, unless its client resends nothing ([at first too narrow](bug-a-large-transaction-passes-for-new.md)) | `ReconnectTest.aTransactionThatCommitted...`, `norIsAWriteBeside...` |
 | One exception in a Spring `SessionCallback` stopped the application's writes for a minute | Spring closes inside `MULTI`, and every connection that had not yet written was suspected | A connection looks for marks at its handshake, and later ones do not count. A mark narrows to the tag of its queued writes when its connection ends | `ReconnectTest.aMultiThatWasLeftOpen...` |
 
 New connections are still stopped under that tag, or under all if no write was queued: Spring's close looks like a proxy's. The narrowing gives up the rest of a `MULTI` that goes on under a second tag, which could never have committed.

@@ -126,7 +126,7 @@ final class LostWatches {
     if (!writes) {
       return Failures.unavailable(WHY);
     }
-    return caller.mayResend() && from.transaction().cameWhole()
+    return caller.mayResend()
         ? Failures.unknown(WHY + ", but read first: if it was resent, it may have been applied")
         : Failures.refused(WHY);
   }

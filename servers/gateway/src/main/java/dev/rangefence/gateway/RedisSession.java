@@ -380,6 +380,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (ofWrite) {
       lastWriteEndNanos = shard.clock().nanos();
     }
+    if (done.verb.kind() == Verb.Kind.MULTI && (!queue.isEmpty() || reader.heldBytes() > 0)) {
+      conversation.transaction().noticePipeline();
+    }
     running--;
     runningWrite = null;
     alone = false;

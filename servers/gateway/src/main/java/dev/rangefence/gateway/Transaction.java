@@ -71,7 +71,8 @@ final class Transaction {
   /** The ids of the marks that were there at its first watch. */
   private @Nullable Set<String> olderMarks;
 
-  private boolean cameWhole;
+  /** Whether the client has not waited for the reply to {@code MULTI}, and may send it again. */
+  private boolean pipelined;
 
   Transaction(LoopContext context, MemoryPool.Account memory, KeyReads reads, Caller caller) {
     this.reads = reads;
@@ -199,14 +200,19 @@ final class Transaction {
 
   /** Hears, before a {@code MULTI} starts, whether an {@code EXEC} has arrived behind it. */
   void expectMulti(boolean withItsEnd) {
-    cameWhole = open ? cameWhole : withItsEnd;
+    pipelined = open ? pipelined : withItsEnd;
+  }
+
+  /** More has arrived behind a {@code MULTI} that is only now being answered. */
+  void noticePipeline() {
+    pipelined = true;
   }
 
   CompletableFuture<Resp> multi(Duration timeout) {
     requireClosed("MULTI");
     open = true;
     lostMulti.ruleOut();
-    if (cameWhole) {
+    if (pipelined) {
       return CompletableFuture.completedFuture(Resp.Status.OK);
     }
     // After an error, Lettuce would never end this transaction. The mark's beats try again.
@@ -401,7 +407,7 @@ final class Transaction {
   }
 
   private void endExec(boolean applied) {
-    if (!applied && cameWhole && caller.isLibraryThatMayGoOn()) {
+    if (!applied && pipelined && caller.isLibraryThatMayGoOn()) {
       trail.onFailedExec(hash);
     }
     clear();
@@ -429,13 +435,9 @@ final class Transaction {
     return run.apply(own, timeout);
   }
 
-  boolean cameWhole() {
-    return cameWhole;
-  }
-
-  /** A library sends a whole transaction again only in one piece, and with no watch before it. */
+  /** A library sends a whole transaction again only as a pipeline, and with no watch before it. */
   boolean couldBeResent() {
-    return cameWhole && !isWatching();
+    return pipelined && !isWatching();
   }
 
   private void requireRights(Conversation from) {

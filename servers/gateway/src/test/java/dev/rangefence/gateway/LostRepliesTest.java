@@ -75,6 +75,23 @@ class LostRepliesTest {
     assertRevoked();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"editor", "EXEC"})
+  void norDoesATransactionThatIsTooLargeToArriveAtOnce(String cut) {
+    askAndClose("MULTI", GRANT, "EXEC");
+    revoker.ask("SET {t}acl none");
+    String replies = connect().askInTwo(cut, "MULTI", GRANT, "EXEC");
+
+    assertRevoked();
+    assertThat(replies).contains("-UNKNOWN");
+  }
+
+  @Test
+  @ExpectedToFail("a transaction passes for new if its MULTI is answered before the rest arrives")
+  void norDoesOneWhoseMultiArrivesAlone() {
+    norDoesATransactionThatIsTooLargeToArriveAtOnce("*3");
+  }
+
   @Test
   void aResendThatOvertakesItsQueuedOriginalIsNotApplied() {
     Rig old = connect();

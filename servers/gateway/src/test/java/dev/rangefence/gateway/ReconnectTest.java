@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -180,6 +181,77 @@ class ReconnectTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"editor", "EXEC"})
+  void soDoesOneThatWasTooLargeToArriveAtOnce(String cut) {
+    resendAfter(old -> old.askInTwo(cut, GRANT), "*-1|", GRANT);
+  }
+
+  @Test
+  void soDoesOneWhoseCommandsArrivedWhileItsMultiWasBeingMarked() {
+    resendAfter(
+        old -> {
+          old.marks.holding = true;
+          old.ask("MULTI");
+          old.ask("SET {t}acl editor");
+          old.marks.holding = false;
+          old.marks.held.removeFirst().finish().run();
+          return old.ask("EXEC");
+        },
+        "*-1|",
+        GRANT);
+  }
+
+  @Test
+  @ExpectedToFail("a client is taken to have had a MULTI's reply if nothing came before that left")
+  void soDoesOneWhoseMultiArrivedAlone() {
+    soDoesOneThatWasTooLargeToArriveAtOnce("*3");
+  }
+
+  @Test
+  void soDoesOneThatWasRefused() {
+    resendAfter(
+        old -> {
+          old.client.failing.put(Key.of("{t}acl"), new WriteOutcome.Refused(Reason.TIMEOUT, "no"));
+          String replies = old.ask(GRANT);
+          old.client.failing.clear();
+          return replies;
+        },
+        "-REFUSED",
+        GRANT);
+  }
+
+  @Test
+  void soDoesOneThatWasAborted() {
+    resendAfter(old -> old.ask("WATCH") + old.ask(GRANT), "-EXECABORT", GRANT);
+  }
+
+  @Test
+  @ExpectedToFail("a command that got no memory is not in the hash by which a mark knows a resend")
+  void soDoesOneThatWasAbortedForLackOfMemory() {
+    String[] large = {"MULTI", "SET {t}acl editor", "SET {t}v " + "v".repeat(100_000), "EXEC"};
+    resendAfter(
+        old -> {
+          old.memory.newAccount().take(1 << 20);
+          return old.ask(large);
+        },
+        "-EXECABORT",
+        large);
+  }
+
+  /** The first attempt's watch is broken, and its replies are lost with its gateway. */
+  private void resendAfter(Function<Rig, String> firstAttempt, String failure, String... resend) {
+    Rig old = connect("ioredis");
+    old.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    assertThat(firstAttempt.apply(old)).contains(failure);
+    lose(old, Break.CRASH);
+    String replies = askAndWait(connect("ioredis"), resend);
+
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+    assertThat(replies).contains("-UNKNOWN");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"WATCH k;UNWATCH", "QUIT", "close"})
   void thatMarkGoesToo(String next) {
     Rig rig = connect("ioredis");
@@ -277,6 +349,18 @@ class ReconnectTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("a client that watches a key again after a reconnect is taken to start over")
+  void aLostWatchCountsThoughItsKeyIsWatchedAgain() {
+    grantAfter(
+        ZERO,
+        () -> {
+          Rig resumed = connect("Lettuce");
+          resumed.ask("WATCH {t}acl");
+          return resumed;
+        });
+  }
+
   private void grantAfter(Duration away, Supplier<Rig> reconnect) {
     Rig old = connect("Lettuce");
     old.ask("WATCH {t}acl");
@@ -367,8 +451,7 @@ class ReconnectTest {
     assertThat(askAndWait(connect("Lettuce"), "SET acl none")).isEqualTo("+OK|");
   }
 
-  @Test
-  void aTransactionThatCommittedIsNotSaidToBeRefusedWhenItIsSentAgain() {
+  private void commitAsTheConnectionBreaks() {
     revoker.ask("SET {t}acl viewer");
     Rig old = connect("ioredis");
     old.ask("WATCH {t}acl");
@@ -379,7 +462,22 @@ class ReconnectTest {
     old.finish(0, ZERO);
 
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$6|editor|");
+  }
+
+  @Test
+  void aTransactionThatCommittedIsNotSaidToBeRefusedWhenItIsSentAgain() {
+    commitAsTheConnectionBreaks();
+
     assertThat(askAndWait(connect("ioredis"), GRANT)).contains("-UNKNOWN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*3", "editor", "EXEC"})
+  void norIfItArrivesInPieces(String cut) {
+    commitAsTheConnectionBreaks();
+    Rig resumed = connect("ioredis");
+
+    assertThat(resumed.askInTwo(cut, GRANT) + askAndWait(resumed)).contains("-UNKNOWN");
   }
 
   @Test
@@ -394,12 +492,13 @@ class ReconnectTest {
 
   @Test
   void butOneThatCannotHaveRunIs() {
-    connect("Lettuce").ask("WATCH {t}acl");
+    connect("").ask("WATCH {t}acl");
     revoker.ask("SET {t}acl none");
-    Rig resumed = connect("Lettuce");
-    resumed.ask("MULTI");
+    Rig script = connect("");
+    script.ask("MULTI");
 
-    assertThat(askAndWait(resumed, "SET {t}acl editor", "EXEC")).contains("-REFUSED");
+    assertThat(askAndWait(script, "SET {t}acl editor", "EXEC")).contains("-REFUSED");
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
   }
 
   @Test

@@ -129,11 +129,21 @@ final class Rig implements Clock {
 
   /** Sends commands as a client would, in one pipeline, and returns the replies so far. */
   String ask(String... commands) {
+    return send(wireOf(commands));
+  }
+
+  /** As {@link #ask}, in two packets, of which the second starts with {@code cut}. */
+  String askInTwo(String cut, String... commands) {
+    String wire = wireOf(commands);
+    return send(wire.substring(0, wire.indexOf(cut))) + send(wire.substring(wire.indexOf(cut)));
+  }
+
+  private static String wireOf(String... commands) {
     StringBuilder wire = new StringBuilder();
     for (String command : commands) {
       wire.append(encode(command.split(" ", -1)));
     }
-    return send(wire.toString());
+    return wire.toString();
   }
 
   String send(String wire) {

@@ -1,0 +1,13 @@
+# Watching a key again after a reconnect drops the lost watch
+
+Found by a model that read the gateway, and still open. A client watches a key and reads it, and its connection breaks. The key changes. The library reconnects, and the program watches the key once more before its `EXEC`, as a helper that it calls might.
+On one connection the first watch would count. Here the transaction commits, since `LostWatches` takes on only the marked keys that the new connection has not watched itself.
+
+A program that has seen the break and starts over sends the same commands, and so does any other connection of the application that wants the key.
+
+| Option | Verdict |
+|---|---|
+| Take on both versions | They disagree after any write. So on a contested key a new connection would wait for every older watcher, and after one break all would fail for a minute. Spring has a new connection for each transaction |
+| Take on both unless the key is read after the new watch | The program may still use what it read first |
+
+We tried neither. Test: `ReconnectTest.aLostWatchCountsThoughItsKeyIsWatchedAgain`, which is expected to fail.
