@@ -129,6 +129,11 @@ final class LastWrites {
         });
   }
 
+  /** The error for the write that has begun, if it does not run. Its first attempt may have. */
+  Resp.Problem turnDown(String why) {
+    return firstAttempt == null ? Failures.refused(why) : Failures.unknown(why);
+  }
+
   /** Takes the effect of the write that has begun. */
   void keep(@Nullable Effect effect) {
     if (caller.mayResend() && broken) {

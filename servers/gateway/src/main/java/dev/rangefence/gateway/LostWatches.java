@@ -59,7 +59,7 @@ final class LostWatches {
     this.from = from;
     this.context = from.shard();
     this.caller = from.caller();
-    this.hash = from.transaction().hash();
+    this.hash = from.transaction().scope();
     this.suspects = suspects;
     this.own = own;
     this.writes = from.transaction().writes();

@@ -226,6 +226,11 @@ final class Transaction {
     return hash;
   }
 
+  /** As {@link #hash}, but never 0, with which a mark would concern every transaction. */
+  long scope() {
+    return hash == 0 ? 1 : hash;
+  }
+
   Resp queue(DataCommand parsed, Command command) {
     hash = Resends.hash(hash, command);
     return queue(parsed, command.heldBytes());
@@ -408,7 +413,7 @@ final class Transaction {
 
   private void endExec(boolean applied) {
     if (!applied && pipelined && caller.isLibraryThatMayGoOn()) {
-      trail.onFailedExec(hash);
+      trail.onFailedExec(broken ? hash : scope());
     }
     clear();
   }

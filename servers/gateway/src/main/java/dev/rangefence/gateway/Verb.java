@@ -231,7 +231,7 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
         return action.start(from, command, timeLeft);
       }
       throw new BadCommand(
-          Failures.refused("earlier commands on this connection took too long").text());
+          from.lastWrites().turnDown("earlier commands on this connection took too long").text());
     } catch (BadCommand bad) {
       from.transaction().noticeFailure(command, from.loggedIn());
       return completedFuture(bad.reply());

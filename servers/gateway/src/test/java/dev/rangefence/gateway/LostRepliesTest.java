@@ -93,6 +93,28 @@ class LostRepliesTest {
   }
 
   @Test
+  @ExpectedToFail("a resend that got UNKNOWN is remembered as a write that changed nothing")
+  void norDoesOneWhoseSecondReplyIsLostToo() {
+    askAndClose(GRANT);
+    revoker.ask("SET {t}acl none");
+    askAndClose(GRANT);
+    connect().ask(GRANT);
+
+    assertRevoked();
+  }
+
+  @Test
+  void aResendWhoseTimeRanOutIsNotSaidToBeRefused() {
+    askAndClose("SET k v", GRANT);
+    Rig reconnected = connect();
+    reconnected.client.holding = true;
+    reconnected.ask("SET k v", GRANT);
+
+    assertThat(reconnected.finish(0, RedisSession.TIME_LIMIT.multipliedBy(2)))
+        .startsWith("+OK|-UNKNOWN");
+  }
+
+  @Test
   void aResendThatOvertakesItsQueuedOriginalIsNotApplied() {
     Rig old = connect();
     old.client.holding = true;

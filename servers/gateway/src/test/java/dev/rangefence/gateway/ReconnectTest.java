@@ -238,6 +238,36 @@ class ReconnectTest {
         large);
   }
 
+  @Test
+  @ExpectedToFail("a connection's next WATCH is taken to show that its last EXEC's reply arrived")
+  void soDoesOneWhoseClientTimedOutAndWatchedAgain() {
+    resendAfter(old -> old.ask(GRANT) + old.ask("WATCH {t}acl"), "*-1|", GRANT);
+  }
+
+  @Test
+  void theMarkOfAnEmptyTransactionStopsOnlyEmptyOnes() {
+    Rig idle = connect("ioredis");
+    idle.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    assertThat(idle.ask("MULTI", "EXEC")).endsWith("*-1|");
+
+    assertThat(askAndWait(connect("ioredis"), GRANT)).endsWith(COMMITTED);
+    assertThat(askAndWait(connect("ioredis"), "MULTI", "EXEC")).contains("-UNAVAILABLE");
+  }
+
+  @Test
+  @ExpectedToFail("a failed EXEC's mark stops the same commands though they watch another key")
+  void aFailedTransactionStopsNoneWithAWatchOfItsOwn() {
+    Rig idle = connect("ioredis");
+    idle.ask("WATCH {t}alice");
+    revoker.ask("SET {t}alice v");
+    idle.ask(GRANT);
+    Rig innocent = connect("ioredis");
+    innocent.ask("WATCH {t}bob");
+
+    assertThat(askAndWait(innocent, GRANT)).endsWith(COMMITTED);
+  }
+
   /** The first attempt's watch is broken, and its replies are lost with its gateway. */
   private void resendAfter(Function<Rig, String> firstAttempt, String failure, String... resend) {
     Rig old = connect("ioredis");
