@@ -23,6 +23,8 @@ The first run also showed that the client dropped the cause of a refusal that co
 **What is left.** Before `restore` begins, the new cluster is empty and says so. Nothing tells it from a cluster that is meant to be empty, so applications must still be kept away.
 A server that has lost its lease and hears no controller misses the fact, and so do controllers that are rebuilt by `recover`. `UnfinishedRestoreTest.aServerThatWasCutOffBeforeItBeganRefusesToo` is expected to fail.
 Such a server goes on saying what the empty cluster said before. To wait for every server that ever had a lease would let a dead one block the restore, and was not tried.
+A copy that a client leased before the restore began answers until that lease ends. `LinkedModeIT` once met what we took for one, and was then let wait 30 s for the refusal.
+A model that checked the changed tests saw that this would pass local hits too. Its client now keeps no copies, and the very next read must be refused.
 
 **Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest`, `WholeJobIT.aHalfRestoredClusterIsNotBackedUp` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
 

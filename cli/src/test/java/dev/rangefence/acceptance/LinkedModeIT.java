@@ -4,8 +4,8 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.rangefence.client.Copies;
 import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Versioned;
@@ -221,7 +221,9 @@ final class LinkedModeIT {
   void itsOwnHitsStopWhileARestoreIsUnfinished() throws Exception {
     Key key = Key.of("half restored");
     try (LinkedCache app =
-        LinkedCache.builder("late", "127.0.0.1:" + ports.port(10)).join(seed())) {
+        LinkedCache.builder("late", "127.0.0.1:" + ports.port(10))
+            .client(options -> options.copies(Copies.NONE))
+            .join(seed())) {
       give(key, "late");
       app.put(key, Bytes.utf8("v"));
       long hits = app.serverStats().count(Count.HITS);
@@ -232,9 +234,6 @@ final class LinkedModeIT {
           .isTrue();
       cluster.admin().setRestoring(true).join();
       try {
-        // A copy that its client leased before the move lasts until that lease ends.
-        assertThat(Waiting.until(PATIENCE, () -> catchThrowable(() -> app.get(key)) != null))
-            .isTrue();
         assertThatThrownBy(() -> app.get(key)).hasMessageContaining("part of a backup");
       } finally {
         cluster.admin().setRestoring(false).join();
