@@ -32,6 +32,11 @@ Its control, two plain gets 20 ms apart, must see a state that never was. Beside
 The 150 cycles are as they were. After them the gap widens, for the control and the snapshots alike, and the control must tear afresh. Holding the link does not work, since after 140 ms the client asks a backup.
 The reader with copies stays at 20 ms, because its delay is the recall's. So the control still does not show that this one reader met the window.
 
+## `failover` cancelled its own promotion
+
+It failed once, at a load of 185: `select pg_promote()` ended in "conflict with recovery", and no primary took writes for 40 s. That query holds a snapshot while it waits for the replay to end,
+and a replay that has rows to prune waits for such snapshots, and then cancels them. The scenario and every test now promote with `pg_ctl`, which holds none. No limit changed.
+
 ## Found by reading, and never seen to fail
 
 | Test | The race |

@@ -109,7 +109,7 @@ final class PostgresIT {
     try (CheckedLoad load = new CheckedLoad(cluster)) {
       database.close();
       database = standby;
-      database.sql("select pg_promote()");
+      database.promote();
       assertThat(load.timeUntilEveryKeyIsWritten()).isLessThan(PATIENCE);
       load.stop();
       load.readEveryKey(client);

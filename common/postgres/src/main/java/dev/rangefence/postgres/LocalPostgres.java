@@ -111,6 +111,18 @@ public final class LocalPostgres implements AutoCloseable {
     return "primary_conninfo='host=127.0.0.1 port=" + port + " user=rangefence'";
   }
 
+  /**
+   * Makes this standby a primary. A query could not: the replay that it waits for may have to
+   * cancel it.
+   */
+  public void promote() {
+    try {
+      run(List.of(), "pg_ctl", "promote", "--wait", "-D", "data");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Runs a client program such as {@code pg_dump} against this server, in the server's folder. */
   public void runClient(String program, String... arguments) {
     List<String> all = new ArrayList<>(List.of("-h127.0.0.1", "-p" + port, "-Urangefence"));

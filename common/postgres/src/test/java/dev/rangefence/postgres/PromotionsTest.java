@@ -65,7 +65,7 @@ class PromotionsTest {
       assertThat(cutOff.read("door")).isEqualTo("granted");
       assertThat(guardsStand(cutOff)).isTrue();
 
-      standby.sql("select pg_promote()");
+      standby.promote();
 
       assertThatThrownBy(() -> guardsStand(cutOff)).hasCauseInstanceOf(StoreUnavailable.class);
       assertThatThrownBy(() -> cutOff.read("door")).hasCauseInstanceOf(StoreUnavailable.class);
@@ -77,7 +77,7 @@ class PromotionsTest {
     String written = primary.sql("select pg_current_wal_flush_lsn()");
     Servers.await(
         () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-    standby.sql("select pg_promote()");
+    standby.promote();
     Instance begun;
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
@@ -95,7 +95,7 @@ class PromotionsTest {
     name("*");
     assertThat(admit()).isInstanceOf(Instance.class);
     long former = node.instance().id();
-    standby.sql("select pg_promote()");
+    standby.promote();
     long promoted;
     try (Node other = new Node(standby.url())) {
       promoted = other.instance().id();
@@ -114,7 +114,7 @@ class PromotionsTest {
     String written = primary.sql("select pg_current_wal_flush_lsn()");
     Servers.await(
         () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-    standby.sql("select pg_promote()");
+    standby.promote();
     Sighting begun;
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
@@ -132,7 +132,7 @@ class PromotionsTest {
     String written = primary.sql("select pg_current_wal_flush_lsn()");
     Servers.await(
         () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-    standby.sql("select pg_promote()");
+    standby.promote();
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
       assertThat(leader.<Sighting>await(s -> s.beginLife(promoted, 9, TOKEN.next())))
@@ -277,7 +277,7 @@ class PromotionsTest {
     primary.close();
     primary = standby;
     standby = null;
-    primary.sql("select pg_promote()");
+    primary.promote();
 
     long promoted = node.instance().id();
     return node.await(s -> s.wasAwaited(promoted));

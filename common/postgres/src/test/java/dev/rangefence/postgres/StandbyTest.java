@@ -96,7 +96,7 @@ class StandbyTest {
 
     primary.close();
     standby = restart(standby, "standby");
-    standby.sql("select pg_promote()");
+    standby.promote();
 
     Instance after = reader.instance();
     assertThat(after.objection(acknowledged)).isNull();

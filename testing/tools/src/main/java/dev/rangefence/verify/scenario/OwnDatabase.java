@@ -1,5 +1,7 @@
 package dev.rangefence.verify.scenario;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.cluster.ClusterException;
 import dev.rangefence.node.PortClaim;
 import dev.rangefence.postgres.LocalPostgres;
@@ -7,10 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -56,12 +54,7 @@ public final class OwnDatabase implements AutoCloseable {
   public void promote(String folder) {
     markAsStandby(folder);
     start(folder);
-    try (Connection connection = DriverManager.getConnection(url);
-        Statement statement = connection.createStatement()) {
-      statement.execute("select pg_promote()");
-    } catch (SQLException e) {
-      throw new ClusterException("cannot promote the standby", e);
-    }
+    requireNonNull(primary).promote();
   }
 
   private void markAsStandby(String folder) {
