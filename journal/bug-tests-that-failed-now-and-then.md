@@ -29,7 +29,7 @@ Its control, two plain gets 20 ms apart, must see a state that never was. Beside
 | As it was, in the 30 s that it may add | 5 and 0 |
 | With the readers that keep no copies at 60 ms, in 10 s | 7 and 8 |
 
-The 150 cycles are as they were. After them the gap widens, for the control and the snapshots alike, and the control must tear afresh. Holding the link does not work, since after 140 ms the client asks a backup.
+The 150 cycles are as they were, and so are the up to 30 s that follow until the control has torn, but that it may fail to. After them the gap widens, for the control and the snapshots alike, and the control must tear afresh. Holding the link does not work, since after 140 ms the client asks a backup.
 The reader with copies stays at 20 ms, because its delay is the recall's. So the control still does not show that this one reader met the window.
 
 ## `failover` cancelled its own promotion

@@ -141,15 +141,10 @@ final class SnapshotsIT {
       for (int cycle = 0; cycle < CYCLES; cycle++) {
         cycle(writer, () -> {});
       }
+      cycleUntilTorn(writer, seenByControl);
       midway.run();
       seenByControl.clear();
-      // Uneven pauses take the writer out of step with the readers.
-      Random random = new Random(1);
-      Runnable pause = () -> LockSupport.parkNanos(random.nextInt(15_000_000));
-      long endNanos = System.nanoTime() + PATIENCE.toNanos();
-      while (!seenByControl.containsKey(TORN) && System.nanoTime() - endNanos < 0) {
-        cycle(writer, pause);
-      }
+      cycleUntilTorn(writer, seenByControl);
     } finally {
       writing.set(false);
     }
@@ -159,6 +154,17 @@ final class SnapshotsIT {
     assertThat(seenByControl).as("two gets are no snapshot").containsKey(TORN);
     seen.forEach(
         (name, states) -> assertThat(states).as(name).isNotEmpty().doesNotContainKey(TORN));
+  }
+
+  private static void cycleUntilTorn(RangefenceClient writer, Map<String, Integer> seen)
+      throws Exception {
+    // Uneven pauses take the writer out of step with the readers.
+    Random random = new Random(1);
+    Runnable pause = () -> LockSupport.parkNanos(random.nextInt(15_000_000));
+    long endNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (!seen.containsKey(TORN) && System.nanoTime() - endNanos < 0) {
+      cycle(writer, pause);
+    }
   }
 
   private static void cycle(RangefenceClient writer, Runnable whilePresent) throws Exception {
