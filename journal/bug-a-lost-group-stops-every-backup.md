@@ -29,4 +29,4 @@ We did not fill the hole from the backup before it. The result would be of two i
 
 ## Cost
 
-Such an export needs a backup's rights, and a way to the storage nodes. A group that is only holding an election is left out too, which the command says.
+Such an export needs a backup's rights, and a way to the storage nodes. It also [waits 10 s](bug-a-backup-leaves-out-a-healthy-group.md) before it leaves a group out.

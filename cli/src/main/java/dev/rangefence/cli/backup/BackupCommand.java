@@ -1,5 +1,6 @@
 package dev.rangefence.cli.backup;
 
+import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.cli.data.Progress;
 import dev.rangefence.cluster.ClusterAccess;
@@ -114,7 +115,8 @@ public final class BackupCommand extends TargetedCommand {
 
   private Manifest copy(Draft draft, Stall stall) throws IOException {
     ClusterAccess access = target.access();
-    StorageOverview overview = target.storage().overview().join();
+    StorageOverview overview =
+        withoutMissing ? LostTablets.confirm(target.storage()) : target.storage().overview().join();
     ClusterView view =
         ClusterView.open(access.network(), access.loop(), overview, withoutMissing).join();
     String instant = Instant.now().truncatedTo(ChronoUnit.SECONDS).toString();

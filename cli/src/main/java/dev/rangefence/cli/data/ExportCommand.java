@@ -1,6 +1,7 @@
 package dev.rangefence.cli.data;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.rangefence.cli.common.LostTablets;
 import dev.rangefence.cli.common.TargetedCommand;
 import dev.rangefence.client.Page;
 import dev.rangefence.cluster.ClusterAccess;
@@ -99,7 +100,7 @@ public final class ExportCommand extends TargetedCommand {
 
   private void export(OutputStream sink) throws IOException {
     StorageOverview overview =
-        withoutMissing ? target.storage().overview().join() : StorageOverview.EMPTY;
+        withoutMissing ? LostTablets.confirm(target.storage()) : StorageOverview.EMPTY;
     if (overview.leaderless().isEmpty()) {
       export(new Scan(target.client(timeout))::next, true, sink);
       return;

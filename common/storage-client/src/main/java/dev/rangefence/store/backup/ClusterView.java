@@ -22,7 +22,6 @@ import dev.rangefence.store.directory.StorageAdminException;
 import dev.rangefence.store.directory.StorageAdminException.Kind;
 import dev.rangefence.store.directory.StorageOverview;
 import dev.rangefence.store.directory.TabletInfo;
-import dev.rangefence.store.directory.TabletPhase;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -147,9 +146,7 @@ public final class ClusterView {
             && overview.tablets().stream().anyMatch(it -> overview.leaderOf(it).isPresent());
     for (TabletInfo tablet : overview.tablets()) {
       int group = tablet.route().group();
-      boolean leaderless = overview.leaderOf(tablet).isEmpty();
-      // One that was handed over to a lost group stays between the two.
-      if (leavesOut && (leaderless || tablet.phase() == TabletPhase.HANDED_OVER)) {
+      if (leavesOut && overview.isOut(tablet)) {
         excused.put(tablet.route().bounds(), true);
         continue;
       }

@@ -88,6 +88,11 @@ public record StorageOverview(
     return groupOf(tablet).map(Group::leader);
   }
 
+  /** Whether it has no leader, or is between two groups, where it stays if the second is lost. */
+  public boolean isOut(TabletInfo tablet) {
+    return leaderOf(tablet).isEmpty() || tablet.phase() == TabletPhase.HANDED_OVER;
+  }
+
   public Optional<Group> groupOf(TabletInfo tablet) {
     return groups.stream().filter(group -> group.id() == tablet.route().group()).findFirst();
   }
