@@ -24,3 +24,14 @@ A model that read the fix suspected it, and real processes showed it: with the c
 **Options.** Turning to any other primary would let one slow commit on the true primary lead back to the former one. Always preferring the later timeline would hand the cluster to a standby that was promoted only for a trial.
 
 **Test.** `PromotionsTest.soIsOneThatLacksNothingButWaitsForTheStandbyThatSucceededIt`.
+
+## If it reboots just after `accept-loss`
+
+Found by the model that made the fix above, by reading. The window lasts from the new life to its admission, which a paused or dead cache server holds up.
+
+**Cause.** The leader's gate took a mark only when it opened. So it still wanted the commits that had been given up, and its search turned to the former primary, which has them.
+The leader refused that one for its earlier life. The gate had no objection to it, so no search led back.
+
+**Fix.** The gate takes the new life's mark as soon as the controllers have committed it, as that of a new leader already did.
+
+**Test.** `HistoryTest.onceALossIsAcceptedTheLeaderSeeksNoHostThatHasIt`.

@@ -65,6 +65,31 @@ class HistoryTest {
   }
 
   @Test
+  void onceALossIsAcceptedTheLeaderSeeksNoHostThatHasIt() {
+    start(1);
+    database.restart();
+    cluster.runFor(seconds(1));
+    CommitMark ofFormerPrimary = database.gateOf(owner.name()).mark();
+    database.rollBack(1);
+    database.failOver();
+    cluster.runFor(seconds(1));
+    Loss loss = cluster.await(cluster.admin.loss()).orElseThrow();
+    database.forgiveLoss();
+    owner.process.pause(); // The new life is not admitted without its word.
+    var accepted = cluster.admin.acceptLoss(loss);
+    cluster.runFor(seconds(1));
+
+    var gate = database.gateOf(cluster.leader());
+    assertThat(gate.problem()).get().asString().contains("once every cache server has reported");
+    assertThat(ofFormerPrimary.covers(gate.mark())).as("the former primary would do").isFalse();
+
+    owner.process.resume();
+    cluster.await(accepted);
+    cluster.settle(seconds(5));
+    assertThat(commit(owner)).isTrue();
+  }
+
+  @Test
   void aCommitWhoseReplyComesAfterTheExaminationIsNotAcknowledged() {
     start(1);
     var reply = database.commitFrom(owner.name(), seconds(2));

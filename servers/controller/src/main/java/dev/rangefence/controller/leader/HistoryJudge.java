@@ -324,7 +324,14 @@ final class HistoryJudge {
    * admission makes it forget that it was an awaited standby, and by then no leader needs to ask.
    */
   private void adoptLife(Instance begun) {
-    adopt(new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()), () -> rule(EXAMINING));
+    adopt(
+        new Instance(Instance.NONE.id(), begun.lineage(), begun.mark()),
+        () -> {
+          // The store chooses its host by the gate's mark, and the old one fits a former primary.
+          store.gate().follow(admitted());
+          store.gate().follow(EXAMINING);
+          rule(EXAMINING);
+        });
   }
 
   private void admit(Instance instance) {
