@@ -15,6 +15,10 @@ It takes the latest, and waits while that lacks a mark. `accept-loss` works mean
 **Options.** To choose by the highest life would prefer a host on which a life was begun and never admitted. To refuse while any named host is down would be safer still, but that is the usual state after a fail-over.
 
 **What no fix can close.** If the controllers' disks are lost, every cache server has restarted or is cut off, and the latest primary is down, nothing that answers knows of its writes. The promises exclude that.
+`HistoryTest.aRecoveryNoticesALossThoughEveryServerHasRestarted` shows it, and is expected to fail.
+
+**A suspicion that was dropped.** The check does not ask the mark of controllers whose state is old, not empty. But they rebuild only on a database with a token that was issued after that state.
+A copy that has this token has every commit that was acknowledged before it, unless that loss was accepted or went unnoticed as above. So their mark adds nothing. This is by reasoning alone.
 
 **Tests.** `HistoryTest.aRecoveryWaitsWhileTheDatabaseLacksWhatALiveServerAcknowledged`, `PromotionsTest.controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast`, and `model/recovery.pml`.
 

@@ -33,6 +33,6 @@ A key's last line must then be known before the first write, so the shortcut for
 **Options.** Keeping the version of each key that a pipe has written needs memory for all of them. The condition that the key is unchanged since the check would also catch a delete,
 but it lapses with each move and each new token, so a long import would never end. A delete of a key that the import has yet to write counts as one made before the import.
 
-**Test.** `OvertakenImportIT`.
+**Test.** `OvertakenImportIT`. Its case of a delete is expected to fail.
 
 **Cost.** A plain import of a pipe always needs room for a copy. Each write first looks its key up in storage, which was not timed.

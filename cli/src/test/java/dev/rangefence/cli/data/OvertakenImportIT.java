@@ -3,6 +3,7 @@ package dev.rangefence.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.client.RangefenceClient;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** A revocation that is made while an import runs stays. */
@@ -60,18 +62,32 @@ class OvertakenImportIT {
   void betweenTheCheckOfAFileAndItsFirstWrite(@TempDir Path folder) throws IOException {
     String lines = GRANT.formatted("ada") + GRANT.formatted("bob") + GRANT.formatted("cy");
     Path file = Files.writeString(folder.resolve("grants"), lines);
+
+    assertThatThrownBy(() -> importOvertaken(file, () -> cli.ok("put", "bob", "revoked")))
+        .hasMessageContaining("line 2 got a value");
+    assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
+    assertThat(cli.ok("get", "cy").out()).isEqualTo("editor");
+  }
+
+  @Test
+  @ExpectedToFail("a delete leaves no trace that the import's condition could meet")
+  void byADeleteOfAKeyThatItHasYetToWrite(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("fay"));
+
+    catchThrowable(() -> importOvertaken(file, () -> cli.ok("delete", "fay")));
+
+    cli.run("get", "fay").exits(1);
+  }
+
+  private static void importOvertaken(Path file, Runnable revocation) throws Exception {
     try (RangefenceClient client =
         CLUSTER.clientBuilder().writeTimeout(Duration.ofMinutes(1)).build()) {
-      ImportCommand command =
-          new ImportCommand(beforeFirstWrite(client, () -> cli.ok("put", "bob", "revoked")));
+      ImportCommand command = new ImportCommand(beforeFirstWrite(client, revocation));
       new CommandLine(command)
           .registerConverter(Duration.class, _ -> Duration.ZERO)
           .parseArgs(file.toString());
-
-      assertThatThrownBy(command::call).hasMessageContaining("line 2 got a value");
+      command.call();
     }
-    assertThat(cli.ok("get", "bob").out()).isEqualTo("revoked");
-    assertThat(cli.ok("get", "cy").out()).isEqualTo("editor");
   }
 
   private static RangefenceClient beforeFirstWrite(RangefenceClient client, Runnable step) {

@@ -399,6 +399,21 @@ class HistoryTest {
     assertThat(commit(cluster.ownerAt(POSITION))).isTrue();
   }
 
+  @Test
+  @ExpectedToFail("the controllers' disks and the servers' memory were all that knew of the commit")
+  void aRecoveryNoticesALossThoughEveryServerHasRestarted() {
+    start(1);
+    loseControllers(() -> {
+      cluster.owners.values().forEach(each -> each.process.crash());
+      database.rollBack(1);
+      database.failOver();
+      List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
+    });
+
+    assertThatThrownBy(() -> cluster.await(cluster.admin.recover()))
+        .hasMessageContaining("accept-loss");
+  }
+
   private void loseControllers(Runnable meanwhile) {
     List<String> names = List.copyOf(cluster.controllers.keySet());
     names.forEach(cluster::crashController);
