@@ -407,6 +407,7 @@ class HistoryTest {
       cluster.owners.values().forEach(each -> each.process.crash());
       database.rollBack(1);
       database.failOver();
+      database.forgiveLoss(); // Or the fake itself would stop the recovery.
       List.copyOf(cluster.owners.keySet()).forEach(cluster::startOwner);
     });
 
