@@ -371,6 +371,36 @@ class FallbackTest extends Story {
     assertThat(cluster.takesWrites(tablet.first())).as("the unrecorded half takes writes").isTrue();
   }
 
+  @Test
+  void aMoveWhoseGrantNeverArrivesFallsBackIfTheControllersDie() {
+    releaseAsTheControllersAreCutOff();
+    killControllers();
+
+    cluster.runFor(seconds(4));
+
+    assertThat(cluster.takesWrites(POSITION)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("the leader installs a token that its target never hears of")
+  void soDoesItIfTheyLiveAndReachStorage() {
+    releaseAsTheControllersAreCutOff();
+
+    cluster.runFor(seconds(30));
+
+    assertThat(cluster.takesWrites(POSITION)).as("the range takes writes").isTrue();
+  }
+
+  private void releaseAsTheControllersAreCutOff() {
+    var wires = cluster.world.wires();
+    wires.onNext(
+        LeaseMessage.Released.class::isInstance, () -> wires.hold("controller-*", "cache-*"));
+    cluster.admin.move(POSITION, b.name());
+    cluster.runFor(seconds(0.05));
+    wires.hold("cache-*", "controller-*");
+    assertThat(cluster.takesWrites(POSITION)).isFalse();
+  }
+
   private void moveUntil(Class<?> lost) {
     cluster.world.wires().holdAt("*", "*", lost::isInstance);
     cluster.admin.move(POSITION, b.name());
