@@ -29,3 +29,10 @@ A model that checked the changed tests saw that this would pass local hits too. 
 **Tests.** `HalfRestoredIT`, `UnfinishedRestoreTest`, `RestoringSnapshotTest`, `WholeJobIT.aHalfRestoredClusterIsNotBackedUp` and `LinkedModeIT.itsOwnHitsStopWhileARestoreIsUnfinished`.
 
 **Cost.** `restore` needs the right `admin`, and the controllers. Each request tests one more flag. The controllers' log has one more command, and their snapshot has format 4 while a restore is unfinished.
+
+## A server that restarts meanwhile
+
+Found by a model that tested the fix, and open. A cache server and the controller were restarted during an unfinished restore, and reads gave "not found" for about half a second.
+A new process takes clients once it knows the cluster's id, and reads from storage with no lease, but hears of the restore only with its welcome.
+
+A server that has never been welcomed could refuse. That changes every start, and there was no time to run the fault scenarios on it. `UnfinishedRestoreTest.soDoesOneThatRestartsAndHasYetToBeWelcomed` is expected to fail.

@@ -23,3 +23,23 @@ A copy that has this token has every commit that was acknowledged before it, unl
 **Tests.** `HistoryTest.aRecoveryWaitsWhileTheDatabaseLacksWhatALiveServerAcknowledged`, `PromotionsTest.controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast`, and `model/recovery.pml`.
 
 **Cost.** On PostgreSQL a recovery takes 5 s longer, and waits out the login to a named host that is switched off.
+
+## Two primaries with the same admission
+
+Found by a model that tested the fix above. After a power cut a lagging standby was promoted, the primary booted, and `recover` took the standby, which was named first. A revoked grant was back.
+
+**Cause.** The choice compared admissions alone, and broke a tie by the order in the address.
+
+**Fix.** Among equals it takes the one with the most commits. Only the admitted instance takes writes, so that one has all of the other's. `model/recovery.pml` missed it, since it names the first primary first, and it still does.
+
+**Test.** `PromotionsTest.ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits`.
+
+## A fail-over that was given up
+
+Found by the same model, and open. A promoted standby began a life that was never confirmed, and the cluster went on with the primary, which had not restarted. When both were up and the cache server had restarted, `recover` took the standby.
+
+**Cause.** The start of a life is numbered like an admission. The primary was the same instance throughout, so it was never admitted again, and has the lower number.
+
+**Not tried, for lack of time.** The leader could admit the instance again when it returns to it. Or `recover` could refuse while neither of two primaries has all of the other's writes.
+
+**Test.** `PromotionsTest.norDoTheyTakeOneWhoseLifeWasGivenUp` is expected to fail.

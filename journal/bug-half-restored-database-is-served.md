@@ -46,3 +46,8 @@ and a table whose trigger was switched off and on with no write since, until the
 **Tests.** `RestoresTest.aDumpOfInsertsThatLoadedInPartIsUnfit`, `aWholeDumpIsFitAfterResendsOverlapsDeletesAndSweeps` and `andOneOfItsRowsAlone`.
 
 **Cost.** One more small update in a commit that adds keys. One `count(*)` of `objects` at the upgrade, with writes held, and after each reload.
+
+## An old dump whose tables get a new owner
+
+Found by a model that tested the stores, and open. A part of a `--inserts` dump from 0.3.0 passed for whole once `alter table ... owner to` had run. The check dates the table by its type's row, which that rewrites.
+No fix was tried. `RestoresTest.aPartOfItIsUnfitUnderANewOwnerToo` is expected to fail.

@@ -9,6 +9,7 @@ import dev.rangefence.store.history.Sighting;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -21,6 +22,11 @@ import java.util.stream.IntStream;
  */
 final class OtherPrimaries {
   private static final long PAUSE_SECONDS = 1;
+
+  /** Only the admitted instance takes writes, so a copy with the same admission has no others. */
+  private static final Comparator<CommitMark> BY_PROGRESS =
+      Comparator.comparingLong(CommitMark::lastAdmission)
+          .thenComparingLong(mark -> CommitMark.NONE.commitsBehind(mark));
 
   private final Hosts hosts;
   private final Runnable reconnect;
@@ -58,22 +64,21 @@ final class OtherPrimaries {
     return found.completeOnTimeout(false, PAUSE_SECONDS, SECONDS);
   }
 
-  /** Yields the last admission of the primary that it has turned to, or 0 if it had no choice. */
-  CompletableFuture<Long> turnToLatest(ClusterId id) {
+  /** Yields the mark of the primary that it has turned to, or none if it had no choice. */
+  CompletableFuture<CommitMark> turnToLatest(ClusterId id) {
     if (hosts.count() == 1) {
-      return completedFuture(0L);
+      return completedFuture(CommitMark.NONE);
     }
-    List<CompletableFuture<Long>> answers =
+    List<CompletableFuture<CommitMark>> answers =
         IntStream.range(0, hosts.count())
-            .mapToObj(
-                host -> CompletableFuture.supplyAsync(() -> lastAdmissionOf(host, id), threads))
+            .mapToObj(host -> CompletableFuture.supplyAsync(() -> markOf(host, id), threads))
             .toList();
     return CompletableFuture.supplyAsync(
         () -> {
-          List<Long> admissions = answers.stream().map(CompletableFuture::join).toList();
-          long latest = Collections.max(admissions);
-          if (latest > 0) {
-            hosts.startWith(admissions.indexOf(latest));
+          List<CommitMark> marks = answers.stream().map(CompletableFuture::join).toList();
+          CommitMark latest = Collections.max(marks, BY_PROGRESS);
+          if (latest.lastAdmission() > 0) {
+            hosts.startWith(marks.indexOf(latest));
             reconnect.run();
           }
           return latest;
@@ -81,14 +86,14 @@ final class OtherPrimaries {
         threads);
   }
 
-  private long lastAdmissionOf(int host, ClusterId id) {
+  private CommitMark markOf(int host, ClusterId id) {
     try (Connection connection = hosts.connectTo(host)) {
       SessionSettings.apply(connection);
       return History.lookOnce(connection, id) instanceof Sighting.Instance found
-          ? found.mark().lastAdmission()
-          : 0;
+          ? found.mark()
+          : CommitMark.NONE;
     } catch (SQLException downOrAStandby) {
-      return 0;
+      return CommitMark.NONE;
     }
   }
 

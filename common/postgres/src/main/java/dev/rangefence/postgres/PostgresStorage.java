@@ -196,7 +196,9 @@ public final class PostgresStorage implements ExternalStorage {
         .thenCompose(latest ->
             inspect(id)
                 .thenApply(seen ->
-                    seen instanceof Sighting.Instance found && found.mark().lastAdmission() < latest
+                    seen instanceof Sighting.Instance found
+                            && found.mark().commitsBehind(latest) > 0
+                            && found.mark().lastAdmission() <= latest.lastAdmission()
                         ? new Sighting.Unreachable("the latest primary has stopped answering")
                         : seen));
   }

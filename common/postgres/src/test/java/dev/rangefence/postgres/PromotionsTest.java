@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a standby can vouch for (H6), and what a primary may still say once it has a rival (H7). */
 @Timeout(120)
@@ -74,10 +75,7 @@ class PromotionsTest {
 
   @Test
   void aFormerPrimaryThatIsNamedFirstIsPassedOverForTheOneWithTheCommits() {
-    String written = primary.sql("select pg_current_wal_flush_lsn()");
-    Servers.await(
-        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-    standby.promote();
+    promoteOnceCaughtUp();
     Instance begun;
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
@@ -111,10 +109,7 @@ class PromotionsTest {
   @Test
   void controllersWithNoMarkTakeThePrimaryThatWasAdmittedLast() {
     assertThat(admit()).isInstanceOf(Instance.class);
-    String written = primary.sql("select pg_current_wal_flush_lsn()");
-    Servers.await(
-        () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
-    standby.promote();
+    promoteOnceCaughtUp();
     Sighting begun;
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
@@ -128,11 +123,51 @@ class PromotionsTest {
   }
 
   @Test
-  void aLifeThatWasNeverAdmittedEntersNoMarkAndIsPassedOver() {
+  void ofTwoWithTheSameAdmissionTheyTakeTheOneWithMoreCommits() {
+    assertThat(admit()).isInstanceOf(Instance.class);
+    promoteOnceCaughtUp();
+
+    assertThatEmptyControllersTakeThePrimaryAfterAWrite();
+  }
+
+  @Test
+  @ExpectedToFail("the start of a life counts as an admission, though the cluster never used it")
+  void norDoTheyTakeOneWhoseLifeWasGivenUp() {
+    assertThat(admit()).isInstanceOf(Instance.class);
+    promoteOnceCaughtUp();
+    try (Node leader = new Node(standby.url())) {
+      long promoted = leader.instance().id();
+      leader.await(s -> s.beginLife(promoted, 9, new Token(9)));
+    }
+
+    assertThatEmptyControllersTakeThePrimaryAfterAWrite();
+  }
+
+  private void promoteOnceCaughtUp() {
     String written = primary.sql("select pg_current_wal_flush_lsn()");
     Servers.await(
         () -> standby.sql("select pg_last_wal_replay_lsn() >= '" + written + "'").equals("t"));
     standby.promote();
+  }
+
+  private void assertThatEmptyControllersTakeThePrimaryAfterAWrite() {
+    assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
+    try (Node empty = new Node(standbyFirst())) {
+      Sighting taken = empty.await(RestorableStore::lookAtLatest);
+      while (taken instanceof Sighting.Unreachable) {
+        taken = empty.await(RestorableStore::lookAtLatest);
+      }
+      assertThat(((Instance) taken).id()).as("the instance taken").isEqualTo(node.instance().id());
+    }
+  }
+
+  private String standbyFirst() {
+    return standby.url().replace("/postgres?", ",127.0.0.1:" + primary.port() + "/postgres?");
+  }
+
+  @Test
+  void aLifeThatWasNeverAdmittedEntersNoMarkAndIsPassedOver() {
+    promoteOnceCaughtUp();
     try (Node leader = new Node(standby.url())) {
       long promoted = leader.instance().id();
       assertThat(leader.<Sighting>await(s -> s.beginLife(promoted, 9, TOKEN.next())))
@@ -140,10 +175,8 @@ class PromotionsTest {
     }
     assertThat(node.write("door", 2, "revoked")).isEqualTo(APPLIED);
     Instance inUse = node.instance();
-    String abandonedFirst =
-        standby.url().replace("/postgres?", ",127.0.0.1:" + primary.port() + "/postgres?");
 
-    try (Node restarted = new Node(abandonedFirst)) {
+    try (Node restarted = new Node(standbyFirst())) {
       restarted.store.gate().follow(new Ruling.Open(inUse.id(), inUse.mark()));
 
       assertThat(restarted.store.gate().mark()).isEqualTo(inUse.mark());

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each way in which a database goes back in time shows in a look, and stops every call. */
 @Timeout(120)
@@ -166,6 +167,24 @@ class RestoresTest {
 
   @Test
   void oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
+    loadPartOfADumpWithNoCount();
+    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
+    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("row by row");
+
+    server.runClient("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "whole", "postgres");
+    assertThat(node.look()).isInstanceOf(Instance.class);
+  }
+
+  @Test
+  @ExpectedToFail("a new owner rewrites the row by which the table is dated")
+  void aPartOfItIsUnfitUnderANewOwnerToo() throws IOException {
+    loadPartOfADumpWithNoCount();
+    server.sql("create role heir; alter table rangefence.objects owner to heir");
+
+    assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+  }
+
+  private void loadPartOfADumpWithNoCount() throws IOException {
     assertThat(node.write("window", 2, "granted")).isEqualTo(APPLIED);
     node.close();
     server.sql(
@@ -180,11 +199,6 @@ class RestoresTest {
     Files.writeString(folder.resolve("first/damaged"), whole.replace(door, "damaged"));
 
     server.runClient("psql", "-q", "-f", "damaged", "postgres");
-    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
-    assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("row by row");
-
-    server.runClient("psql", "-q1", "-v", "ON_ERROR_STOP=1", "-f", "whole", "postgres");
-    assertThat(node.look()).isInstanceOf(Instance.class);
   }
 
   @Test

@@ -33,6 +33,19 @@ class UnfinishedRestoreTest extends Story {
   }
 
   @Test
+  @ExpectedToFail("a new process knows of no restore until its welcome, and reads from storage")
+  void soDoesOneThatRestartsAndHasYetToBeWelcomed() {
+    cluster.await(cluster.admin.setRestoring(true));
+    killControllers();
+    a.process.crash();
+
+    Owner restarted = cluster.startOwner(a.name());
+    cluster.runFor(seconds(1));
+
+    assertThat(restarted.agent.isRestoring()).isTrue();
+  }
+
+  @Test
   void aServerThatMissedItsEndLearnsOfItOnItsReturn() {
     cluster.await(cluster.admin.setRestoring(true));
     cutFromControllers(a);
