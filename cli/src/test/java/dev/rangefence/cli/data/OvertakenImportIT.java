@@ -74,7 +74,7 @@ class OvertakenImportIT {
   void byADeleteOfAKeyThatItHasYetToWrite(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("fay"));
 
-    catchThrowable(() -> importOvertaken(file, () -> cli.ok("delete", "fay")));
+    var _ = catchThrowable(() -> importOvertaken(file, () -> cli.ok("delete", "fay")));
 
     cli.run("get", "fay").exits(1);
   }
