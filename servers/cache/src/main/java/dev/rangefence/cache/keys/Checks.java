@@ -37,6 +37,9 @@ final class Checks {
 
     void failed(Key key, Version current);
 
+    /** The key has no value, but its stamp does not show the absence that was checked (C12). */
+    void absenceFailed(Key key, Stamp stamp);
+
     void undecided(Decline why);
 
     /** A long check has got further, which is no verdict. It may cancel the checks. */
@@ -210,7 +213,7 @@ final class Checks {
     } else {
       // A leased copy with the same bound would make every further attempt fail too.
       shard.leases().recallKey(check.key());
-      end(() -> listener.failed(check.key(), stamp.boundedVersion()));
+      end(() -> listener.absenceFailed(check.key(), stamp));
     }
   }
 

@@ -3,11 +3,13 @@ package dev.rangefence.cache.keys;
 import dev.rangefence.cache.leases.WritePauses.Stage;
 import dev.rangefence.cache.owner.Tenure;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Token;
 import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.core.internal.Change;
 import dev.rangefence.protocol.Reply;
 import dev.rangefence.protocol.Transaction;
+import dev.rangefence.store.Stamp;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,6 +116,28 @@ final class ClaimedWrite implements Claims.Claimant, Checks.Listener {
           new Reply.Conflict(key, current.isAbsent() ? Absence.of(current, bound) : current));
       release();
     }
+  }
+
+  @Override
+  public void absenceFailed(Key key, Stamp stamp) {
+    if (mayGoOn() && awaitsFreshToken(stamp.lastWrite().token())) {
+      hold();
+    } else {
+      failed(key, stamp.boundedVersion());
+    }
+  }
+
+  /**
+   * A stamp with a token above this server's shows that its guard is not in. No read here can then
+   * pass the check, so the write reports that and waits, as if storage had fenced it (G6).
+   */
+  private boolean awaitsFreshToken(Token stamped) {
+    Token own = new Version(shard.ownership().lastVersion(write.position())).token();
+    if (!stamped.isAbove(own)) {
+      return false;
+    }
+    shard.ownership().guardRefused(write.position(), own);
+    return shard.ownership().nextVersion(tenure, write.position()) == null; // It skips the line.
   }
 
   @Override
