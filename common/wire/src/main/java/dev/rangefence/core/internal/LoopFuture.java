@@ -25,8 +25,11 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   /** Shared with the stages that are derived from this one. */
   private @Nullable AtomicReference<@Nullable Abandonment> onAbandoned;
 
-  /** The future that this stage is derived from, in any number of steps, or else itself. */
-  private LoopFuture<?> root = this;
+  /**
+   * The future that this stage is derived from, in any number of steps, or else itself. Null once
+   * that has told its stages, so that a stage which is kept holds no other's result.
+   */
+  private @Nullable LoopFuture<?> root = this;
 
   // A list of the stages that were derived from a root before its end, oldest first.
   private @Nullable LoopFuture<?> nextStage;
@@ -63,10 +66,13 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   public <U extends @Nullable Object> CompletableFuture<U> newIncompleteFuture() {
     LoopFuture<U> stage = new LoopFuture<U>().completedBy(loop);
     stage.onAbandoned = onAbandoned;
-    if (!root.isDone()) {
-      stage.root = root;
-      root.lastStage.nextStage = stage;
-      root.lastStage = stage;
+    LoopFuture<?> source = root;
+    if (source == null || source.isDone()) {
+      stage.root = null;
+    } else {
+      stage.root = source;
+      source.lastStage.nextStage = stage;
+      source.lastStage = stage;
     }
     return stage;
   }
@@ -83,14 +89,14 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   @Override
   public boolean cancel(boolean mayInterrupt) {
     abandon(true);
-    return super.cancel(mayInterrupt);
+    return noteTold(super.cancel(mayInterrupt));
   }
 
   @Override
   public boolean complete(T value) {
     abandon(false);
     try {
-      return super.complete(value);
+      return noteTold(super.complete(value));
     } catch (OutOfMemoryError full) {
       noteTear();
       throw full;
@@ -101,16 +107,34 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
   public boolean completeExceptionally(Throwable thrown) {
     abandon(false);
     try {
-      return super.completeExceptionally(thrown);
+      return noteTold(super.completeExceptionally(thrown));
     } catch (OutOfMemoryError full) {
       noteTear();
       throw full;
     }
   }
 
+  private boolean noteTold(boolean ended) {
+    if (ended && !torn && equals(root)) {
+      forgetStages();
+    }
+    return ended;
+  }
+
+  private void forgetStages() {
+    for (LoopFuture<?> stage = this; stage != null; ) {
+      LoopFuture<?> next = stage.nextStage;
+      stage.root = null;
+      stage.nextStage = null;
+      stage = next;
+    }
+    lastStage = this;
+  }
+
   private void noteTear() {
-    if (isDone()) {
-      root.torn = true;
+    LoopFuture<?> source = root;
+    if (source != null && isDone()) {
+      source.torn = true;
     }
   }
 
@@ -125,6 +149,7 @@ public final class LoopFuture<T extends @Nullable Object> extends CompletableFut
       stage.completeExceptionally(new CompletionException(why));
     }
     torn = false;
+    forgetStages();
   }
 
   private void abandon(boolean cancelled) {
