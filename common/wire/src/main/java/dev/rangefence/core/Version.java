@@ -9,9 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The version of a key that has no value equals {@link #ABSENT}. One that comes from a read also
  * knows when that was, so a condition on it fails once the key has been written, even if it has
- * been deleted again (C12). Only {@link #encode} shows this part.
+ * been deleted again (C12). Comparisons and {@link #toString} leave this part out.
+ *
+ * @param value 0 if the key has no value
+ * @param absence negative if a read found no value, and otherwise 0
  */
-public final class Version implements Comparable<Version> {
+public record Version(long value, long absence) implements Comparable<Version> {
   static final int SEQUENCE_BITS = 24;
 
   public static final int MAX_SEQUENCE = (1 << SEQUENCE_BITS) - 1;
@@ -21,23 +24,24 @@ public final class Version implements Comparable<Version> {
    */
   public static final Version ABSENT = new Version(0);
 
-  private final long encoded;
+  /** Takes both parts, as a library that reads records does. */
+  public Version {
+    if (value < 0) {
+      throw new IllegalArgumentException("not a version: " + value);
+    }
+    if (absence > 0 || (absence < 0 && value > 0)) {
+      throw new IllegalArgumentException("not an absence of version " + value + ": " + absence);
+    }
+  }
 
   /** The version that has this {@link #value}. */
   public Version(long value) {
-    this(value, false);
-  }
-
-  private Version(long encoded, boolean mayBeAbsence) {
-    if (encoded < 0 && !mayBeAbsence) {
-      throw new IllegalArgumentException("not a version: " + encoded);
-    }
-    this.encoded = encoded;
+    this(value, 0);
   }
 
   /** Undoes {@link #encode}. */
   public static Version decode(long encoded) {
-    return new Version(encoded, true);
+    return new Version(Math.max(0, encoded), Math.min(0, encoded));
   }
 
   /**
@@ -45,12 +49,7 @@ public final class Version implements Comparable<Version> {
    * {@link #value}, but negative if a read found no value.
    */
   public long encode() {
-    return encoded;
-  }
-
-  /** 0 if the key has no value. */
-  public long value() {
-    return Math.max(0, encoded);
+    return value + absence;
   }
 
   public static Version of(Token token, int sequence) {
@@ -59,38 +58,38 @@ public final class Version implements Comparable<Version> {
   }
 
   public Token token() {
-    return new Token(value() >>> SEQUENCE_BITS);
+    return new Token(value >>> SEQUENCE_BITS);
   }
 
   public int sequence() {
-    return (int) (value() & MAX_SEQUENCE);
+    return (int) (value & MAX_SEQUENCE);
   }
 
   public boolean isAbsent() {
-    return encoded <= 0;
+    return value == 0;
   }
 
   public boolean isAbove(Version other) {
-    return value() > other.value();
+    return value > other.value;
   }
 
   @Override
   public int compareTo(Version other) {
-    return Long.compare(value(), other.value());
+    return Long.compare(value, other.value);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Version version && value() == version.value();
+    return other instanceof Version version && value == version.value;
   }
 
   @Override
   public int hashCode() {
-    return Long.hashCode(value());
+    return Long.hashCode(value);
   }
 
   @Override
   public String toString() {
-    return Long.toString(value());
+    return Long.toString(value);
   }
 }

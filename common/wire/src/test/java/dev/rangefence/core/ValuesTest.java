@@ -3,13 +3,19 @@ package dev.rangefence.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.rangefence.core.internal.Limits;
+import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ValuesTest {
+  private static final ObjectMapper JSON =
+      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
   @Test
   void positionsAreXxh3AndSoNeverChange() {
     assertThat(Key.of("").position()).isEqualTo(0x2d06800538d394c2L);
@@ -47,6 +53,27 @@ class ValuesTest {
     assertThat(Version.of(new Token(8), 0)).isGreaterThan(last);
     assertThat(last.token()).isEqualTo(new Token(7));
     assertThat(last.sequence()).isEqualTo(Version.MAX_SEQUENCE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1023, -1023, Long.MIN_VALUE, Long.MAX_VALUE})
+  void aVersionIsWholeAfterAJsonLibraryHasCarriedIt(long encoded) throws IOException {
+    String json = JSON.writeValueAsString(Version.decode(encoded));
+
+    assertThat(JSON.readTree(json).path("value").asLong(-1)).isEqualTo(Math.max(0, encoded));
+    assertThat(JSON.readValue(json, Version.class).encode()).isEqualTo(encoded);
+  }
+
+  @Test
+  void soIsOneThatItWroteForAnEarlierRelease() throws IOException {
+    assertThat(JSON.readValue("{\"value\":1023,\"absent\":false}", Version.class).encode())
+        .isEqualTo(1023);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1,0", "0,1", "1,-1"})
+  void partsThatMakeNoVersionAreRefused(long value, long absence) {
+    assertThatIllegalArgumentException().isThrownBy(() -> new Version(value, absence));
   }
 
   @ParameterizedTest
