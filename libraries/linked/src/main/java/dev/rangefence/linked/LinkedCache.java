@@ -24,7 +24,6 @@ import dev.rangefence.core.Address;
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
-import dev.rangefence.core.internal.LoopFuture;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.node.NodeHost;
 import dev.rangefence.protocol.CacheStats;
@@ -205,13 +204,7 @@ public final class LinkedCache implements RangefenceClient {
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> snapshotAsync(
       Function<Snapshot, ? extends CompletionStage<T>> reader, Duration timeout) {
-    LocalSnapshot local = new LocalSnapshot(reads());
-    CompletableFuture<T> firstRun = CompletableFuture.completedFuture(local).thenCompose(reader);
-    CompletableFuture<T> lastRun =
-        firstRun
-            .handle((_, _) -> local.end())
-            .thenCompose(stands -> stands ? firstRun : remote.snapshotAsync(reader, timeout));
-    return calls.track(new LoopFuture<T>().completedBy(clientLoop).following(lastRun));
+    return calls.track(new LocalSnapshot(reads()).runAsync(reader, remote, timeout));
   }
 
   @Override

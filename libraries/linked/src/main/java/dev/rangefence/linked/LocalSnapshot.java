@@ -2,14 +2,19 @@ package dev.rangefence.linked;
 
 import dev.rangefence.client.ListCursor;
 import dev.rangefence.client.Listing;
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.client.ReadException;
 import dev.rangefence.client.Reason;
 import dev.rangefence.client.Snapshot;
 import dev.rangefence.client.Versioned;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.internal.Limits;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first run of a read in steps, on this process's hits alone. Each has been storage's latest
@@ -27,6 +32,22 @@ final class LocalSnapshot implements Snapshot {
   LocalSnapshot(LocalReads reads) {
     this.reads = reads;
     this.startNanos = reads.nanos();
+  }
+
+  /**
+   * Makes this run, and leaves the rest to {@code remote}. That includes any wait for this run's
+   * end, so that the client's timer covers all runs.
+   */
+  <T extends @Nullable Object> CompletableFuture<T> runAsync(
+      Function<Snapshot, ? extends CompletionStage<T>> reader,
+      RangefenceClient remote,
+      Duration timeout) {
+    CompletableFuture<T> firstRun = CompletableFuture.completedFuture(this).thenCompose(reader);
+    CompletableFuture<Boolean> verdict = firstRun.handle((_, _) -> end());
+    return verdict.getNow(false)
+        ? firstRun
+        : remote.snapshotAsync(
+            view -> verdict.thenCompose(stands -> stands ? firstRun : reader.apply(view)), timeout);
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.rangefence.cache;
 
+import dev.rangefence.client.RangefenceClient;
 import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import dev.rangefence.core.time.Loop;
 import dev.rangefence.testkit.SimProcess;
 import java.time.Duration;
+import java.util.List;
 
 /** Opens the cache's own stage to the tests of linked mode: one server that owns every key. */
 public abstract class OwningServer extends Story {
@@ -14,6 +16,14 @@ public abstract class OwningServer extends Story {
 
   protected final Loop newLoop() {
     return world.process("application", Role.CLIENT).loop();
+  }
+
+  protected final RangefenceClient newClient() {
+    SimProcess process = world.process("caller", Role.CLIENT);
+    return RangefenceClient.builder(List.of(a.identity().address()))
+        .loop(process.loop())
+        .network(process)
+        .build();
   }
 
   protected final void disown(Key key) {
