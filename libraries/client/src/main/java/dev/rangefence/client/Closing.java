@@ -2,6 +2,7 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.time.Loop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,13 +17,16 @@ final class Closing {
   private static final long GRACE_NANOS = 5 * Ticker.TICK_NANOS;
 
   private final Loop loop;
+  private final List<Loop> family;
   private final long patienceNanos;
   private final AtomicBoolean begun = new AtomicBoolean();
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
   private volatile long liveUntilNanos;
 
-  Closing(Loop loop, Duration writeTimeout) {
+  /** Takes its own loop, and all loops of the clients that were built with it, that one too. */
+  Closing(Loop loop, List<Loop> family, Duration writeTimeout) {
     this.loop = loop;
+    this.family = List.copyOf(family);
     this.patienceNanos = Math.min(TimeUnit.NANOSECONDS.convert(writeTimeout), 1L << 60);
     this.liveUntilNanos = loop.clock().nanos();
   }
@@ -66,10 +70,11 @@ final class Closing {
   /**
    * Runs {@code next} after the end. It waits for that if it can, also with an interrupt pending,
    * which is often why the client is closed. It times its own wait, as the loop may be held up.
+   * No loop of the family waits, since two that closed each other's clients would both stand still.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   void then(Runnable next) {
-    if (loop.inLoop() || !loop.runsByItself()) {
+    if (family.stream().anyMatch(Loop::inLoop) || !loop.runsByItself()) {
       ended.thenRun(next);
     } else {
       Blocking.awaitEnd(ended, longestWaitNanos() + GRACE_NANOS);

@@ -54,7 +54,7 @@ final class RoutingClient implements RangefenceClient {
 
   /** Takes what to do once the links are closed, which may be done more than once. */
   RoutingClient(ClientSettings settings, Network network, Loop loop, Runnable afterClose) {
-    this(settings, network, loop, afterClose, List.of());
+    this(settings, network, loop, afterClose, List.of(loop), List.of());
   }
 
   /** One client for each loop, all of which read each other's leased copies. */
@@ -63,7 +63,7 @@ final class RoutingClient implements RangefenceClient {
     List<CopyTable> sharing = new CopyOnWriteArrayList<>();
     List<RangefenceClient> clients = new ArrayList<>();
     for (Loop loop : loops) {
-      RoutingClient client = new RoutingClient(each, network, loop, () -> {}, sharing);
+      RoutingClient client = new RoutingClient(each, network, loop, () -> {}, loops, sharing);
       sharing.add(client.copies);
       clients.add(client);
     }
@@ -75,6 +75,7 @@ final class RoutingClient implements RangefenceClient {
       Network network,
       Loop loop,
       Runnable afterClose,
+      List<Loop> family,
       List<CopyTable> sharing) {
     Ticker ticker = new Ticker(loop, this::tick);
     this.settings = settings;
@@ -82,7 +83,7 @@ final class RoutingClient implements RangefenceClient {
     this.clock = loop.clock();
     this.afterClose = afterClose;
     this.sharing = sharing;
-    this.closing = new Closing(loop, settings.writeTimeout());
+    this.closing = new Closing(loop, family, settings.writeTimeout());
     this.copies = new CopyTable(settings.copies(), settings.copyMemoryBytes());
     this.operations = new OpenOperations(loop, ticker, settings.maxGatheredBytes());
     this.retries = new Retries(loop);

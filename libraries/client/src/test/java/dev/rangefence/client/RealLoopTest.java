@@ -11,8 +11,10 @@ import dev.rangefence.net.Loops;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +85,29 @@ class RealLoopTest {
 
     assertThat(reasonOf(read)).succeedsWithin(ofMillis(550));
     assertThat(write).succeedsWithin(ofMillis(550)).isInstanceOf(WriteOutcome.Refused.class);
+  }
+
+  @Test
+  void twoLoopsThatCloseEachOthersClientsDoNotWaitForEachOther() {
+    try (Loops two = new Loops("closing", 2)) {
+      List<RangefenceClient> clients =
+          RangefenceClient.builder(List.of(address))
+              .writeTimeout(Duration.ofHours(1))
+              .buildOnEach(two.list());
+      Phaser together = new Phaser(2);
+      Runnable closeAll =
+          () -> {
+            together.arriveAndAwaitAdvance();
+            clients.forEach(RangefenceClient::close);
+          };
+
+      CompletableFuture<Void> both =
+          CompletableFuture.allOf(
+              CompletableFuture.runAsync(closeAll, two.next()),
+              CompletableFuture.runAsync(closeAll, two.next()));
+
+      assertThat(both).succeedsWithin(Duration.ofSeconds(30));
+    }
   }
 
   @Test
