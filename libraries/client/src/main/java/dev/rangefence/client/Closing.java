@@ -69,8 +69,8 @@ final class Closing {
 
   /**
    * Runs {@code next} after the end. It waits for that if it can, also with an interrupt pending,
-   * which is often why the client is closed. It times its own wait, as the loop may be held up.
-   * No loop of the family waits, since two that closed each other's clients would both stand still.
+   * which is often why the client is closed. It times its own wait, as the loop may be held up. No
+   * loop of the family waits, since two that closed each other's clients would both stand still.
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   void then(Runnable next) {

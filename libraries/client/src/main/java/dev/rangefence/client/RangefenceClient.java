@@ -331,7 +331,8 @@ public interface RangefenceClient extends AutoCloseable {
   /**
    * Fails the open reads and the writes that have not been sent, waits for the others, and closes
    * the connections. A write with no answer within the write timeout ends as unknown, once no owner
-   * can take it up. Called on the client's loop, or on any that was given to the same {@link ClientBuilder#buildOnEach}, this returns at once and the rest follows.
+   * can take it up. Called on the client's loop, or on any that was given to the same {@link
+   * ClientBuilder#buildOnEach}, this returns at once and the rest follows.
    */
   @Override
   void close();
