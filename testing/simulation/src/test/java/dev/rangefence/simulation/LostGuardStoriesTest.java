@@ -56,8 +56,8 @@ class LostGuardStoriesTest extends WriteStory {
     Key key = Key.of("grant");
     Version seen = read(key);
     world.await(other.deleteAsync(key));
-    move(ACL, "cache-2"); // Raises the floor above the key's token.
-    dropGuards(false);
+    move(ACL, "cache-2");
+    dropGuards(true); // The new floor is then as high as that move's token, and above the key's.
 
     assertThat(grant(key, seen)).isInstanceOf(Conflict.class);
     assertThat(grant(key, read(key))).isInstanceOf(Committed.class);
