@@ -103,8 +103,8 @@ class RealLoopTest {
 
       CompletableFuture<Void> both =
           CompletableFuture.allOf(
-              CompletableFuture.runAsync(closeAll, two.next()),
-              CompletableFuture.runAsync(closeAll, two.next()));
+              CompletableFuture.runAsync(closeAll, two.list().get(0)),
+              CompletableFuture.runAsync(closeAll, two.list().get(1)));
 
       assertThat(both).succeedsWithin(Duration.ofSeconds(30));
     }
