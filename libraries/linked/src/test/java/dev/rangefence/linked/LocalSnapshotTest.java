@@ -1,6 +1,7 @@
 package dev.rangefence.linked;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.rangefence.cache.OwningServer;
@@ -40,7 +41,7 @@ final class LocalSnapshotTest extends OwningServer {
                           .thenApply(secret -> group + " " + secret.value().toUtf8()));
             },
             remote,
-            ofMillis(1000));
+            ofSeconds(1));
   }
 
   @Test
