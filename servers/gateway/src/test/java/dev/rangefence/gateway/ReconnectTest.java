@@ -357,6 +357,20 @@ class ReconnectTest {
   }
 
   @Test
+  @ExpectedToFail("once EXEC has run, a resent rest is known only by an EXEC in the same read")
+  void soIsItIfItsExecHasRunAndItIsSentAgainInPieces() {
+    String[] rest = {"SET {t}acl editor", "SET {t}large value", "EXEC"};
+    Rig old = connect("Lettuce");
+    old.ask("WATCH {t}acl", "MULTI");
+    revoker.ask("SET {t}acl none");
+    old.ask(rest);
+    lose(old, Break.CLOSED);
+    connect("Lettuce").askInTwo("value", rest);
+
+    assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+  }
+
+  @Test
   void aLostWatchCountsForAMinute() {
     grantAfter(ofSeconds(58), () -> connect("Lettuce"));
   }
