@@ -24,12 +24,17 @@ final class Counters {
     }
   }
 
-  private final List<Counter> counters = IntStream.range(0, 48).mapToObj(Counter::new).toList();
+  private static final int SHARED = 48;
+
+  /** The last is for {@link #raiseSpare} alone. */
+  private final List<Counter> counters =
+      IntStream.rangeClosed(0, SHARED).mapToObj(Counter::new).toList();
+
   private final AtomicLong failedWrites = new AtomicLong();
 
   /** Reads every counter a few times, which gets it leased, and tries to raise some. */
   void work(StockClient.Connection redis, int round) throws IOException, InterruptedException {
-    Counter counter = counters.get(round % counters.size());
+    Counter counter = counters.get(round % SHARED);
     long atLeast = counter.highestSeen.get();
     String reply = redis.call("RF.GET " + counter.key);
     if (reply.startsWith("-UNAVAILABLE")) {
@@ -45,7 +50,12 @@ final class Counters {
     }
   }
 
-  private void raise(StockClient.Connection redis, Counter counter, String version, long to)
+  /** Tries to raise a counter with no read before, which a fault could stop. Call it once. */
+  String raiseSpare(StockClient.Connection redis) throws IOException, InterruptedException {
+    return raise(redis, counters.getLast(), "0", 1);
+  }
+
+  private String raise(StockClient.Connection redis, Counter counter, String version, long to)
       throws IOException, InterruptedException {
     String reply = redis.call("RF.CAS " + counter.key + " " + version + " " + to);
     assertThat(reply).matches("\\+\\d+|-(CONFLICT|REFUSED|UNKNOWN) .*");
@@ -56,6 +66,7 @@ final class Counters {
       failedWrites.incrementAndGet();
       counter.doubtful.addAndGet(reply.startsWith("-UNKNOWN") ? 1 : 0);
     }
+    return reply;
   }
 
   long acknowledgedWrites() {

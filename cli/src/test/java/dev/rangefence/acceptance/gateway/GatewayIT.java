@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -129,7 +130,8 @@ class GatewayIT {
     Counters counters = new Counters();
     AtomicBoolean stop = new AtomicBoolean();
     List<Future<?>> workers = new ArrayList<>();
-    try (ExecutorService threads = Executors.newCachedThreadPool();
+    try (StockClient.Connection spare = StockClient.LETTUCE.connect(gateway);
+        ExecutorService threads = Executors.newCachedThreadPool();
         Churner churner = Churner.start(cluster.access(), 500, 1, _ -> {})) {
       for (StockClient client : StockClient.values()) {
         if (client.whyMissing().isEmpty()) {
@@ -137,7 +139,7 @@ class GatewayIT {
         }
       }
       try {
-        injectFaults(counters);
+        injectFaults(counters, () -> threads.submit(() -> counters.raiseSpare(spare)));
       } finally {
         stop.set(true);
         for (Future<?> worker : workers) {
@@ -162,14 +164,18 @@ class GatewayIT {
     return null;
   }
 
-  private static void injectFaults(Counters counters) {
+  /** The workers may spend a whole fault in reads, so one more write is started inside it. */
+  private static void injectFaults(Counters counters, Supplier<Future<String>> startWrite)
+      throws Exception {
     awaitWrites(counters);
     cluster.node("cache-1").pause();
     Waiting.sleep(ofSeconds(3));
     cluster.node("cache-1").resume();
     awaitWrites(counters);
     cluster.faults().add(Rule.hold("cache", "gateway"));
+    Future<String> unheard = startWrite.get();
     Waiting.sleep(ofSeconds(3));
+    assertThat(unheard.get()).matches("-(REFUSED|UNKNOWN) .*");
     cluster.faults().heal();
     awaitWrites(counters);
     cluster.node("cache-2").kill();
