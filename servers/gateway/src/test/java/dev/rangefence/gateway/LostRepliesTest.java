@@ -104,6 +104,16 @@ class LostRepliesTest {
   }
 
   @Test
+  @ExpectedToFail("a pipeline's first write passes for a new one if the next has not arrived")
+  void norDoesAPipelineThatIsTooLargeToArriveAtOnce() {
+    askAndClose(GRANT, "SET {t}metadata large");
+    revoker.ask("SET {t}acl none");
+    connect().askInTwo("large", GRANT, "SET {t}metadata large");
+
+    assertRevoked();
+  }
+
+  @Test
   void aResendWhoseTimeRanOutIsNotSaidToBeRefused() {
     askAndClose("SET k v", GRANT);
     Rig reconnected = connect();
