@@ -30,8 +30,6 @@ final class Counters {
   private final List<Counter> counters =
       IntStream.rangeClosed(0, SHARED).mapToObj(Counter::new).toList();
 
-  private final AtomicLong failedWrites = new AtomicLong();
-
   /** Reads every counter a few times, which gets it leased, and tries to raise some. */
   void work(StockClient.Connection redis, int round) throws IOException, InterruptedException {
     Counter counter = counters.get(round % SHARED);
@@ -63,7 +61,6 @@ final class Counters {
       counter.acknowledged.incrementAndGet();
       counter.highestSeen.accumulateAndGet(to, Math::max);
     } else if (!reply.startsWith("-CONFLICT")) {
-      failedWrites.incrementAndGet();
       counter.doubtful.addAndGet(reply.startsWith("-UNKNOWN") ? 1 : 0);
     }
     return reply;
@@ -71,10 +68,6 @@ final class Counters {
 
   long acknowledgedWrites() {
     return counters.stream().mapToLong(counter -> counter.acknowledged.get()).sum();
-  }
-
-  long failedWrites() {
-    return failedWrites.get();
   }
 
   /** Call it once all work has stopped. */

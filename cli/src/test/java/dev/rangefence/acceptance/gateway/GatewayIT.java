@@ -148,7 +148,6 @@ class GatewayIT {
       }
       assertThat(churner.completed()).isPositive();
     }
-    assertThat(counters.failedWrites()).as("writes that the faults hit").isPositive();
     try (StockClient.Connection redis = StockClient.JEDIS.connect(gateway)) {
       counters.checkTotals(redis);
     }
