@@ -50,3 +50,18 @@ Later fixes put a flag on every request, and a bound on every absent hit. The sa
 | Move p99, ms | 27.3; 22.3; 22.7 | 36.6; 31.5; 30.3 |
 
 Now only the tails of queries and writes overlap. By the medians, a core serves 4% fewer queries, a query takes 14% longer, a write 11% and a move 7 ms, and storage takes 21% more CPU. We did not trace which fix costs what, and tuned nothing.
+
+The same again, against 559c732b, which is release 0.3.1:
+
+| | 7c8a25b4 | 559c732b |
+|---|---|---|
+| Queries/s per core, at that rate | 6,020; 5,880; 5,780 | 5,660; 6,260; 5,750 |
+| Query p50, ms | 0.238; 0.255; 0.261 | 0.271; 0.217; 0.263 |
+| Query p99, ms | 2.21; 2.86; 2.82 | 4.08; 2.08; 3.78 |
+| Write p50, ms | 2.35; 2.18; 2.21 | 2.48; 2.04; 2.29 |
+| Write p99, ms | 7.62; 7.62; 6.94 | 9.47; 6.14; 7.71 |
+| Storage's cores | 2.73; 2.45; 2.46 | 3.07; 2.70; 2.83 |
+| Move p50, ms | 9.15; 8.96; 9.02 | 15.8; 13.2; 15.0 |
+| Move p99, ms | 24.7; 22.9; 17.2 | 31.7; 24.4; 27.1 |
+
+Little on these paths changed between the two sets, so their difference is a measure of the method's noise. The manual gives the worse set.

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.rangefence</groupId>
     <artifactId>rangefence</artifactId>
-    <version>0.3.1</version>
+    <version>0.3.2</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
 
