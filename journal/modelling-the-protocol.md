@@ -38,3 +38,11 @@ check, so `read-leases.pml` has real timers. It is a separate model for that rea
 No rule was found wanting, and each of the 25 planted bugs gives a counterexample, so none of those rules can go. The
 least obvious: a client must drop its leases after a lapse *before* it extends them. An owner forgets a silent holder
 without sending a recall, so the order on the connection does not protect it.
+
+## A tie that the model hid
+
+`recovery.pml` broke a tie between two primaries in favour of host 0, which was always the one with the writes. The code took the first in the address, and lost a write that the model said was safe.
+The model now names the hosts in either order, and `BUG_TIE_GOES_BY_ORDER` is that bug.
+
+The rules for absences and for recovery also have planted bugs in the shipped classes: `AbsenceBugsTest`, and the controller's `PlantedBugsTest`. The choice among primaries has none,
+since the simulated database is one host. It is tested on real PostgreSQL servers.

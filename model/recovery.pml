@@ -3,7 +3,8 @@
  *
  * Host 0 is the first primary, and host 1 its standby, which may lag. A primary may stop and boot
  * again as it was. One server makes two writes, and may restart. A loss is `excused` if neither a
- * live server nor a host that answers knows of it.
+ * live server nor a host that answers knows of it. The address names the hosts in either order, and
+ * a standby that was promoted but never admitted is in the same life as its primary.
  *
  * Each BUG_ name breaks one rule, and `check` requires that an assertion then fails.
  */
@@ -14,9 +15,14 @@ byte inUse, acknowledged, markLife, markCount;
 
 #define usable(h) (up[h] && primary[h])
 #define covers(h) (life[h] > markLife || (life[h] == markLife && count[h] >= markCount))
+#ifdef BUG_TIE_GOES_BY_ORDER
+#define ahead(h, other) (life[h] > life[other])
+#else
+#define ahead(h, other) (life[h] > life[other] || (life[h] == life[other] && count[h] > count[other]))
+#endif
 
 active proctype Cluster() {
-  byte chosen;
+  byte first, second, chosen;
   bool excused;
   d_step { primary[0] = true; up[0] = true; up[1] = true }
   do
@@ -32,10 +38,14 @@ active proctype Cluster() {
   :: usable(0) || usable(1) -> break         /* the controllers are lost */
   od;
 
+  if
+  :: second = 1
+  :: first = 1
+  fi;
 #ifdef BUG_FIRST_PRIMARY_TAKEN
-  chosen = (usable(0) -> 0 : 1);
+  chosen = (usable(first) -> first : second);
 #else
-  chosen = (usable(1) && (!usable(0) || life[1] > life[0]) -> 1 : 0);
+  chosen = (usable(second) && (!usable(first) || ahead(second, first)) -> second : first);
 #endif
   excused = markCount == 0 && !usable(inUse);
 #ifdef BUG_FENCE_BEFORE_CHECK
