@@ -25,7 +25,7 @@ groups:
         expr: max by (cluster) (rangefence_controller_awaits_operator) == 1
         for: 30s
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.cluster }} cannot go on until somebody acts: see the controllers' /health"}
+        annotations: {summary: "{{ $labels.cluster }} cannot go on, or may lack its data, until somebody acts: see the controllers' /health"}
 
       - alert: GroupWithoutLeader
         expr: max by (cluster) (rangefence_controller_groups_leaderless) > 0

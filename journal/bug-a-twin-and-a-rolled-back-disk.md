@@ -54,3 +54,15 @@ A node that changes its address while another voter of three is down stays out, 
 
 A copy that has its original's address too, in a network that is cut from the original's. To each side that is one plain restart, beside a dead voter on one side and dead controllers on the other.
 Both are promised to go on, and no message passes between them, so no rule can refuse either. `AdmissionTest.aCopyAtTheSameAddressAndASecondDiskThatGoesBackLoseNothing` is expected to fail.
+
+## When the cut heals
+
+We read the code for what can still be done afterwards, and changed none.
+
+| Part | What happens | Can it be fixed? |
+|---|---|---|
+| Old values and acknowledgements during the cut | As above | No: no message passes between the sides |
+| Answers after it | The witnesses refuse the old side's term, and its leader's health says that it waits for newer data (`IdentityTest.aWokenTwinAndTheThirdVoterAreRefusedByTheWitness`, whose twin passes for one at the same address). An old process that hears of the later boot leaves, and says that it was replaced | They stop already |
+| Writes that the old side acknowledged, which takes the second disk's rollback too | They are undone like any fork. The replica logs that it had applied entries that the group gave up, and keeps no copy | Both sides have acknowledged writes of the same keys, under conditions that each broke for the other, so no rule can join them. A copy could be kept, but a replica cannot tell this from a fork that nobody acted on, and nothing could read it back into the group |
+
+So unlike a cluster that was created by mistake, this one does not go on answering wrongly, but its lost writes cannot be brought back.

@@ -53,3 +53,25 @@ We tried it on real processes, with one controller and one storage node. All wer
 
 So it cures the bug, and it stops every script, unit and container that creates a cluster as the manuals of three releases say. **It is not in the product**, for that reason.
 To take it, `cluster up`, the simulation, the audit and the tests that start nodes by hand must give the word too, and an empty PostgreSQL database needs the same rule.
+
+## When the old data turns up
+
+We had not looked at what follows. On real processes, with 0.3.1, the node with the data came up 25 s before we asked: it alone answered 503. The new cluster's controller said
+200, `status` showed no problem, nothing was logged, and 48 of 48 keys read as absent. The handshake turns such a node away, so no code above it ever saw the node.
+
+But the node asks every second which cluster is at its controllers' addresses, and that question carries its id. It asks all of them only while it finds its own cluster at none.
+`StrandedNodes` notes a storage node of another cluster that has asked for 5 s. The controller then answers 503 and logs an error, `status` names the node, and the alert for an operator fires.
+No message changed, so it works for a node of an earlier release too.
+
+In the same run that took 7.6 s from the node's start. The steps of "A cluster created by mistake" then saved the one key of the new cluster, and brought back 48 of 48.
+`StrandedNodesTest` shows the report, and that a cluster which merely has one of a working cluster's addresses makes none.
+
+The cost: a forgotten storage node keeps the controllers unready, and so holds up a rolling restart, until it is stopped. So does one of another cluster, while that has no controller at work and lists one of these addresses.
+
+## What is still open, part by part
+
+| Part | Can it be fixed? |
+|---|---|
+| The founding, and every answer until an old disk is heard | Not while the documented first start works: the two runs are the same to every process |
+| A client that knew the old cluster, or a cache server that was cut off at the founding, follows the new one | Not while "Create the cluster anew" promises that they follow. They see the same ids at the same addresses in both cases, and have no data to show. They log a warning. `onlyClusterId` refuses instead |
+| The answers after an old disk is heard | They could be refused, and **we chose not to**. The controllers hear the same after a restore from a backup, when a machine that was given up boots again, and when another cluster has lost its controllers and one of their addresses. In both the cluster is right, and one stray process would stop all of its keys. We did not build it |

@@ -48,7 +48,7 @@ final class ControllerMeters {
         .description("Storage groups that would stop with the loss of one more node")
         .register(registry);
     Gauge.builder(PREFIX + "awaits.operator", () -> awaitsOperator.getAsBoolean() ? 1 : 0)
-        .description("1 while the cluster cannot go on until somebody acts")
+        .description("1 while the cluster cannot go on, or may lack its data, until somebody acts")
         .register(registry);
   }
 
