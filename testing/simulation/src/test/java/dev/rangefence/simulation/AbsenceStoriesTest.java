@@ -18,6 +18,7 @@ import dev.rangefence.core.Version;
 import dev.rangefence.core.internal.Absence;
 import dev.rangefence.protocol.CacheStats.Count;
 import dev.rangefence.protocol.Request;
+import dev.rangefence.store.replicated.StorageMessage;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -156,6 +157,28 @@ class AbsenceStoriesTest extends WriteStory {
     Version seen = ((Conflict) grant(new Version(1))).current();
     assertThat(grant(seen)).isInstanceOf(Committed.class);
     revoke();
+
+    assertThat(grant(seen)).isInstanceOf(Conflict.class);
+  }
+
+  @Test
+  void aReadBesideADeleteThatFindsNothingDoesNotCoverIt() {
+    read();
+    world
+        .wires()
+        .holdAt(
+            OWNER,
+            "storage-*",
+            message ->
+                message instanceof StorageMessage.ToGroup call
+                    && call.request() instanceof StorageMessage.Apply);
+    CompletableFuture<?> revocation = other.deleteAsync(NEW);
+    world.runFor(ofMillis(5));
+    Version seen = read();
+    assertThat(revocation).isNotDone();
+    assertThat(app.stats().throughBackup()).isZero();
+    world.wires().heal();
+    world.await(revocation);
 
     assertThat(grant(seen)).isInstanceOf(Conflict.class);
   }
