@@ -108,7 +108,22 @@ final class Applicant {
     }
     then(
         inquirer.askAll(roster.addressesToAsk(), new Look(), it -> rollOf(it).isComplete()),
-        reports -> choose(rollOf(reports)));
+        reports -> {
+          RollCall roll = rollOf(reports);
+          roll.leadingSuccessor()
+              .ifPresentOrElse(leader -> yieldTo(leader, roll), () -> choose(roll));
+        });
+  }
+
+  /** Once the successor has committed without it, this replica may as well have an empty disk. */
+  private void yieldTo(Report successor, RollCall roll) {
+    then(
+        inquirer.ask(successor.from().address(), new Prove(), false),
+        answer ->
+            answer
+                .filter(report -> report.lineage() == successor.lineage() && report.proof() != null)
+                .ifPresentOrElse(
+                    report -> replica.startOver(report.lineage()), () -> choose(roll)));
   }
 
   private void choose(RollCall roll) {
@@ -219,8 +234,8 @@ final class Applicant {
       retry(Obstacles.tooFewVoters(roll), PAUSE);
     } else if (forked && !replica.state().last().reaches(roll.longestLog())) {
       retry(Obstacles.forked(roll), PAUSE);
-    } else if (roster.lineage() == 0 && !roll.firstVoter().equals(roster.self().name())) {
-      retry(Obstacles.founder(roll.firstVoter()), PAUSE);
+    } else if (roster.lineage() == 0 && !roll.founder().equals(roster.self().name())) {
+      retry(Obstacles.founder(roll.founder()), PAUSE);
     } else if (claimedTerm == roll.highestTerm() && claimedTerm != 0 && !roster.isSuperseded()) {
       seekPromise(roll, occasion);
     } else if (answer != null) {
@@ -238,7 +253,7 @@ final class Applicant {
 
   private void prepareClaim(RollCall roll, Occasion occasion, Answer answer) {
     if (roster.lineage() == 0) {
-      roster.found(loop.random().nextLong(1, Long.MAX_VALUE));
+      roster.found(loop.random());
     }
     boot(
         Math.max(roll.highestTerm(), answer.promisedTerm()),

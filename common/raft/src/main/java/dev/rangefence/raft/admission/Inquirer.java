@@ -25,7 +25,9 @@ public final class Inquirer {
    * replica throw its own files away.
    */
   public CompletableFuture<Boolean> groupGoesOnAlone() {
-    Predicate<List<Report>> proven = reports -> reports.stream().anyMatch(it -> it.proof() != null);
+    Predicate<List<Report>> proven =
+        reports ->
+            reports.stream().anyMatch(it -> it.proof() != null && !roster.isForeign(it.lineage()));
     return askAll(roster.addressesToAsk(), new Prove(), proven).thenApply(proven::test);
   }
 

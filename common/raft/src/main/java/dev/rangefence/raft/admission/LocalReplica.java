@@ -11,6 +11,9 @@ public interface LocalReplica {
   /** Ends this run, so that its files are thrown away and fetched anew. */
   void discard();
 
+  /** Ends this run, so that its files are set aside, and those of {@code lineage} fetched. */
+  void startOver(long lineage);
+
   /** Commits and applies a new entry, if this replica leads. */
   CompletableFuture<Optional<LogPosition>> prove();
 

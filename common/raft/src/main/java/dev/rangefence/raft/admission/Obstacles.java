@@ -59,7 +59,10 @@ final class Obstacles {
   }
 
   static String tooFewVoters(RollCall roll) {
-    if (roll.hasStrangers()) {
+    if (roll.hasSuccessors()) {
+      return "this disk is a copy from before the group's ledgers were deleted, and catches up once"
+          + " the group works without it: start its other voters, or empty this one";
+    } else if (roll.hasStrangers()) {
       return "this disk or a peer's is from another cluster, or is a copy from before the group's"
           + " ledgers were deleted: empty the one that is";
     } else if (!roll.isVoter()) {

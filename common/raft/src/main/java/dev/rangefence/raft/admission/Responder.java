@@ -35,7 +35,10 @@ final class Responder {
       if (!written) {
         return completedFuture(Optional.empty());
       }
-      return inquiry.purpose() instanceof Prove && !roster.isForeign(inquiry.lineage())
+      boolean kin =
+          !roster.isForeign(inquiry.lineage())
+              || Lineage.replaces(roster.lineage(), inquiry.lineage());
+      return inquiry.purpose() instanceof Prove && kin
           ? replica.prove().thenApply(proof -> Optional.of(report(proof.orElse(null))))
           : completedFuture(Optional.of(report(null)));
     });

@@ -26,12 +26,12 @@ final class RollCall {
   private final List<Report> all;
   private final Map<String, Report> byName = new TreeMap<>();
   private final List<String> voters;
-  private final boolean strangers;
+  private final List<Report> strangers;
 
   RollCall(Report own, List<Report> answers) {
     this.own = own;
     Predicate<Report> kin = it -> it.lineage() == 0 || it.lineage() == own.lineage();
-    strangers = !answers.stream().allMatch(kin);
+    strangers = answers.stream().filter(kin.negate()).toList();
     all = Stream.concat(Stream.of(own), answers.stream().filter(kin)).toList();
     all.forEach(it -> byName.merge(it.name(), it, (a, b) -> bootOf(a) >= bootOf(b) ? a : b));
     byName.put(own.name(), own);
@@ -45,7 +45,16 @@ final class RollCall {
 
   /** Whether a replica of another lineage answered. */
   boolean hasStrangers() {
-    return strangers;
+    return !strangers.isEmpty();
+  }
+
+  /** Whether that lineage has replaced this replica's. */
+  boolean hasSuccessors() {
+    return successors().findAny().isPresent();
+  }
+
+  Optional<Report> leadingSuccessor() {
+    return successors().filter(RollCall::leads).findFirst();
   }
 
   /**
@@ -64,7 +73,7 @@ final class RollCall {
   /** The peer that says that it leads, in the highest term. */
   Optional<Report> leader() {
     return byName.values().stream()
-        .filter(it -> it.name().equals(it.state().leader()) && it.state().admitted())
+        .filter(RollCall::leads)
         .max(Comparator.comparingLong(it -> it.state().term()));
   }
 
@@ -126,9 +135,16 @@ final class RollCall {
     return voters.contains(own.name());
   }
 
-  /** The voter that draws the lineage of a new group. */
-  String firstVoter() {
-    return Collections.min(voters);
+  /**
+   * The voter that draws the lineage: the first of those with the longest log, since an empty disk
+   * knows of no former one. Every voter has answered by then, and no log can grow.
+   */
+  String founder() {
+    return voters.stream()
+        .filter(name ->
+            byName.containsKey(name) && byName.get(name).state().last().equals(longestLog()))
+        .min(Comparator.naturalOrder())
+        .orElseGet(() -> Collections.min(voters));
   }
 
   List<String> silentVoters() {
@@ -180,6 +196,10 @@ final class RollCall {
     return all.stream().anyMatch(it -> Boot.numberOf(peer.name(), it.boots()) > bootOf(peer));
   }
 
+  private Stream<Report> successors() {
+    return strangers.stream().filter(it -> Lineage.replaces(it.lineage(), own.lineage()));
+  }
+
   private Stream<Report> peers() {
     return byName.values().stream().filter(it -> !it.name().equals(own.name()));
   }
@@ -192,6 +212,10 @@ final class RollCall {
     return report.contacts().stream()
         .filter(contact -> contact.presence().compareTo(least) >= 0)
         .map(Contact::member);
+  }
+
+  private static boolean leads(Report report) {
+    return report.name().equals(report.state().leader()) && report.state().admitted();
   }
 
   private static long bootOf(Report report) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +31,7 @@ public final class Roster {
    *
    * @param address where the node last was. An intact disk keeps the one at which it was last a
    *     full member
-   * @param lineage a random number drawn when the group was founded, which tells it from any other
-   *     group of that name; 0 until known
+   * @param lineage drawn when the group was founded (see {@link Lineage}); 0 until known
    * @param founders the first voters, who stand until the log names any
    */
   public record Image(
@@ -56,6 +56,7 @@ public final class Roster {
   private final Map<String, Long> numbers = new TreeMap<>();
 
   private long lineage;
+  private long formerLineage;
   private DiskState disk;
   private Address home;
   private List<Boot> boots = List.of();
@@ -159,6 +160,21 @@ public final class Roster {
     return save();
   }
 
+  /** Names the lineage that the disk had before its roster was deleted. Call it before any use. */
+  public void noteFormerLineage(long former) {
+    formerLineage = former;
+  }
+
+  /** Becomes an outdated disk of {@code successor}. The replica's data must be gone, durably. */
+  public CompletableFuture<Boolean> startOver(long successor) {
+    lineage = successor;
+    numbers.clear();
+    drawn = 0;
+    rival = 0;
+    publish();
+    return mark(DiskState.BEHIND);
+  }
+
   /** As {@link #accept}, for a message that also says where its sender is, and how far. */
   boolean meet(Member sender, long theirLineage, List<Boot> theirs, boolean admitted) {
     boolean current = accept(sender.name(), theirLineage, theirs);
@@ -186,8 +202,8 @@ public final class Roster {
     return lineage != 0 && otherLineage != 0 && lineage != otherLineage;
   }
 
-  void found(long newLineage) {
-    lineage = newLineage;
+  void found(RandomGenerator random) {
+    lineage = Lineage.draw(formerLineage, random);
   }
 
   /** Whether another process has started under this name since this one's boot was drawn. */

@@ -5,6 +5,8 @@ import dev.rangefence.raft.Member;
 import dev.rangefence.raft.disk.CheckedFile;
 import dev.rangefence.raft.disk.DamagedException;
 import java.io.IOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,15 +20,22 @@ import java.util.stream.Stream;
  * afterwards.
  */
 public final class RosterFile {
+  private static final Logger LOG = System.getLogger(RosterFile.class.getName());
   private static final int FORMAT = 3;
   private static final Codec<Roster.Image> CODEC = Codec.of(Roster.Image.class);
 
   private final Path path;
   private final CheckedFile<Roster.Image> file;
 
+  /** A copy of the lineage, which stays when an operator deletes the roster. */
+  private final CheckedFile<Origin> origin;
+
+  private record Origin(long lineage) {}
+
   public RosterFile(Path groupFolder) {
     path = groupFolder.resolve("ledger");
     file = new CheckedFile<>(path, FORMAT, CODEC, Map.of(2, Format2::decode));
+    origin = new CheckedFile<>(groupFolder.resolve("lineage"), Codec.of(Origin.class));
   }
 
   /** The node that this folder belongs to, if it says. */
@@ -51,6 +60,23 @@ public final class RosterFile {
 
   public void write(Roster.Image image) throws IOException {
     file.write(image);
+    if (image.lineage() != 0 && image.lineage() != lastLineage()) {
+      try {
+        origin.write(new Origin(image.lineage()));
+      } catch (IOException e) {
+        // The roster is stored, and nothing that is promised rests on the copy.
+        LOG.log(Level.WARNING, "cannot keep the lineage beside " + path, e);
+      }
+    }
+  }
+
+  /** The lineage of the last roster that had one, even if that is gone, or 0. */
+  public long lastLineage() {
+    try {
+      return origin.read().map(Origin::lineage).orElse(0L);
+    } catch (IOException unreadable) {
+      return 0;
+    }
   }
 
   /** A damaged roster counts as none, since peers remember what matters in it. */

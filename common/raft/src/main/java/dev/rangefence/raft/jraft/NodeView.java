@@ -95,6 +95,11 @@ final class NodeView implements LocalReplica {
     vitals.fail(new DamagedException(data, "it has entries that the group gave up"));
   }
 
+  @Override
+  public void startOver(long lineage) {
+    vitals.fail(new ReplacedException(lineage));
+  }
+
   /** JRaft has no call for this, but a request for a vote that it must refuse has that effect. */
   @Override
   public CompletableFuture<Boolean> raiseTerm(long term) {

@@ -1,5 +1,7 @@
 package dev.rangefence.raft.jraft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.rangefence.raft.Folders;
 import dev.rangefence.raft.LogPosition;
 import dev.rangefence.raft.Member;
@@ -12,6 +14,7 @@ import dev.rangefence.raft.disk.NoRoomException;
 import java.io.IOException;
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -162,6 +165,9 @@ final class Supervisor<C, R> {
       rebuilt = fault.get() instanceof ForkException && setAside(group.machineFolder());
       if (rebuilt) {
         continue;
+      } else if (fault.get() instanceof ReplacedException replaced) {
+        startOver(replaced.successor);
+        continue;
       }
       context.disk().measure();
       boolean inTheWay = fault.get() instanceof NoRoomException;
@@ -217,13 +223,15 @@ final class Supervisor<C, R> {
   private Roster loadRoster(List<Member> members) throws IOException {
     if (roster == null) {
       Folders.create(group.folder());
-      roster =
+      Roster loaded =
           new Roster(
               context.self(),
               rosterFile.readAs(context.self()),
               members,
               context.loop().clock(),
               this::store);
+      loaded.noteFormerLineage(rosterFile.lastLineage());
+      roster = loaded;
       passOnHints();
     }
     return roster;
@@ -257,6 +265,27 @@ final class Supervisor<C, R> {
       }
     }
     return false;
+  }
+
+  /**
+   * The old files may have writes that were given up, so they are left for an operator to delete.
+   * They go first: under the new lineage, their log could pass for the longest.
+   */
+  private void startOver(long successor) {
+    Roster known = requireNonNull(roster);
+    try {
+      Path kept = Files.createTempDirectory(group.folder(), "replaced-");
+      Folders.rename(group.data(), kept.resolve("data"));
+      Folders.sync(group.folder());
+      LOG.log(
+          Level.WARNING,
+          "group {0}: its old files are now in {1}, which you may delete",
+          group.name(),
+          kept);
+      onPeerLoop(() -> known.startOver(successor));
+    } catch (IOException e) {
+      LOG.log(Level.WARNING, "cannot set aside " + group.data(), e);
+    }
   }
 
   /** The next run deletes it. */

@@ -48,6 +48,8 @@ class AdmissionTest {
     String leader;
     boolean reachable = true;
     boolean discarded;
+    long formerLineage;
+    long startedOverIn;
 
     Node(String name, String host) {
       member = new Member(name, SimWorld.addressOf(host));
@@ -63,6 +65,7 @@ class AdmissionTest {
       kill();
       Peers peers = (address, inquiry) -> ask(this, address, inquiry);
       roster = new Roster(member, disk.roster(), founders, loop.clock(), this::store);
+      roster.noteFormerLineage(formerLineage);
       admission = new Admission(loop, roster, this, peers, AdmissionTest.this::askWitnesses);
       gossip = new Gossip(loop, roster, this, peers);
       loop.execute(admission::start);
@@ -119,6 +122,11 @@ class AdmissionTest {
     @Override
     public void discard() {
       discarded = true;
+    }
+
+    @Override
+    public void startOver(long lineage) {
+      startedOverIn = lineage;
     }
 
     @Override
@@ -250,6 +258,61 @@ class AdmissionTest {
     assertThat(node(1).admission.obstacle()).contains("has replaced this one");
     world.runFor(Duration.ofSeconds(10));
     assertThat(node(1).follows()).isTrue();
+  }
+
+  @Test
+  void aCopyFromBeforeASecondFoundingYieldsOnceThatCommitsWithoutIt() {
+    Disk copy = foundAgainFromTheLastDisk();
+    node(1).reachable = false;
+    node(0).disk = copy;
+    node(0).start();
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(node(0).startedOverIn).isZero();
+    assertThat(node(0).admission.obstacle()).contains("once the group works without it");
+
+    node(1).reachable = true;
+    settle();
+    assertThat(node(0).startedOverIn).isEqualTo(node(2).roster.lineage());
+    assertThat(node(0).follows()).isFalse();
+  }
+
+  @Test
+  void butTheSecondFoundingNeverYieldsToCopiesFromBeforeIt() {
+    found(3);
+    node(0).kill();
+    Roster.Image old = node(0).disk.roster();
+    Roster.Image later =
+        new Roster.Image(
+            old.node(),
+            old.address(),
+            old.lineage() + 1,
+            old.disk(),
+            old.boots(),
+            old.founders(),
+            old.peers());
+    node(1).lead();
+    node(0).disk = new Disk(later, node(0).disk.term(), node(0).disk.last());
+    node(0).start();
+    world.runFor(Duration.ofSeconds(10));
+
+    assertThat(node(1).prove().join()).isPresent();
+    assertThat(nodes).allMatch(node -> node.startedOverIn == 0);
+  }
+
+  /** Step 2 of "Lost disks", after two disks were lost. Returns the first of those. */
+  private Disk foundAgainFromTheLastDisk() {
+    found(3);
+    Disk lost = node(0).disk;
+    Disk left = node(2).disk;
+    nodes.forEach(Node::kill);
+    nodes.forEach(Node::wipe);
+    node(2).formerLineage = left.roster().lineage();
+    node(2).disk = new Disk(Roster.Image.blank(node(2).member), left.term(), left.last());
+    nodes.forEach(Node::start);
+    world.runFor(Duration.ofSeconds(10));
+    assertThat(followers()).hasSize(3);
+    node(2).lead();
+    return lost;
   }
 
   @Test

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** G9 on real files. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -150,7 +149,6 @@ class BadDiskTest {
   }
 
   @Test
-  @ExpectedToFail("a copy from before a group's ledgers were deleted must be emptied by hand")
   void aCopyFromBeforeTheLedgersWereDeletedCatchesUp() throws IOException {
     try (TestGroup group = new TestGroup(root)) {
       group.write(5, 100);
@@ -174,6 +172,9 @@ class BadDiskTest {
               copied.trouble() == null
                   || String.valueOf(copied.trouble()).contains("empty the one"));
       assertThat(copied.trouble()).isNull();
+      group.write(5, 100);
+      group.awaitAgreement();
+      assertThat(copied.file("")).isDirectoryRecursivelyContaining("glob:**/replaced-*/data/vote");
     }
   }
 
