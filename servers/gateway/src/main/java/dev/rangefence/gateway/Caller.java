@@ -72,6 +72,11 @@ final class Caller {
     return isLibrary() && !library.startsWith("JEDIS");
   }
 
+  /** Whether a resend has every command that followed it, even those that have timed out. */
+  boolean resendsAll() {
+    return library.startsWith("IOREDIS");
+  }
+
   boolean isLibraryThatMayGoOn() {
     return isLibrary() && mayGoOnAfterABreak();
   }

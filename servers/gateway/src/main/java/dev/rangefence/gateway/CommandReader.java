@@ -195,6 +195,10 @@ final class CommandReader extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
+  boolean isInACommand() {
+    return wordsLeft > 0;
+  }
+
   /** What the unfinished command has taken. */
   long heldBytes() {
     return heldBytes;

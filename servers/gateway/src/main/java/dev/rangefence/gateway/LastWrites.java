@@ -1,12 +1,13 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.Key;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -18,29 +19,46 @@ import org.jspecify.annotations.Nullable;
  * when it ends. If a new connection begins with one of them, that runs only while its keys are as
  * the first attempt left them. Either reading of it is then harmless, and otherwise it gets {@code
  * UNKNOWN}.
+ *
+ * <p>A library that resends a write also resends what followed it, and waits for no reply. A
+ * program that only repeats the write does wait. So such a first write is held until those commands
+ * are here or {@link #WAIT} is over, and it does not matter into which pieces they fall.
  */
 final class LastWrites {
-  private static final int KEPT = 16;
+  /** Long enough for TCP to send a lost packet again. */
+  static final Duration WAIT = Duration.ofMillis(400);
+
   private static final String WHY =
       "the same write was among the last on a connection that has ended, and its keys may have"
           + " changed since, so it is not applied again: repeat it if it is a new one";
 
-  /** The effect is null if it must not run again at all. */
-  private record Done(long hash, @Nullable Effect effect) {}
+  /**
+   * @param effect null if it must not run again at all
+   * @param repeats the attempt for which it stands, if it was a resend and has changed nothing
+   */
+  private record Done(long hash, @Nullable Effect effect, Resends.@Nullable Earlier repeats) {}
 
   private final Resends resends;
   private final Caller caller;
-  private final Deque<Done> recent = new ArrayDeque<>();
+
+  /** By the numbers of their commands. Other threads take the oldest away. */
+  private final ConcurrentNavigableMap<Long, Done> recent = new ConcurrentSkipListMap<>();
+
+  /** The same for writes inside a {@code MULTI}, which may come again without it. */
+  private final ConcurrentNavigableMap<Long, Done> queued = new ConcurrentSkipListMap<>();
 
   /** The resends found in a pipeline, which may hold each several times. */
   private final Map<Long, Resends.Earlier> found = new HashMap<>();
 
-  /** How many commands had arrived behind the first of those, and have yet to start. */
-  private int restOfPipeline;
+  /** How many commands belong behind the first of those, and have yet to start. */
+  private long restOfPipeline;
 
-  private boolean endsWithAWrite;
+  private long started;
+  private boolean hasWritten;
+  private long awaited = -1;
   private boolean mayBeResending = true;
   private int following;
+  private boolean stillArriving;
   private boolean broken;
   private long hash;
   private @Nullable Effect firstAttempt;
@@ -50,16 +68,49 @@ final class LastWrites {
     this.caller = caller;
   }
 
-  /** Hears of each command's start, and how many have arrived behind it. */
-  void expect(int behind) {
+  boolean awaitsFirstWrite() {
+    return !hasWritten && !broken && caller.mayResend();
+  }
+
+  /** How many commands would come behind the first write, which is next, if it were a resend. */
+  long awaitedBehind(LongSupplier hashOfWrite, Command command) {
+    if (awaited < 0) {
+      awaited =
+          Math.max(
+              resends.mostBehind(caller, hashOfWrite),
+              resends.mostBehind(caller, () -> hashAsQueued(command)));
+    }
+    return awaited;
+  }
+
+  private static long hashAsQueued(Command command) {
+    return Resends.hash(1, command);
+  }
+
+  /**
+   * Hears of each command's start.
+   *
+   * @param behind how many have arrived behind it
+   * @param more whether more are on their way, as far as the gateway can tell
+   */
+  void expect(int behind, boolean more) {
+    started++;
     following = behind;
     if (restOfPipeline == 0) {
       found.clear();
+      stillArriving = more && behind < awaited;
     } else {
       restOfPipeline--;
     }
-    endsWithAWrite = false;
+    awaited = -1;
     firstAttempt = null;
+  }
+
+  /** Hears that the command is a write inside a {@code MULTI}. */
+  void noticeQueued(Command command) {
+    if (caller.isLibraryThatMayGoOn() && !broken) {
+      log(queued, new Done(hashAsQueued(command), null, null));
+    }
   }
 
   /**
@@ -68,14 +119,19 @@ final class LastWrites {
    * @param couldBeResent false if its form shows that the client has composed it anew
    * @throws BadCommand if it must not run
    */
-  void begin(LongSupplier hashOfWrite, boolean couldBeResent) {
+  void begin(LongSupplier hashOfWrite, Command command, boolean couldBeResent) {
     hash = caller.mayResend() ? hashOfWrite.getAsLong() : 0;
+    hasWritten = true;
     if (broken) {
       keep(null);
       return;
     }
     mayBeResending &= couldBeResent;
     Resends.Earlier earlier = found.isEmpty() ? null : found.get(hash);
+    if (earlier == null && stillArriving) {
+      // Had its EXEC arrived, CutTransaction would have stopped it.
+      earlier = resends.take(caller, () -> hashAsQueued(command), this::counts);
+    }
     if (earlier == null) {
       earlier = resends.take(caller, caller.mayResend() ? () -> hash : hashOfWrite, this::counts);
     }
@@ -90,27 +146,26 @@ final class LastWrites {
   }
 
   /**
-   * A write that changes nothing counts too, or a resend that begins with it would pass for new.
+   * A write that changes nothing counts too, or a resend that begins with it would pass for new. A
+   * resend stands for its first attempt until it commits, since its reply may be lost as well.
    */
   private void remember(Resends.@Nullable Earlier earlier) {
-    if (recent.size() == KEPT) {
-      recent.removeFirst();
-    }
-    recent.add(new Done(hash, Effect.NONE));
-    endsWithAWrite = true;
+    log(recent, new Done(hash, earlier == null ? Effect.NONE : earlier.effect(), earlier));
     if (earlier != null) {
-      restOfPipeline = found.isEmpty() ? following : restOfPipeline;
+      if (found.isEmpty()) {
+        restOfPipeline = stillArriving ? Math.max(following, earlier.end().most()) : following;
+      }
       found.put(hash, earlier);
     }
   }
 
-  /** A library sends all that was unanswered first, and at once. */
+  private void log(ConcurrentNavigableMap<Long, Done> log, Done done) {
+    log.put(started, done);
+    resends.makeRoomFor(log);
+  }
+
   private boolean counts(Resends.End end) {
-    return switch (end) {
-      case UNANSWERED -> true;
-      case LAST -> mayBeResending;
-      case NEAR -> mayBeResending && following > 0;
-    };
+    return end.wasUnanswered() || (mayBeResending && (stillArriving || following >= end.least()));
   }
 
   /** Runs the write that has begun, and which names these keys, with the watches that it needs. */
@@ -137,10 +192,9 @@ final class LastWrites {
   /** Takes the effect of the write that has begun. */
   void keep(@Nullable Effect effect) {
     if (caller.mayResend() && broken) {
-      resends.note(caller, hash, Resends.End.UNANSWERED, effect);
+      resends.noteUnanswered(caller, hash, effect);
     } else if (caller.mayResend()) {
-      recent.removeLast();
-      recent.add(new Done(hash, effect));
+      recent.put(started, new Done(hash, effect, null));
       found.computeIfPresent(
           hash, (_, it) -> new Resends.Earlier(it.endedNanos(), it.end(), effect));
     }
@@ -153,13 +207,33 @@ final class LastWrites {
    */
   void onBreak(boolean inDoubt) {
     broken = true;
-    if (!inDoubt) {
-      recent.clear();
+    if (inDoubt) {
+      handOver(recent);
+      handOver(queued);
     }
-    while (!recent.isEmpty()) {
-      Done done = recent.remove();
-      Resends.End end = recent.isEmpty() && endsWithAWrite ? Resends.End.LAST : Resends.End.NEAR;
-      resends.note(caller, done.hash, end, done.effect);
+    recent.clear();
+    queued.clear();
+  }
+
+  /**
+   * Some libraries leave out the commands that their callers have given up, so for a last write one
+   * that follows is enough. A repeated resend gets no new minute, or a job could fail for ever.
+   */
+  private void handOver(ConcurrentNavigableMap<Long, Done> log) {
+    String sender = caller.identity();
+    long nowNanos = resends.nanos();
+    int left = log.size();
+    for (Map.Entry<Long, Done> entry : log.entrySet()) {
+      Done done = entry.getValue();
+      boolean amongTheLast = left-- <= Resends.ALWAYS_KEPT;
+      long behind = started - entry.getKey();
+      long least = amongTheLast && !caller.resendsAll() ? Math.min(behind, 1) : behind;
+      long endedNanos = done.repeats == null ? nowNanos : done.repeats.endedNanos();
+      resends.note(
+          sender,
+          done.hash,
+          new Resends.Earlier(endedNanos, new Resends.End(least, behind), done.effect),
+          amongTheLast);
     }
   }
 }

@@ -329,8 +329,29 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     return inOrder
         && !(isLoneWrite(verb) && (reading || cutTransaction.holdsWrites(queue.size())))
         && !(verb.kind() == Verb.Kind.MULTI && reading)
+        && !awaitsWhatFollows(queue.element())
         && channel.isWritable()
         && (replies.hasRoom() || (replies.hasAnyRoom() && hasWaited(GOOD_PROGRESS_NANOS)));
+  }
+
+  /** A library's first write may be resent, or cut from its MULTI, as only what follows shows. */
+  private boolean awaitsWhatFollows(Queued next) {
+    LastWrites lastWrites = conversation.lastWrites();
+    if (!lastWrites.awaitsFirstWrite()
+        || !next.verb.writes(conversation)
+        || !next.verb.couldBeResent(conversation)
+        || next.command.dropped() != null) {
+      return false;
+    }
+    long awaited =
+        lastWrites.awaitedBehind(() -> next.verb.hashOf(conversation, next.command), next.command);
+    return !finishing
+        && !hasWaited(LastWrites.WAIT.toNanos())
+        && (queue.size() <= awaited || (isInACommand() && channel.config().isAutoRead()));
+  }
+
+  private boolean isInACommand() {
+    return reader.isInACommand() || line.hasBegun();
   }
 
   private void start(Queued next) {
@@ -344,7 +365,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
-    conversation.lastWrites().expect(queue.size());
+    conversation.lastWrites().expect(queue.size(), isInACommand() || !channel.config().isAutoRead());
     if (next.verb.kind() == Verb.Kind.MULTI) {
       conversation
           .transaction()
@@ -380,7 +401,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     if (ofWrite) {
       lastWriteEndNanos = shard.clock().nanos();
     }
-    if (done.verb.kind() == Verb.Kind.MULTI && (!queue.isEmpty() || reader.heldBytes() > 0)) {
+    if (done.verb.kind() == Verb.Kind.MULTI && (!queue.isEmpty() || isInACommand())) {
       conversation.transaction().noticePipeline();
     }
     running--;
@@ -471,7 +492,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     runningWrite = null;
     if (write != null) {
       long hash = write.verb.hashOf(conversation, write.command);
-      shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+      shard.resends().noteUnanswered(conversation.caller(), hash, null);
     }
   }
 
@@ -480,7 +501,7 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     for (Queued next : queue) {
       if (next.verb.kind() == Verb.Kind.WRITE) {
         long hash = Resends.hash(0, next.command);
-        shard.resends().note(conversation.caller(), hash, Resends.End.UNANSWERED, null);
+        shard.resends().noteUnanswered(conversation.caller(), hash, null);
       }
     }
   }

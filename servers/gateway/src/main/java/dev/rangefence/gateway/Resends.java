@@ -1,9 +1,13 @@
 package dev.rangefence.gateway;
 
 import dev.rangefence.core.time.Clock;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,16 +21,25 @@ final class Resends {
   static final String WHY =
       "the same write came on a connection that broke, so it is not applied again";
 
-  private static final int MAX_WRITES = 10_000;
+  /** How many of its last writes a connection keeps, however many others make. */
+  static final int ALWAYS_KEPT = 16;
+
+  static final int MAX_WRITES = 10_000;
 
   private record Write(String sender, long hash) {}
 
-  /** Where a write stood when its connection ended. */
-  enum End {
-    UNANSWERED,
-    /** It was the last command. */
-    LAST,
-    NEAR
+  /**
+   * Where a write stood when its connection ended, which tells what comes behind its resend.
+   *
+   * @param least the fewest commands with which it counts as resent
+   * @param most all that had followed it
+   */
+  record End(long least, long most) {
+    static final End UNANSWERED = new End(-1, 0);
+
+    boolean wasUnanswered() {
+      return least < 0;
+    }
   }
 
   /**
@@ -34,12 +47,26 @@ final class Resends {
    *
    * @param effect null if it is not known to have committed
    */
-  record Earlier(long endedNanos, End end, @Nullable Effect effect) {}
+  record Earlier(long endedNanos, End end, @Nullable Effect effect) {
+    /** An equal write that did change something must stay guarded. */
+    private Earlier then(Earlier later) {
+      return new Earlier(
+          later.endedNanos - endedNanos < 0 ? endedNanos : later.endedNanos,
+          new End(Math.min(end.least, later.end.least), Math.max(end.most, later.end.most)),
+          Effect.NONE.equals(later.effect) ? effect : later.effect);
+    }
+  }
 
   private final Clock clock;
 
   /** Oldest first. */
-  private final SequencedMap<Write, Earlier> writes = new LinkedHashMap<>();
+  private final SequencedMap<Write, Earlier> last = new LinkedHashMap<>();
+
+  /** Apart, so that one long pipeline does not push out the last writes of all other connections. */
+  private final SequencedMap<Write, Earlier> further = new LinkedHashMap<>();
+
+  /** For each of the gateway's latest writes, the log of the connection that made it. */
+  private final Queue<ConcurrentNavigableMap<Long, ?>> logs = new ArrayDeque<>();
 
   private volatile boolean any;
 
@@ -56,14 +83,39 @@ final class Resends {
     return all;
   }
 
-  synchronized void note(Caller caller, long hash, End end, @Nullable Effect effect) {
-    Write write = new Write(caller.identity(), hash);
-    forgetOld();
-    // An equal write that did change something must stay guarded.
-    if (!Effect.NONE.equals(effect) || !writes.containsKey(write)) {
-      writes.putLast(write, new Earlier(clock.nanos(), end, effect));
+  long nanos() {
+    return clock.nanos();
+  }
+
+  /** An open connection's log has grown by one, for which the oldest entry of all makes room. */
+  synchronized void makeRoomFor(ConcurrentNavigableMap<Long, ?> log) {
+    logs.add(log);
+    if (logs.size() > MAX_WRITES) {
+      ConcurrentNavigableMap<Long, ?> oldest = logs.remove();
+      if (oldest.size() > ALWAYS_KEPT) {
+        oldest.pollFirstEntry();
+      }
     }
+  }
+
+  void noteUnanswered(Caller caller, long hash, @Nullable Effect effect) {
+    note(caller.identity(), hash, new Earlier(clock.nanos(), End.UNANSWERED, effect), true);
+  }
+
+  synchronized void note(String sender, long hash, Earlier earlier, boolean amongTheLast) {
+    Write write = new Write(sender, hash);
+    Earlier before = find(write);
+    boolean wasAmongTheLast = last.remove(write) != null;
+    further.remove(write);
+    (amongTheLast || wasAmongTheLast ? last : further)
+        .put(write, before == null ? earlier : before.then(earlier));
     forgetOld();
+  }
+
+  /** How many commands a resend of this write would bring behind it. */
+  long mostBehind(Caller caller, LongSupplier hash) {
+    Earlier earlier = any ? find(new Write(caller.identity(), hash.getAsLong())) : null;
+    return earlier == null ? 0 : earlier.end.most;
   }
 
   /** Finds each only once, since the client then gets an answer. */
@@ -72,18 +124,32 @@ final class Resends {
   }
 
   private synchronized @Nullable Earlier take(Write write, Predicate<End> counts) {
+    Earlier earlier = find(write);
+    if (earlier == null || !counts.test(earlier.end)) {
+      return null;
+    }
+    last.remove(write);
+    further.remove(write);
+    return earlier;
+  }
+
+  private synchronized @Nullable Earlier find(Write write) {
     forgetOld();
-    Earlier earlier = writes.get(write);
-    return earlier != null && counts.test(earlier.end) ? writes.remove(write) : null;
+    Earlier earlier = last.getOrDefault(write, further.get(write));
+    return earlier == null || isOld(earlier) ? null : earlier;
+  }
+
+  private boolean isOld(Earlier earlier) {
+    return clock.nanos() - earlier.endedNanos > Caller.RECONNECT_TIME.toNanos();
   }
 
   private void forgetOld() {
-    long oldestNanos = clock.nanos() - Caller.RECONNECT_TIME.toNanos();
-    while (!writes.isEmpty()
-        && (writes.size() > MAX_WRITES
-            || writes.firstEntry().getValue().endedNanos - oldestNanos < 0)) {
-      writes.pollFirstEntry();
+    for (SequencedMap<Write, Earlier> writes : List.of(last, further)) {
+      while (!writes.isEmpty()
+          && (writes.size() > MAX_WRITES || isOld(writes.firstEntry().getValue()))) {
+        writes.pollFirstEntry();
+      }
     }
-    any = !writes.isEmpty();
+    any = !last.isEmpty() || !further.isEmpty();
   }
 }

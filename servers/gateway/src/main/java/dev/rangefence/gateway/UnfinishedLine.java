@@ -79,6 +79,10 @@ final class UnfinishedLine extends ChannelInboundHandlerAdapter {
     context.fireChannelReadComplete();
   }
 
+  boolean hasBegun() {
+    return line.isReadable();
+  }
+
   int heldBytes() {
     return heldBytes;
   }

@@ -214,19 +214,24 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     return kind == Kind.EXEC ? from.transaction().hash() : Resends.hash(0, command);
   }
 
+  /** Of one that writes. */
+  boolean couldBeResent(Conversation from) {
+    return kind == Kind.WRITE || from.transaction().couldBeResent();
+  }
+
   /** Checks rights and arguments, and starts the command. The future never fails. */
   CompletableFuture<Resp> start(Conversation from, Command command, Duration timeLeft) {
     from.expect(command);
+    if (kind == Kind.WRITE && from.transaction().isOpen()) {
+      from.lastWrites().noticeQueued(command);
+    }
     try {
       check(from, command);
       if (!writes(from)) {
         Duration time = timeLeft.plus(READ_GRACE);
         return action.start(from, command, time.compareTo(LEAST_TIME) > 0 ? time : LEAST_TIME);
       }
-      from.lastWrites()
-          .begin(
-              () -> hashOf(from, command),
-              kind == Kind.WRITE || from.transaction().couldBeResent());
+      from.lastWrites().begin(() -> hashOf(from, command), command, couldBeResent(from));
       if (timeLeft.isPositive()) {
         return action.start(from, command, timeLeft);
       }
@@ -246,7 +251,9 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
     } else if (reads || kind == Kind.WRITE) {
       from.require(right);
     }
-    if (command.dropped() != null) {
+    if (CutTransaction.WHY.equals(command.dropped()) && from.caller().mayResend()) {
+      throw new BadCommand(Failures.unknown(CutTransaction.WHY + ", which may have run").text());
+    } else if (command.dropped() != null) {
       throw new BadCommand(turnDown(command.dropped()).text());
     } else if (command.size() < minWords || command.size() > maxWords) {
       throw command.wrongNumberOfArguments();

@@ -4,9 +4,12 @@ import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,10 +25,16 @@ class LostRepliesTest {
 
   private String askAndClose(String... commands) {
     Rig rig = connect();
-    String replies = rig.ask(commands);
+    String replies = askAndWait(rig, commands);
     rig.pass(RedisSession.PROMPT_CLOSE);
     rig.channel.close();
     return replies;
+  }
+
+  private static String askAndWait(Rig rig, String... commands) {
+    String replies = rig.ask(commands);
+    rig.pass(LastWrites.WAIT);
+    return replies + rig.replies();
   }
 
   private void assertRevoked() {
@@ -93,23 +102,92 @@ class LostRepliesTest {
   }
 
   @Test
-  @ExpectedToFail("a resend that got UNKNOWN is remembered as a write that changed nothing")
   void norDoesOneWhoseSecondReplyIsLostToo() {
     askAndClose(GRANT);
     revoker.ask("SET {t}acl none");
     askAndClose(GRANT);
-    connect().ask(GRANT);
+
+    assertThat(connect().ask(GRANT)).startsWith("-UNKNOWN");
+    assertRevoked();
+  }
+
+  @Test
+  void butThatEndsAMinuteAfterTheFirstBreak() {
+    askAndClose(GRANT);
+    revoker.ask("SET {t}acl none");
+    revoker.pass(Duration.ofSeconds(40));
+    assertThat(askAndClose(GRANT)).startsWith("-UNKNOWN");
+    revoker.pass(Duration.ofSeconds(21));
+
+    assertThat(askAndClose(GRANT)).isEqualTo("+OK|");
+  }
+
+  @Test
+  void norDoesAPipelineThatIsTooLargeToArriveAtOnce() {
+    askAndClose(GRANT, "SET {t}metadata large");
+    revoker.ask("SET {t}acl none");
+
+    assertThat(connect().askInTwo("large", GRANT, "SET {t}metadata large")).startsWith("-UNKNOWN");
+    assertRevoked();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ioredis," + GRANT + ";SET {t}x v",
+    "Lettuce," + GRANT + ";GET y;GET z",
+    "ioredis," + GRANT + ";GET y;" + GRANT,
+    "ioredis,SET {t}x v;MULTI;" + GRANT + ";EXEC"
+  })
+  void whereverItIsCut(String library, String pipeline) {
+    String wire = Rig.wireOf(pipeline.split(";", -1));
+    for (int cut = 1; cut < wire.length(); cut++) {
+      Rig admin = new Rig();
+      Rig old = new Rig(admin).as(library);
+      old.send(wire);
+      old.pass(RedisSession.PROMPT_CLOSE);
+      old.channel.close();
+      admin.ask("SET {t}acl none");
+      Rig reconnected = new Rig(admin).as(library);
+      String replies = reconnected.send(wire.substring(0, cut));
+      reconnected.pass(LastWrites.WAIT.minusMillis(1));
+      replies += reconnected.send(wire.substring(cut));
+
+      assertThat(admin.ask("GET {t}acl")).as("cut at %d", cut).isEqualTo("$4|none|");
+      assertThat(replies).contains("-UNKNOWN");
+    }
+  }
+
+  @Test
+  void howeverLongItsNextCommandTakesToArrive() {
+    askAndClose(GRANT, "SET {t}metadata large");
+    revoker.ask("SET {t}acl none");
+    Rig reconnected = connect();
+    reconnected.send(Rig.wireOf(GRANT) + "*3");
+
+    assertThat(askAndWait(reconnected)).startsWith("-UNKNOWN");
+    assertRevoked();
+  }
+
+  @Test
+  @ExpectedToFail("a resend that pauses between two commands passes for a program that waits")
+  void orToBegin() {
+    askAndClose(GRANT, "SET {t}metadata large");
+    revoker.ask("SET {t}acl none");
+    Rig reconnected = connect();
+    askAndWait(reconnected, GRANT);
+    reconnected.ask("SET {t}metadata large");
 
     assertRevoked();
   }
 
   @Test
-  @ExpectedToFail("a pipeline's first write passes for a new one if the next has not arrived")
-  void norDoesAPipelineThatIsTooLargeToArriveAtOnce() {
-    askAndClose(GRANT, "SET {t}metadata large");
+  void aResendMayLackTheCommandsThatItsCallerHasGivenUp() {
+    Rig old = new Rig(revoker).as("Lettuce");
+    askAndWait(old, GRANT, "GET x", "GET y");
+    old.channel.close();
     revoker.ask("SET {t}acl none");
-    connect().askInTwo("large", GRANT, "SET {t}metadata large");
 
+    assertThat(askAndWait(new Rig(revoker).as("Lettuce"), GRANT, "GET y")).startsWith("-UNKNOWN");
     assertRevoked();
   }
 
@@ -179,7 +257,6 @@ class LostRepliesTest {
   }
 
   @Test
-  @ExpectedToFail("a pipeline of more than 16 writes is applied again if all its replies were lost")
   void soIsALongPipeline() {
     String[] commands =
         IntStream.rangeClosed(0, 16)
@@ -189,6 +266,45 @@ class LostRepliesTest {
     revoker.ask("SET {t}acl none");
     connect().ask(commands);
 
+    assertRevoked();
+  }
+
+  private static String[] grantAndThen(int writes) {
+    return IntStream.rangeClosed(0, writes)
+        .mapToObj(i -> i == 0 ? GRANT : "SET k" + i + " v")
+        .toArray(String[]::new);
+  }
+
+  @Test
+  void soIsItsFirstWrite() {
+    askAndClose(grantAndThen(1000));
+    revoker.ask("SET {t}acl none");
+
+    assertThat(askAndWait(connect(), grantAndThen(1000))).startsWith("-UNKNOWN");
+    assertRevoked();
+  }
+
+  @Test
+  @ExpectedToFail("a write is forgotten once its connection has made 16 more, its gateway 10,000")
+  void howeverLongItIs() {
+    askAndClose(grantAndThen(Resends.MAX_WRITES));
+    revoker.ask("SET {t}acl none");
+    askAndWait(connect(), grantAndThen(Resends.MAX_WRITES));
+
+    assertRevoked();
+  }
+
+  @Test
+  void aLongPipelinePushesOutNoOtherConnectionsLastWrite() {
+    Rig old = connect();
+    askAndWait(old, GRANT);
+    String[] load = Arrays.copyOfRange(grantAndThen(Resends.MAX_WRITES), 1, Resends.MAX_WRITES + 1);
+    askAndClose(load);
+    old.channel.close();
+    askAndClose(load);
+    revoker.ask("SET {t}acl none");
+
+    assertThat(connect().ask(GRANT)).startsWith("-UNKNOWN");
     assertRevoked();
   }
 
@@ -229,15 +345,25 @@ class LostRepliesTest {
   }
 
   @Test
-  @ExpectedToFail("a job's own later write counts as a change, so its next run gets UNKNOWN")
   void soIsOneThatOverwritesItsOwnFirstWrite() {
-    Rig job = connect();
+    repeatAJob("ioredis");
+  }
+
+  @Test
+  @ExpectedToFail("a job's next run looks like Lettuce's resend without a command that timed out")
+  void whateverItsLibrary() {
+    repeatAJob("Lettuce");
+  }
+
+  private void repeatAJob(String library) {
+    Rig job = new Rig(revoker).as(library);
     job.ask("SET state running", "GET config");
     job.ask("SET state done");
     job.pass(RedisSession.PROMPT_CLOSE);
     job.channel.close();
 
-    assertThat(connect().ask("SET state running", "GET config")).startsWith("+OK|");
+    assertThat(askAndWait(new Rig(revoker).as(library), "SET state running", "GET config"))
+        .startsWith("+OK|");
   }
 
   @Test

@@ -29,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ReconnectTest {
   private static final String COMMITTED = "*1|+OK|";
   private static final String[] GRANT = {"MULTI", "SET {t}acl editor", "EXEC"};
+  private static final String REST = Rig.wireOf("SET {t}acl editor", "SET {t}large value", "EXEC");
 
   private final Rig revoker = new Rig();
 
@@ -357,7 +358,6 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("once EXEC has run, a resent rest is known only by an EXEC in the same read")
   void soIsItIfItsExecHasRunAndItIsSentAgainInPieces() {
     String[] rest = {"SET {t}acl editor", "SET {t}large value", "EXEC"};
     Rig old = connect("Lettuce");
@@ -368,6 +368,60 @@ class ReconnectTest {
     connect("Lettuce").askInTwo("value", rest);
 
     assertThat(revoker.ask("GET {t}acl")).isEqualTo("$4|none|");
+  }
+
+  /** Returns the replies to the resent rest, whose second piece comes after {@code pause}. */
+  private static String resendRest(boolean elsewhere, int cut, Duration pause) {
+    Rig admin = new Rig();
+    Rig old = new Rig(admin).as("Lettuce");
+    old.ask("WATCH {t}acl", "MULTI");
+    admin.ask("SET {t}acl none");
+    old.send(REST);
+    old.pass(RedisSession.PROMPT_CLOSE);
+    old.channel.close();
+    Rig resumed =
+        (elsewhere ? new Rig(admin, Caller.RECONNECT_TIME) : new Rig(admin)).as("Lettuce");
+    String replies = resumed.send(REST.substring(0, cut));
+    resumed.pass(pause);
+    replies += resumed.send(REST.substring(cut));
+
+    assertThat(admin.ask("GET {t}acl", "EXISTS {t}large")).as("cut at %d", cut).isEqualTo("$4|none|:0|");
+    return replies;
+  }
+
+  @Test
+  void whereverThatIsCut() {
+    for (int cut = 1; cut < REST.length(); cut++) {
+      assertThat(resendRest(false, cut, LastWrites.WAIT.minusMillis(1)))
+          .matches("(-UNKNOWN[^|]+\\|){3}");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"value", "EXEC"})
+  void andHoweverLongACommandTakesToArrive(String cut) {
+    assertThat(resendRest(false, REST.indexOf(cut), ofSeconds(1))).startsWith("-UNKNOWN");
+  }
+
+  @Test
+  @ExpectedToFail("another gateway knows a resent rest only by what has begun to arrive behind it")
+  void andAtAnotherGatewayIfItIsCutBetweenTwoCommands() {
+    resendRest(true, REST.lastIndexOf("*3"), ZERO);
+  }
+
+  @Test
+  void aPlainWriteThatWasOnceInATransactionIsOnlyDelayed() {
+    Rig job = new Rig(revoker).as("Lettuce");
+    job.ask("MULTI", "SET {lock}by nobody", "DEL lock", "EXEC");
+    job.pass(RedisSession.PROMPT_CLOSE);
+    job.channel.close();
+    revoker.ask("SET lock v");
+
+    assertThat(new Rig(revoker).as("Lettuce").ask("DEL lock", "GET k")).isEqualTo(":1|$-1|");
+    Rig waiting = new Rig(revoker).as("Lettuce");
+    waiting.ask("DEL lock");
+    waiting.pass(LastWrites.WAIT);
+    assertThat(waiting.replies()).isEqualTo(":0|");
   }
 
   @Test

@@ -138,7 +138,7 @@ final class Rig implements Clock {
     return send(wire.substring(0, wire.indexOf(cut))) + send(wire.substring(wire.indexOf(cut)));
   }
 
-  private static String wireOf(String... commands) {
+  static String wireOf(String... commands) {
     StringBuilder wire = new StringBuilder();
     for (String command : commands) {
       wire.append(encode(command.split(" ", -1)));
