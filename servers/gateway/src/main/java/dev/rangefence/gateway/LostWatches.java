@@ -35,7 +35,8 @@ final class LostWatches {
   private final Conversation from;
   private final LoopContext context;
   private final Caller caller;
-  private final long hash;
+  private final long scope;
+  private final long roughScope;
   private final Watches own;
   private final boolean writes;
   private final Predicate<Key> concerns;
@@ -59,7 +60,8 @@ final class LostWatches {
     this.from = from;
     this.context = from.shard();
     this.caller = from.caller();
-    this.hash = from.transaction().scope();
+    this.scope = from.transaction().scope();
+    this.roughScope = from.transaction().roughScope();
     this.suspects = suspects;
     this.own = own;
     this.writes = from.transaction().writes();
@@ -92,8 +94,7 @@ final class LostWatches {
     suspects = ids;
     Watches lost = Watches.NONE;
     for (Marks.Entry mark : marks.values()) {
-      boolean counts = ids.contains(mark.id()) && mark.concerns(hash);
-      Watches more = counts ? Watches.decode(mark.content()).beyond(own, concerns) : lost;
+      Watches more = ids.contains(mark.id()) ? takenOnFrom(mark) : lost;
       if (!more.agreeWith(lost)) {
         return tryAgain();
       }
@@ -109,6 +110,16 @@ final class LostWatches {
         ? reply
         : reply.thenCompose(
             it -> Execution.isStoppedByAWatch(it) ? tryAgain() : completedFuture(it));
+  }
+
+  /** A failed transaction that is sent again watches nothing that it did not watch at first. */
+  private Watches takenOnFrom(Marks.Entry mark) {
+    boolean whateverItWatches = mark.concerns(roughScope);
+    if (!whateverItWatches && !mark.concerns(scope)) {
+      return Watches.NONE;
+    }
+    Watches marked = Watches.decode(mark.content());
+    return whateverItWatches || marked.covers(own) ? marked.beyond(own, concerns) : Watches.NONE;
   }
 
   /** If a watch of its own is broken, null is true whatever the marks say. */

@@ -57,7 +57,7 @@ final class Marks {
    *
    * @param id of one transaction, since later ones use the key again
    * @param scope all that it concerns, or 0 for everything: of a {@code WATCH} the hash of a
-   *     transaction's commands, and of a {@code MULTI} the position of its tag
+   *     transaction's commands or of their names, and of a {@code MULTI} the position of its tag
    */
   record Entry(String id, long beats, Bytes content, long scope) {
     boolean concerns(long what) {

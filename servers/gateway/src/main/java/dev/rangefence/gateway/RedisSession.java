@@ -365,7 +365,9 @@ final class RedisSession extends ChannelInboundHandlerAdapter {
     Replies.Slot slot = replies.reserve();
     boolean writes = next.verb.writes(conversation);
     runningWrite = writes ? next : null;
-    conversation.lastWrites().expect(queue.size(), isInACommand() || !channel.config().isAutoRead());
+    conversation
+        .lastWrites()
+        .expect(queue.size(), isInACommand() || !channel.config().isAutoRead());
     if (next.verb.kind() == Verb.Kind.MULTI) {
       conversation
           .transaction()

@@ -62,7 +62,9 @@ final class Resends {
   /** Oldest first. */
   private final SequencedMap<Write, Earlier> last = new LinkedHashMap<>();
 
-  /** Apart, so that one long pipeline does not push out the last writes of all other connections. */
+  /**
+   * Apart, so that one long pipeline does not push out the last writes of all other connections.
+   */
   private final SequencedMap<Write, Earlier> further = new LinkedHashMap<>();
 
   /** For each of the gateway's latest writes, the log of the connection that made it. */

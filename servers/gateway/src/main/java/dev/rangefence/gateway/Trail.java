@@ -25,7 +25,6 @@ final class Trail {
   }
 
   CompletableFuture<Void> markWatches(Watches watches, long deadlineNanos) {
-    forgetFailure();
     return caller.mayGoOnAfterABreak()
         ? put(Marks.Kind.WATCH, watches.encode(), deadlineNanos)
         : completedFuture(null);
@@ -50,6 +49,7 @@ final class Trail {
   void onFailedExec(long hash) {
     Marks.Mark watches = own.remove(Marks.Kind.WATCH);
     if (watches != null) {
+      forgetFailure();
       failed = watches;
       watches.narrowTo(hash);
     }
@@ -71,8 +71,14 @@ final class Trail {
     }
   }
 
-  /** The client has ended its transaction. */
+  /**
+   * The client has ended its transaction. If it had watched, it has had the replies before that. A
+   * {@code WATCH} alone does not show this, since a client whose {@code EXEC} timed out starts so.
+   */
   void onEnd() {
+    if (own.containsKey(Marks.Kind.WATCH)) {
+      forgetFailure();
+    }
     own.values().forEach(Marks.Mark::remove);
     own.clear();
   }

@@ -51,6 +51,13 @@ final class Transaction {
   private final Set<Key> keysUnderWatchedPrefixes = new HashSet<>();
   private long heldBytes;
   private long hash;
+
+  /** Stands for only the names of the same commands. */
+  private long outline;
+
+  /** Whether a command's words or a watch are missing, which its resend may bring. */
+  private boolean incomplete;
+
   private boolean open;
   private boolean broken;
   private boolean sawAChange;
@@ -141,7 +148,10 @@ final class Transaction {
         open = true;
         broken = true;
       }
-      case "WATCH", "RF.WATCH" -> broken = true;
+      case "WATCH", "RF.WATCH" -> {
+        broken = true;
+        incomplete = true;
+      }
       case "DISCARD" -> {
         if (command.size() > 1 || command.dropped() != null) {
           broken |= open; // As in Redis, the commands after it are still held back.
@@ -221,7 +231,7 @@ final class Transaction {
         .handle((_, _) -> Resp.Status.OK);
   }
 
-  /** Stands for the commands with keys that are queued. */
+  /** Stands for the commands with keys since {@code MULTI}, even those that were turned down. */
   long hash() {
     return hash;
   }
@@ -231,9 +241,16 @@ final class Transaction {
     return hash == 0 ? 1 : hash;
   }
 
-  Resp queue(DataCommand parsed, Command command) {
+  /** The scope of the mark that it leaves if it fails, and is incomplete. */
+  long roughScope() {
+    return outline == 0 ? -1 : outline;
+  }
+
+  /** Hears of each command with keys since {@code MULTI}, before any check can turn it down. */
+  void expectQueued(Command command) {
     hash = Resends.hash(hash, command);
-    return queue(parsed, command.heldBytes());
+    outline = outline * Integer.MAX_VALUE + command.keyword(0).hashCode();
+    incomplete |= command.dropped() != null;
   }
 
   Resp queue(DataCommand command, long bytes) {
@@ -294,6 +311,7 @@ final class Transaction {
     failedWatches.addAll(keys);
     broken |= failedWatches.size() > Limits.MAX_BATCH_KEYS;
     if (broken) {
+      incomplete = true;
       failedWatches.clear();
     }
     toldOfFailedWatches = false;
@@ -413,7 +431,7 @@ final class Transaction {
 
   private void endExec(boolean applied) {
     if (!applied && pipelined && caller.isLibraryThatMayGoOn()) {
-      trail.onFailedExec(broken ? hash : scope());
+      trail.onFailedExec(incomplete || !failedWatches.isEmpty() ? roughScope() : scope());
     }
     clear();
   }
@@ -457,6 +475,9 @@ final class Transaction {
   void clear() {
     trail.onEnd();
     mayBeResumed = false;
+    hash = 0;
+    outline = 0;
+    incomplete = false;
     forget();
   }
 
@@ -469,7 +490,6 @@ final class Transaction {
     keysUnderWatchedPrefixes.clear();
     memory.release(heldBytes);
     heldBytes = 0;
-    hash = 0;
     open = false;
     broken = false;
     sawAChange = false;
@@ -486,11 +506,13 @@ final class Transaction {
       forget();
       open = wasOpen;
       broken = true;
+      incomplete = true;
     }
   }
 
   private Resp breakWith(Resp.Problem problem) {
     broken = true;
+    incomplete = true;
     return problem;
   }
 

@@ -166,7 +166,8 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
         keys,
         (from, command, timeout) ->
             from.transaction().isOpen()
-                ? completedFuture(from.transaction().queue(parser.apply(command), command))
+                ? completedFuture(
+                    from.transaction().queue(parser.apply(command), command.heldBytes()))
                 : LoneCommands.run(from, parser.apply(command), timeout));
   }
 
@@ -222,8 +223,11 @@ record Verb(Kind kind, int minWords, int maxWords, KeyWords keys, Action action)
   /** Checks rights and arguments, and starts the command. The future never fails. */
   CompletableFuture<Resp> start(Conversation from, Command command, Duration timeLeft) {
     from.expect(command);
-    if (kind == Kind.WRITE && from.transaction().isOpen()) {
-      from.lastWrites().noticeQueued(command);
+    if ((kind == Kind.WRITE || kind == Kind.READ) && from.transaction().isOpen()) {
+      from.transaction().expectQueued(command);
+      if (kind == Kind.WRITE) {
+        from.lastWrites().noticeQueued(command);
+      }
     }
     try {
       check(from, command);

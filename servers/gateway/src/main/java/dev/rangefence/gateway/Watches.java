@@ -52,6 +52,11 @@ record Watches(Map<Key, Version> keys, Map<Key, Version> stamps, Map<Prefix, Lis
     return rest;
   }
 
+  /** Whether it has every key and prefix of {@code others}. */
+  boolean covers(Watches others) {
+    return others.beyond(this, _ -> true).isEmpty();
+  }
+
   /** Whether both can hold at once. */
   boolean agreeWith(Watches others) {
     return agree(keys, others.keys)

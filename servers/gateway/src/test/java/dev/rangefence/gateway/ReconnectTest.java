@@ -227,7 +227,6 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("a command that got no memory is not in the hash by which a mark knows a resend")
   void soDoesOneThatWasAbortedForLackOfMemory() {
     String[] large = {"MULTI", "SET {t}acl editor", "SET {t}v " + "v".repeat(100_000), "EXEC"};
     resendAfter(
@@ -240,9 +239,59 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("a connection's next WATCH is taken to show that its last EXEC's reply arrived")
   void soDoesOneWhoseClientTimedOutAndWatchedAgain() {
     resendAfter(old -> old.ask(GRANT) + old.ask("WATCH {t}acl"), "*-1|", GRANT);
+  }
+
+  @Test
+  @ExpectedToFail("the end of a later watch is taken to show that the last EXEC's reply arrived")
+  void soDoesOneWhoseClientThenTimedOutAgainAndUnwatched() {
+    resendAfter(
+        old -> old.ask(GRANT) + old.ask("WATCH {t}acl") + old.ask("UNWATCH"), "*-1|", GRANT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatIsSentAgainWithItsLastWatch(boolean thatFailed) {
+    String[] commands = {"WATCH {t}new", "MULTI", "SET {t}acl editor", "EXEC"};
+    resendAfter(
+        old -> {
+          if (thatFailed) {
+            old.client.failing.put(
+                Key.of("{t}new"), new WriteOutcome.Refused(Reason.TIMEOUT, "no"));
+          }
+          String replies = old.ask(commands);
+          old.client.failing.clear();
+          return replies;
+        },
+        thatFailed ? "-EXECABORT" : "*-1|",
+        commands);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INCR {t}count", "SET {t}acl editor EX 10"})
+  void theMarkOfOneWhoseCommandsWereAllTurnedDownStopsNoOther(String command) {
+    Rig idle = connect("ioredis");
+    idle.ask("WATCH {t}acl");
+    revoker.ask("SET {t}acl none");
+    assertThat(idle.ask("MULTI", command, "EXEC")).contains("-EXECABORT");
+
+    assertThat(connect("ioredis").ask(GRANT)).endsWith(COMMITTED);
+  }
+
+  @Test
+  void aConnectionKeepsTheMarkOfOneFailureAtMost() {
+    Rig rig = connect("ioredis");
+    for (int round = 0; round < 3; round++) {
+      rig.ask("WATCH {t}acl");
+      revoker.ask("SET {t}acl none");
+      rig.ask(GRANT);
+      assertThat(revoker.marks.table).hasSize(1);
+    }
+    rig.ask("WATCH {t}acl");
+
+    assertThat(rig.ask(GRANT)).endsWith(COMMITTED);
+    assertThat(revoker.marks.table).isEmpty();
   }
 
   @Test
@@ -257,7 +306,6 @@ class ReconnectTest {
   }
 
   @Test
-  @ExpectedToFail("a failed EXEC's mark stops the same commands though they watch another key")
   void aFailedTransactionStopsNoneWithAWatchOfItsOwn() {
     Rig idle = connect("ioredis");
     idle.ask("WATCH {t}alice");
@@ -385,7 +433,9 @@ class ReconnectTest {
     resumed.pass(pause);
     replies += resumed.send(REST.substring(cut));
 
-    assertThat(admin.ask("GET {t}acl", "EXISTS {t}large")).as("cut at %d", cut).isEqualTo("$4|none|:0|");
+    assertThat(admin.ask("GET {t}acl", "EXISTS {t}large"))
+        .as("cut at %d", cut)
+        .isEqualTo("$4|none|:0|");
     return replies;
   }
 
