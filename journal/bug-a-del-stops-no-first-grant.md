@@ -18,3 +18,10 @@ the delete was left out, so the second check of the absence replaced the first. 
 **Costs.** A `DEL` of a key with no value is a commit and leaves a tombstone. It makes the `EXEC` of a client that watches that key answer null, as the Java client's delete does.
 
 Tests: `TransactionsTest.aDeleteStopsAFirstGrantThatIsOnItsWay` and `aSecondCheckOfAnAbsenceDoesNotReplaceTheFirst`. `aDeleteOfAKeyWithNoValueBreaksNoWatch` is expected to fail.
+
+## Why both cannot hold
+
+A Redis program makes a first grant with `WATCH k`, `MULTI`, `SET k editor`, `EXEC`. Let a revoker's `DEL k` be answered between the `WATCH` and the `EXEC`.
+If a `DEL` stops a first grant that is on its way, that `EXEC` must fail. If a `DEL` of a key with no value breaks no watch, it must commit. That is the very history of `aDeleteOfAKeyWithNoValueBreaksNoWatch`, so no implementation gives both.
+
+The promise could be narrowed to grants by `RF.CAS`. That lets a watched grant undo a revocation again, and needs a second version in every tombstone of both stores, for the last delete that removed a value. We keep the null, after which a client reads again.

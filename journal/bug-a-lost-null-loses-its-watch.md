@@ -7,13 +7,13 @@ After a restart, at another gateway, or on a young connection, they committed an
 |---|---|
 | Keep the mark until the next command | A next command does not show that the reply arrived. And an idle pooled connection would hold a broken watch against all new ones |
 | Keep every mark for a minute | Each new connection would read thousands |
-| **Keep the mark of a failed `EXEC`, for the same commands only** | Chosen. A connection has one at most, until its next `WATCH` or `QUIT`, or a minute after its end |
+| **Keep the mark of a failed `EXEC`, for the same commands only** | Chosen. A connection has one at most, until its next watch has ended, or `QUIT`, or a minute after its end |
 
 It costs one more commit for each such failure. A transaction that committed keeps no mark, so its resend is [a resent write](bug-redis-client-resends-a-write.md) like any other.
 Nor does one whose `MULTI` was answered before more had arrived, since a library does not send an answered command again. That is [a guess](bug-a-large-transaction-passes-for-new.md).
 
-The same model asked whether `REFUSED` and `EXECABORT` keep the mark too. They do (`soDoesOneThatWasRefused`, `soDoesOneThatWasAborted`), with one exception that is still open.
-Of a command for which the gateway had no memory only the name is left, so the mark's hash lacks it, and the resend passes for other commands. `soDoesOneThatWasAbortedForLackOfMemory` is expected to fail.
-Such a mark could count for all commands, but an idle pooled connection would then hold it against every new one. We did not try that.
+The same model asked whether `REFUSED` and `EXECABORT` keep the mark too. They do (`soDoesOneThatWasRefused`, `soDoesOneThatWasAborted`), with one exception, which was mended later.
+Of a command for which the gateway had no memory only the name is left, so the mark's hash lacked it, and the resend passed for other commands (`soDoesOneThatWasAbortedForLackOfMemory`).
+Such a mark could count for all commands, but an idle pooled connection would then hold it against every new one. So it counts for commands with the same names, in the same order.
 
 Tests: `ReconnectTest.aTransactionWhoseFailureWasLost...`, and `BUG_FAILED_EXEC_REMOVES_MARK` in `model/marks.pml`.

@@ -4,13 +4,20 @@ Found by a model that tested the gateway with ioredis behind a relay.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| An empty transaction answered null, and while its connection idled, new ones' first transactions failed | Its hash is 0, which as a mark's scope means everything | It has a scope of its own. Keeping no mark would let its resend say that the watch held. One whose commands were all turned down keeps the wide scope, since its resend is not known | `ReconnectTest.theMarkOfAnEmptyTransaction...` |
+| An empty transaction answered null, and while its connection idled, new ones' first transactions failed | Its hash is 0, which as a mark's scope means everything | It has a scope of its own. Keeping no mark would let its resend say that the watch held. | `ReconnectTest.theMarkOfAnEmptyTransaction...` |
 | A recognised resend of a committed write got `REFUSED` behind a stalled command | The check of its time did not ask about a first attempt | `UNKNOWN` | `LostRepliesTest.aResendWhoseTimeRanOut...` |
 
-These are open, and their tests are expected to fail. We tried none of the fixes.
+These were mended later.
 
-| How it shows | Cause | What a fix would cost | Test |
+| How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| A resend's `UNKNOWN` is lost too, and the third attempt undoes a revocation | The second is remembered as a write with no effect | Remembering the first attempt's effect is one line. But a job that runs every minute with no `QUIT` would then get `UNKNOWN` in every run, and no longer in every second one | `LostRepliesTest.norDoesOneWhoseSecondReplyIsLostToo` |
-| A client times out on a lost null and watches again. Its library later resends the old transaction, which commits | The next `WATCH` removes the failed transaction's mark | A mark for each failure, for a minute | `ReconnectTest.soDoesOneWhoseClientTimedOut...` |
-| A failed transaction's mark stops the same commands on a new connection that has watched another key | The mark counts whatever else is watched | A resend that follows another `WATCH` would lose its own | `ReconnectTest.aFailedTransactionStopsNone...` |
+| A resend's `UNKNOWN` was lost too, and the third attempt undid a revocation | The second was remembered as a write with no effect | It stands for the first attempt until it commits | `LostRepliesTest.norDoesOneWhoseSecondReplyIsLostToo` |
+| A client timed out on a lost null and watched again. Its library later resent the old transaction, which committed | The next `WATCH` removed the failed transaction's mark | The mark stays until that watch has ended | `ReconnectTest.soDoesOneWhoseClientTimedOut...` |
+| A failed transaction's mark stopped the same commands on a new connection that had watched another key | The mark counted whatever else was watched | A resend can only repeat watches that are in the mark, so any other shows a new transaction | `ReconnectTest.aFailedTransactionStopsNone...`, `soDoesOneThatIsSentAgainWithItsLastWatch` |
+| A transaction whose commands were all turned down left a mark for everything | Only queued commands were in the hash | Commands count as they arrive | `ReconnectTest.theMarkOfOneWhoseCommandsWereAllTurnedDown...` |
+
+The first has a cost. A job that gets that `UNKNOWN`, does not try again, and lingers before it ends with no `QUIT`, looks just like the second lost reply. So its further runs fail too, where every second one did.
+That ends a minute after the first break (`butThatEndsAMinuteAfterTheFirstBreak`), or the job could fail for ever.
+
+Still open: a client that times out on its next `WATCH` too, and sends `UNWATCH`, loses the mark (`soDoesOneWhoseClientThenTimedOutAgainAndUnwatched`). One that had its replies and gives up sends the same.
+Keeping the mark then would hold it against new connections for as long as a pooled one idles, which `thatMarkGoesToo` forbids.

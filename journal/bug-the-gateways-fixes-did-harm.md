@@ -54,6 +54,8 @@ The timers now have a loop of their own, and the test is expected to fail again.
 | One exception in a Spring `SessionCallback` stopped the application's writes for a minute | Spring closes inside `MULTI`, and every connection that had not yet written was suspected | A connection looks for marks at its handshake, and later ones do not count. A mark narrows to the tag of its queued writes when its connection ends | `ReconnectTest.aMultiThatWasLeftOpen...` |
 
 New connections are still stopped under that tag, or under all if no write was queued: Spring's close looks like a proxy's. The narrowing gives up the rest of a `MULTI` that goes on under a second tag, which could never have committed.
+No server can do better: `MULTI`, a close, and a write on a new connection is all that it sees of Spring's exception, and also of a Lettuce that was cut off and goes on slowly.
+`norAnyOtherWriteOnceItsClientHasClosedIt` wants that write applied, and `theRestOfAMultiIsRefusedHoweverSlowlyItComes` wants it stopped.
 
-A job that begins with a pipelined `SET state running`, ends with `SET state done`, and leaves without `QUIT` gets `UNKNOWN` in every second run. That is still open (`LostRepliesTest.soIsOneThatOverwrites...`).
-Letting the first write run over the job's own later one would let a resent grant undo the client's own revocation for a moment, or for good. Requiring the whole resend to have arrived would rest on how TCP cuts it up.
+A job that begins with a pipelined `SET state running`, ends with `SET state done`, and leaves without `QUIT` gets `UNKNOWN` in every second run. That is [mended for ioredis](bug-a-large-resent-pipeline-passes-for-new.md), and open for others (`LostRepliesTest.whateverItsLibrary`).
+Letting the first write run over the job's own later one would let a resent grant undo the client's own revocation for a moment, or for good. Requiring the whole resend would miss Lettuce's, which lacks the commands that have timed out.
