@@ -31,8 +31,32 @@ Found by a model that read the fix above.
 A key's last line must then be known before the first write, so the shortcut for pipes is gone.
 
 **Options.** Keeping the version of each key that a pipe has written needs memory for all of them. The condition that the key is unchanged since the check would also catch a delete,
-but it lapses with each move and each new token, so a long import would never end. A delete of a key that the import has yet to write counts as one made before the import.
+but it lapses with each move and each new token, so a long import would never end.
 
-**Test.** `OvertakenImportIT`. Its case of a delete is expected to fail.
+**Test.** `OvertakenImportIT`.
 
 **Cost.** A plain import of a pipe always needs room for a copy. Each write first looks its key up in storage, which was not timed.
+
+## A delete that is made while it runs
+
+Left open by the fix above: `ifAbsent()` holds after a delete, so the import wrote the grant, and exited with 0.
+
+**Fix.** A delete leaves a tombstone until its range's token changes, and the key's stamp shows it. A key with no tombstone has the token's first version for its stamp, which no write has.
+So a plain import writes on the condition of that absence (`BulkWriter.putIfNew`). It guesses the token, and a conflict tells it the true one. A key with a tombstone is left out, and the import exits with 4.
+
+| Option | Verdict |
+|---|---|
+| Read each key's absence in the check, and write on that | Misses a delete made while the file is parsed or the pipe copied, and needs 8 bytes for each line |
+| Take a bound for each range at the start | No key can be found for a narrow range, and a user with prefixes could not read it |
+| Also stop at every token that is newer than the import | Right, but a range that takes writes gets a new token every five to ten minutes, one slice each second, and the import's own load makes the sharder move ranges. By that arithmetic few imports of over some seconds would end, and the way on is `--if-absent`, which checks nothing. Not built |
+| Go on past a new token if no server has counted a delete | Needs the right `admin`, and fails with any delete of any key, or any restart |
+| Have storage keep the highest tombstone that it has dropped | Would tell a quiet range from one with deletes. It changes both stores' formats and the meaning of a stamp. Not tried |
+| **Meet every tombstone that the stamp shows** | Chosen. It keeps nothing for each key, and covers the whole run |
+
+**Still open.** If the range moves or gets its next token between the delete and the key's line, no trace is left, and the key comes back.
+
+**Elsewhere.** `restore` keeps other clients out while it writes, so only a delete before that hold can be undone. Moving in from tables stops the tables' writers first, and switches them only after the import.
+
+**Tests.** `OvertakenImportIT`, whose case with a new token is expected to fail, and `BulkWriterTest`.
+
+**Cost.** Importing a key that was deleted on purpose in the last minutes needs `--if-absent` or `--overwrite`. Each write asks storage for a stamp, and each wrong guess takes one more round trip.

@@ -30,7 +30,8 @@ import picocli.CommandLine.Parameters;
 /**
  * Checks a whole file before it writes any of it. A pipe can be read only once. Unless told what to
  * do with keys that exist, it writes nothing if one does: the file may be older than their values.
- * Only --overwrite ever replaces a value, since a key may get one after that check.
+ * Only --overwrite ever replaces a value, since a key may get one after that check. With neither
+ * flag it also leaves out each key whose delete the cluster remembers.
  */
 @Command(name = "import", description = "Write the keys of a JSON Lines file, through the cache.")
 public final class ImportCommand extends TargetedCommand {
@@ -64,6 +65,8 @@ public final class ImportCommand extends TargetedCommand {
   private @Nullable RangefenceClient client;
   private long leftAlone;
   private int firstLeftAlone;
+  private long leftDeleted;
+  private int firstLeftDeleted;
   private @Nullable String failure;
 
   /** Opens the input from its start. */
@@ -92,6 +95,12 @@ public final class ImportCommand extends TargetedCommand {
       write(given, 0, _ -> true);
     } else {
       checkAndWriteCopyOf(given);
+    }
+    if (leftDeleted > 0) {
+      throw new CommandFailure(
+          Exit.UNKNOWN,
+          "the key of line %d was deleted while this ran or shortly before, and stays so. All lines are in, except the %d whose keys were, and %d whose keys got a value. To bring deleted keys back, add --if-absent"
+              .formatted(firstLeftDeleted, leftDeleted, leftAlone));
     }
     if (leftAlone > 0 && !ifAbsent) {
       throw new CommandFailure(
@@ -138,7 +147,6 @@ public final class ImportCommand extends TargetedCommand {
   }
 
   private long write(Input input, long total, Predicate<Entry> counts) throws IOException {
-    Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
     String flagToGoOn = overwrite ? "--overwrite" : "--if-absent";
     Progress progress = new Progress("imported", total);
     try (BulkWriter writer = BulkWriter.of(client())) {
@@ -146,7 +154,7 @@ public final class ImportCommand extends TargetedCommand {
           input,
           entry -> {
             if (counts.test(entry)) {
-              writer.put(entry.key(), entry.value(), condition, end -> note(entry, end, progress));
+              put(writer, entry, end -> note(entry, end, progress));
             }
           },
           "The lines before that are in");
@@ -168,12 +176,28 @@ public final class ImportCommand extends TargetedCommand {
       if (leftAlone > 0) {
         System.err.println("left alone " + leftAlone + " keys that had a value");
       }
+      if (leftDeleted > 0) {
+        System.err.println("left out " + leftDeleted + " keys that were deleted");
+      }
+    }
+  }
+
+  private void put(BulkWriter writer, Entry entry, Consumer<WriteOutcome> onEnd) {
+    if (overwrite || ifAbsent) {
+      Condition condition = overwrite ? Condition.always() : Condition.ifAbsent();
+      writer.put(entry.key(), entry.value(), condition, onEnd);
+    } else {
+      writer.putIfNew(entry.key(), entry.value(), onEnd);
     }
   }
 
   private void note(Entry entry, WriteOutcome outcome, Progress progress) {
     switch (outcome) {
       case WriteOutcome.Committed _ -> progress.add(entry.value().length());
+      case WriteOutcome.Conflict met when met.current().isAbsent() -> {
+        firstLeftDeleted = leftDeleted == 0 ? entry.line() : firstLeftDeleted;
+        leftDeleted++;
+      }
       case WriteOutcome.Conflict _ -> {
         firstLeftAlone = leftAlone == 0 ? entry.line() : firstLeftAlone;
         leftAlone++;

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.rangefence.acceptance.Cli;
 import dev.rangefence.client.RangefenceClient;
+import dev.rangefence.client.Versioned;
 import dev.rangefence.cluster.ClusterSpec;
 import dev.rangefence.cluster.LocalCluster;
+import dev.rangefence.core.Key;
 import dev.rangefence.core.link.Role;
 import java.io.IOException;
 import java.io.Writer;
@@ -17,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.MethodOrderer;
@@ -70,13 +73,48 @@ class OvertakenImportIT {
   }
 
   @Test
-  @ExpectedToFail("a delete leaves no trace that the import's condition could meet")
   void byADeleteOfAKeyThatItHasYetToWrite(@TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("fay"));
 
     var _ = catchThrowable(() -> importOvertaken(file, () -> cli.ok("delete", "fay")));
 
     cli.run("get", "fay").exits(1);
+  }
+
+  @Test
+  void byADeleteWhileItReadsAPipe() throws IOException {
+    String lines = GRANT.formatted("gus") + GRANT.formatted("hal") + GRANT.formatted("ida");
+    Process job = cli.builder("import").start();
+    try (Writer pipe = job.outputWriter(UTF_8)) {
+      pipe.append(lines).append("\n".repeat(1 << 18)).flush();
+      cli.ok("delete", "hal");
+    }
+
+    assertThat(job.onExit().join().exitValue()).isEqualTo(4);
+    assertThat(new String(job.getErrorStream().readAllBytes(), UTF_8))
+        .contains("line 2 was deleted", "--if-absent");
+    try (RangefenceClient client = CLUSTER.newClient()) {
+      assertThat(client.getAll(List.of(Key.of("gus"), Key.of("hal"), Key.of("ida"))))
+          .extracting(Versioned::found)
+          .containsExactly(true, false, true);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("storage forgets a delete once its range has a new token")
+  void byADeleteThatANewTokenFollows(@TempDir Path folder) throws IOException {
+    Path file = Files.writeString(folder.resolve("grants"), GRANT.formatted("jo"));
+    long position = Key.of("jo").position();
+    Runnable revocation =
+        () -> {
+          cli.ok("delete", "jo");
+          CLUSTER.admin().split(position).join();
+          CLUSTER.admin().merge(position).join();
+        };
+
+    var _ = catchThrowable(() -> importOvertaken(file, revocation));
+
+    cli.run("get", "jo").exits(1);
   }
 
   private static void importOvertaken(Path file, Runnable revocation) throws Exception {

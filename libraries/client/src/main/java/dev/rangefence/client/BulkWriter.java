@@ -2,12 +2,14 @@ package dev.rangefence.client;
 
 import dev.rangefence.core.Bytes;
 import dev.rangefence.core.Key;
+import dev.rangefence.core.Version;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Loads many keys as fast as the cluster takes them, from one thread, which it blocks meanwhile.
@@ -42,6 +44,7 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private final RangefenceClient client;
+  private final FirstWrites firstWrites;
   private final boolean repeatsUnknown;
   private final Map<Key, Write> open = new LinkedHashMap<>();
   private int maxWrites = FIRST_WRITES;
@@ -51,6 +54,7 @@ public final class BulkWriter implements AutoCloseable {
   private BulkWriter(RangefenceClient client, boolean repeatsUnknown) {
     client.requireMayBlock();
     this.client = client;
+    this.firstWrites = new FirstWrites(client);
     this.repeatsUnknown = repeatsUnknown;
   }
 
@@ -81,6 +85,23 @@ public final class BulkWriter implements AutoCloseable {
    * order of the writes, during a later call of this writer.
    */
   public void put(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
+    start(key, value, () -> client.write(key, value, condition), onEnd);
+  }
+
+  /**
+   * As a {@code put} with {@link Condition#ifAbsent}, but a delete that the cluster remembers is a
+   * conflict too, whose version {@linkplain Version#isAbsent is absent}. The cluster remembers a
+   * delete until the key's range moves or gets its next token, which is ten minutes at most.
+   */
+  public void putIfNew(Key key, Bytes value, Consumer<WriteOutcome> onEnd) {
+    start(key, value, () -> firstWrites.write(key, value), onEnd);
+  }
+
+  private void start(
+      Key key,
+      Bytes value,
+      Supplier<CompletableFuture<WriteOutcome>> attempt,
+      Consumer<WriteOutcome> onEnd) {
     while (open.containsKey(key) || open.size() >= maxWrites || openBytes >= MAX_BYTES) {
       finishOldest();
     }
@@ -90,7 +111,7 @@ public final class BulkWriter implements AutoCloseable {
           key, new RefusedException(Reason.INTERRUPTED, "the thread was interrupted"));
     }
     openBytes += value.length();
-    open.put(key, new Write(key, value, condition, onEnd));
+    open.put(key, new Write(key, value, attempt, onEnd));
   }
 
   /**
@@ -121,7 +142,7 @@ public final class BulkWriter implements AutoCloseable {
         && !Thread.currentThread().isInterrupted()) {
       doubt = outcome instanceof WriteOutcome.Unknown ? outcome : doubt;
       LockSupport.parkNanos(PAUSE_NANOS);
-      outcome = write.attempt().join();
+      outcome = write.attempt.get().join();
     }
     // A refusal or a conflict says nothing of an earlier attempt, which may be its very cause.
     WriteOutcome overall =
@@ -159,27 +180,27 @@ public final class BulkWriter implements AutoCloseable {
     return reason == Reason.OVERLOADED || reason == Reason.UNAVAILABLE || reason == Reason.TIMEOUT;
   }
 
-  private final class Write {
+  private static final class Write {
     final Key key;
     final Bytes value;
-    final Condition condition;
+    final Supplier<CompletableFuture<WriteOutcome>> attempt;
     final Consumer<WriteOutcome> onEnd;
     final CompletableFuture<WriteOutcome> first;
 
     /** Published by the completion of {@link #first}. */
     long tookNanos;
 
-    Write(Key key, Bytes value, Condition condition, Consumer<WriteOutcome> onEnd) {
+    Write(
+        Key key,
+        Bytes value,
+        Supplier<CompletableFuture<WriteOutcome>> attempt,
+        Consumer<WriteOutcome> onEnd) {
       this.key = key;
       this.value = value;
-      this.condition = condition;
+      this.attempt = attempt;
       this.onEnd = onEnd;
       Blocking.Stopwatch watch = new Blocking.Stopwatch();
-      first = attempt().whenComplete((outcome, never) -> tookNanos = watch.nanos());
-    }
-
-    CompletableFuture<WriteOutcome> attempt() {
-      return client.write(key, value, condition);
+      first = attempt.get().whenComplete((outcome, never) -> tookNanos = watch.nanos());
     }
   }
 }
