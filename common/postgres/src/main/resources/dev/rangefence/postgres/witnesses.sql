@@ -4,8 +4,8 @@
 -- their rows on the way. Nothing but the row below could tell them from empty ones.
 do $$ begin
   if not exists (select from rangefence.objects) and exists (
-      select from pg_trigger g join pg_class c on c.oid = tgrelid join pg_type t on t.oid = reltype
-      where c.oid = 'rangefence.objects'::regclass and tgname = 'refuse_bypass' and not g.xmin = t.xmin) then
+      select from pg_trigger g join pg_attribute t on attrelid = tgrelid and attname = 'ctid'
+      where tgrelid = 'rangefence.objects'::regclass and tgname = 'refuse_bypass' and not g.xmin = t.xmin) then
     raise exception 'rangefence.objects was restored without rows. Restore the schema again,'
       ' or drop it if it had no keys' using errcode = 'RF002';
   end if;

@@ -167,7 +167,7 @@ class RestoresTest {
 
   @Test
   void oneThatHasNoCountIsFitOnlyIfItLoadsInOneTransaction() throws IOException {
-    loadPartOfADumpWithNoCount();
+    loadPartOfADumpWithNoCount("--inserts", "door");
     assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
     assertThatThrownBy(() -> new Node(server.url())).hasMessageContaining("row by row");
 
@@ -176,15 +176,35 @@ class RestoresTest {
   }
 
   @Test
-  @ExpectedToFail("a new owner rewrites the row by which the table is dated")
   void aPartOfItIsUnfitUnderANewOwnerToo() throws IOException {
-    loadPartOfADumpWithNoCount();
+    loadPartOfADumpWithNoCount("--inserts", "door");
     server.sql("create role heir; alter table rangefence.objects owner to heir");
+    server.sql("grant select on rangefence.objects to public");
+    server.sql("vacuum (full, freeze)");
 
     assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
   }
 
-  private void loadPartOfADumpWithNoCount() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"--inserts", "--rows-per-insert=2"})
+  void andIfOnlyOneOfItsStatementsLoads(String form) throws IOException {
+    loadPartOfADumpWithNoCount(form, form.equals("--inserts") ? "door window" : "window");
+
+    assertThat(node.look().objection(CommitMark.NONE)).contains("row by row");
+  }
+
+  @Test
+  @ExpectedToFail("one large INSERT leaves just what the COPY of a whole, smaller dump leaves")
+  void howeverManyRowsThatOneHas() throws IOException {
+    for (int i = 0; i < 40; i++) {
+      assertThat(node.write("key" + i, 10 + i, "granted")).isEqualTo(APPLIED);
+    }
+    loadPartOfADumpWithNoCount("--rows-per-insert=32", "window");
+
+    assertThat(node.look()).isInstanceOf(Sighting.Unfit.class);
+  }
+
+  private void loadPartOfADumpWithNoCount(String form, String lostKeys) throws IOException {
     assertThat(node.write("window", 2, "granted")).isEqualTo(APPLIED);
     node.close();
     server.sql(
@@ -192,11 +212,13 @@ class RestoresTest {
         set rangefence.guarded = yes; delete from rangefence.slots where slot >= 32;
         comment on schema rangefence is 'routines 8'
         """);
-    server.runClient("pg_dump", "--inserts", "--clean", "-f", "whole", "postgres");
+    server.runClient("pg_dump", form, "--clean", "-f", "whole", "postgres");
     node = new Node(server.url());
-    String door = HexFormat.of().formatHex("door".getBytes(UTF_8));
-    String whole = Files.readString(folder.resolve("first/whole"));
-    Files.writeString(folder.resolve("first/damaged"), whole.replace(door, "damaged"));
+    String dump = Files.readString(folder.resolve("first/whole"));
+    for (String key : List.of(lostKeys.split(" "))) {
+      dump = dump.replace(HexFormat.of().formatHex(key.getBytes(UTF_8)), "damaged");
+    }
+    Files.writeString(folder.resolve("first/damaged"), dump);
 
     server.runClient("psql", "-q", "-f", "damaged", "postgres");
   }
